@@ -1,0 +1,24 @@
+package io.quorate.protocol.core;
+
+import io.quorate.protocol.model.Federation;
+import io.quorate.protocol.model.Notary;
+import io.quorate.protocol.model.Signer;
+import java.util.List;
+
+/**
+ * What each of a site's state machines is given.
+ *
+ * @param self this site's name
+ * @param incarnation drawn at random by the shell at every start, so fit to serve as a nonce
+ */
+public record Context(String self, long incarnation, Notary notary, Signer signer, Timing timing, Outbox outbox) {
+
+    public Federation federation() {
+        return notary.federation();
+    }
+
+    /** The other sites, in order of name. */
+    public List<String> peers() {
+        return federation().sites().stream().filter(site -> !site.equals(self)).toList();
+    }
+}

@@ -1,0 +1,42 @@
+package io.quorate.protocol.core;
+
+import com.google.protobuf.MessageLite;
+import io.quorate.protocol.wire.EngineCommand;
+import io.quorate.protocol.wire.PeerMessage;
+import io.quorate.protocol.wire.StoreCommand;
+import java.util.ArrayList;
+
+/** Collects the {@link Effects} of all of a site's state machines until the shell takes them. */
+public final class Outbox {
+    private Effects pending = none();
+
+    public void save(String key, MessageLite value) {
+        pending.journal().add(new Effects.Put(key, value.toByteString()));
+    }
+
+    public void erase(String prefix) {
+        pending.journal().add(new Effects.Erase(prefix));
+    }
+
+    public void send(String to, PeerMessage message) {
+        pending.messages().add(new Effects.Envelope(to, message));
+    }
+
+    public void command(EngineCommand command) {
+        pending.engine().add(command);
+    }
+
+    public void command(StoreCommand command) {
+        pending.store().add(command);
+    }
+
+    public Effects take() {
+        Effects taken = pending;
+        pending = none();
+        return taken;
+    }
+
+    private static Effects none() {
+        return new Effects(new ArrayList<>(), new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
+    }
+}

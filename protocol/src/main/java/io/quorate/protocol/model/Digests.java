@@ -1,0 +1,71 @@
+package io.quorate.protocol.model;
+
+import com.google.protobuf.ByteString;
+import io.quorate.protocol.wire.JobResult;
+import io.quorate.protocol.wire.Part;
+import io.quorate.protocol.wire.Specification;
+import java.util.HexFormat;
+import java.util.List;
+
+/** The digests that sites and clients must compute alike. None depends on protobuf's encoding. */
+public final class Digests {
+    public static final int BYTES = 32;
+
+    private Digests() {}
+
+    public static ByteString sha256(ByteString bytes) {
+        return ByteString.copyFrom(Hasher.newSha256().digest(bytes.toByteArray()));
+    }
+
+    public static ByteString of(Specification specification) {
+        Hasher hasher = new Hasher("quorate specification")
+                .add(specification.getDataset())
+                .add(specification.getManifestDigest())
+                .add(specification.getCodeDigest())
+                .add(specification.getClassName())
+                .add(specification.getParametersCount());
+        specification
+                .getParametersList()
+                .forEach(each -> hasher.add(each.getName()).add(each.getValue()));
+        hasher.add(specification.getFilesCount());
+        specification.getFilesList().forEach(each -> hasher.add(each.getName()).add(each.getDigest()));
+        hasher.add(specification.getSplitBytes()).add(specification.getMaps()).add(specification.getPartitionsCount());
+        specification.getPartitionsList().forEach(hasher::add);
+        return hasher.finish();
+    }
+
+    /** What result statements sign. */
+    public static ByteString of(JobResult result) {
+        Hasher hasher = new Hasher("quorate job result")
+                .add(result.getJobId())
+                .add(result.getSpecificationDigest())
+                .add(result.getRoundDigestsCount());
+        result.getRoundDigestsList().forEach(hasher::add);
+        return hasher.add(ofParts(result.getPartsList()))
+                .add(result.getIntermediateBytes())
+                .finish();
+    }
+
+    /** The result digest that users see. Two jobs with the same output have the same one. */
+    public static ByteString ofParts(List<Part> parts) {
+        Hasher hasher = new Hasher("quorate parts").add(parts.size());
+        parts.forEach(part -> hasher.add(part.getSha256()).add(part.getLengthBytes()));
+        return hasher.finish();
+    }
+
+    /** Ties a vote to one job, so that it cannot be replayed into another. */
+    public static ByteString jobKey(String jobId, ByteString specificationDigest) {
+        return new Hasher("quorate job").add(jobId).add(specificationDigest).finish();
+    }
+
+    /** One digest for a whole round: the plain SHA-256 of its tasks' digests, joined in task order. */
+    public static ByteString lineage(Iterable<ByteString> taskDigests) {
+        var sha256 = Hasher.newSha256();
+        taskDigests.forEach(digest -> sha256.update(digest.toByteArray()));
+        return ByteString.copyFrom(sha256.digest());
+    }
+
+    public static String hex(ByteString digest) {
+        return HexFormat.of().formatHex(digest.toByteArray());
+    }
+}

@@ -1,0 +1,61 @@
+package io.quorate.protocol.model;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import com.google.common.collect.ImmutableList;
+import com.google.common.collect.ImmutableSortedMap;
+import com.google.protobuf.ByteString;
+import java.util.Collections;
+
+/**
+ * Who takes part, and the thresholds that follow.
+ *
+ * @param id random, and part of every signature, so that none is valid in another federation
+ * @param faults f, the number of sites that may fail in any way
+ * @param siteKeys each site's public signing key
+ * @param clientKeys each client's public signing key
+ */
+public record Federation(
+        ByteString id,
+        int faults,
+        ImmutableSortedMap<String, ByteString> siteKeys,
+        ImmutableSortedMap<String, ByteString> clientKeys) {
+
+    public Federation {
+        checkArgument(faults >= 0, "the number of faults cannot be negative");
+        checkArgument(
+                siteKeys.size() >= 3 * faults + 1,
+                "tolerating %s faulty site(s) takes at least %s sites (3f+1), not %s: with fewer, two groups of sites"
+                        + " could bind one job ID to different results. Add sites or lower f",
+                faults,
+                3 * faults + 1,
+                siteKeys.size());
+        checkArgument(
+                Collections.disjoint(siteKeys.keySet(), clientKeys.keySet()),
+                "a site and a client have the same name; rename one");
+    }
+
+    /** In order of name. */
+    public ImmutableList<String> sites() {
+        return siteKeys.keySet().asList();
+    }
+
+    public int size() {
+        return siteKeys.size();
+    }
+
+    /** f+1: so many sites include a correct one. */
+    public int witnesses() {
+        return faults + 1;
+    }
+
+    /** 2f+1: so many sites include f+1 correct ones. */
+    public int correctMajority() {
+        return 2 * faults + 1;
+    }
+
+    /** q = ceil((n+f+1)/2): any two groups of this size share a correct site. */
+    public int quorum() {
+        return (size() + faults + 2) / 2;
+    }
+}

@@ -1,0 +1,26 @@
+package io.quorate.protocol.model;
+
+import java.util.regex.Pattern;
+
+/** The register's names: a kind, a slash, and a dataset's name or a job's ID. */
+public final class Names {
+    public static final String DATASET = "dataset/";
+    public static final String REMOVAL = "removal/";
+    public static final String JOB = "job/";
+    public static final String OUTCOME = "outcome/";
+
+    public static final String RULE = "1 to 128 of A-Z a-z 0-9 . _ -, not starting with . or -";
+    private static final Pattern VALID = Pattern.compile("[A-Za-z0-9_][A-Za-z0-9._-]{0,127}");
+
+    private Names() {}
+
+    /** Whether this may name a dataset or a job. */
+    public static boolean isValid(String subject) {
+        return VALID.matcher(subject).matches();
+    }
+
+    /** The dataset's name or the job's ID in one of the register's names. */
+    public static String subjectOf(String name) {
+        return name.substring(name.indexOf('/') + 1);
+    }
+}

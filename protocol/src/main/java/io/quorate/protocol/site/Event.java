@@ -1,0 +1,21 @@
+package io.quorate.protocol.site;
+
+import io.quorate.protocol.wire.EngineEvent;
+import io.quorate.protocol.wire.PeerMessage;
+import io.quorate.protocol.wire.StoreEvent;
+
+/** What happens to a site, other than a client's call and the passing of time. */
+public sealed interface Event {
+    /** TLS has shown that {@code from} is the sender. Its content may be anything. */
+    record FromPeer(String from, PeerMessage message) implements Event {}
+
+    /** A new connection to the engine, which may be the old process or a fresh one. */
+    record EngineAttached() implements Event {}
+
+    /** Commands are dropped from now until the next {@link EngineAttached}. */
+    record EngineDetached(String reason) implements Event {}
+
+    record FromEngine(EngineEvent event) implements Event {}
+
+    record FromStore(StoreEvent event) implements Event {}
+}

@@ -1,0 +1,58 @@
+package io.quorate.protocol.site;
+
+import com.google.protobuf.ByteString;
+import io.quorate.protocol.core.Effects;
+import io.quorate.protocol.wire.Decision;
+import io.quorate.protocol.wire.JobView;
+import io.quorate.protocol.wire.Proposal;
+import io.quorate.protocol.wire.SiteView;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * Everything that one site decides. Not thread-safe; reads no clock, disk or socket.
+ *
+ * <p>The shell hands over a batch of events and clients' calls, then calls {@link #advance} and
+ * performs its effects. It calls {@link #advance} at least every {@link #TICK_MILLIS}. Times come
+ * from a clock that never runs backwards, and mean nothing across a restart.
+ */
+public interface SiteCore {
+    long TICK_MILLIS = 50;
+
+    void handle(Event event, long nowMillis);
+
+    /** Runs timers, and returns all that was decided since the last call. */
+    Effects advance(long nowMillis);
+
+    /** Until this is true, clients get {@link #view()} and nothing else. */
+    boolean isCaughtUp();
+
+    /** Takes a client's proposal. The order of sites in a job's binding is filled in here. */
+    Answer offer(Proposal proposal, long nowMillis);
+
+    Optional<Decision> decision(String name);
+
+    /** In order of name. */
+    List<Decision> decisions(String namePrefix);
+
+    Optional<JobView> jobView(String jobId, boolean withIncidents);
+
+    SiteView view();
+
+    /** Ends a machine's quarantine. False if it was in none. */
+    boolean release(String machine);
+
+    /** The shell has synced a blob that a client uploaded. */
+    void blobStored(ByteString digest);
+
+    sealed interface Answer {}
+
+    /** The register is working on the name, or has already bound it, perhaps to something else. */
+    record Taken() implements Answer {}
+
+    /** The proposal is wrong, and nothing was changed. */
+    record Refused(String reason) implements Answer {}
+
+    /** The proposal may be right, but this site cannot support it yet. */
+    record NotYet(String reason) implements Answer {}
+}
