@@ -1,7 +1,6 @@
 package io.quorate.protocol.model;
 
 import com.google.protobuf.ByteString;
-import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Message;
 import io.quorate.protocol.wire.Signed;
 import java.util.Map;
@@ -34,19 +33,15 @@ public record Notary(Federation federation, SignatureScheme scheme) {
         };
     }
 
-    @SuppressWarnings("unchecked") // A message's parser yields that message's type.
     private <T extends Message> Optional<T> open(Signed signed, T prototype, Map<String, ByteString> keys) {
         ByteString key = keys.get(signed.getSigner());
         if (key == null
+                || signed.getUnknownFields().getSerializedSize() > 0
                 || !scheme.verify(
                         key, covered(signed.getSigner(), prototype, signed.getPayload()), signed.getSignature())) {
             return Optional.empty();
         }
-        try {
-            return Optional.of((T) prototype.getParserForType().parseFrom(signed.getPayload()));
-        } catch (InvalidProtocolBufferException signedGarbage) {
-            return Optional.empty();
-        }
+        return Unpadded.parse(signed.getPayload(), prototype);
     }
 
     private ByteString covered(String signer, Message type, ByteString payload) {

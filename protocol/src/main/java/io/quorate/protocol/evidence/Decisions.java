@@ -1,0 +1,65 @@
+package io.quorate.protocol.evidence;
+
+import static io.quorate.protocol.evidence.Flaw.present;
+import static io.quorate.protocol.evidence.Flaw.require;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import io.quorate.protocol.model.Digests;
+import io.quorate.protocol.model.Notary;
+import io.quorate.protocol.wire.Decision;
+import io.quorate.protocol.wire.Precommit;
+import io.quorate.protocol.wire.Proposal;
+import io.quorate.protocol.wire.Signed;
+import java.util.HashSet;
+import java.util.Optional;
+import java.util.Set;
+
+/** Checks the register's proof that a name is bound. */
+public final class Decisions {
+    private Decisions() {}
+
+    /**
+     * The bound value, if the precommits are those of q or more distinct sites, of one round, for these
+     * bytes and the name inside them. The caller must still check that this is the name it asked about.
+     */
+    public static Optional<Proposal> open(Notary notary, Decision decision) {
+        try {
+            return Optional.of(check(notary, decision));
+        } catch (Flaw flaw) {
+            return Optional.empty();
+        }
+    }
+
+    static Proposal check(Notary notary, Decision decision) throws Flaw {
+        int quorum = notary.federation().quorum();
+        require(decision.getUnknownFields().getSerializedSize() == 0, "it has unknown fields");
+        require(
+                decision.getPrecommitsCount() >= quorum,
+                "it has %s signature(s), and a decision takes %s",
+                decision.getPrecommitsCount(),
+                quorum);
+        Statements.requireDistinctSigners(decision.getPrecommitsList());
+        Proposal proposal;
+        try {
+            proposal = Proposal.parseFrom(decision.getProposal());
+        } catch (InvalidProtocolBufferException garbage) {
+            throw new Flaw("its value cannot be read");
+        }
+        ByteString digest = Digests.sha256(decision.getProposal());
+        Set<Integer> rounds = new HashSet<>();
+        for (Signed signed : decision.getPrecommitsList()) {
+            Precommit precommit = present(
+                    notary.openFromSite(signed, Precommit.getDefaultInstance()),
+                    "a signature is not that of a site of this federation");
+            require(
+                    precommit.getName().equals(proposal.getName())
+                            && precommit.getProposalSha256().equals(digest),
+                    "site %s signed something else",
+                    signed.getSigner());
+            rounds.add(precommit.getRound());
+        }
+        require(rounds.size() == 1, "its signatures are from different rounds");
+        return proposal;
+    }
+}

@@ -1,0 +1,152 @@
+package io.quorate.protocol.evidence;
+
+import static io.quorate.protocol.evidence.Flaw.present;
+import static io.quorate.protocol.evidence.Flaw.require;
+
+import io.quorate.protocol.model.Federation;
+import io.quorate.protocol.model.Names;
+import io.quorate.protocol.model.Notary;
+import io.quorate.protocol.model.Unpadded;
+import io.quorate.protocol.wire.BindDataset;
+import io.quorate.protocol.wire.DatasetBinding;
+import io.quorate.protocol.wire.FailureKind;
+import io.quorate.protocol.wire.HoldingStatement;
+import io.quorate.protocol.wire.Proposal;
+import io.quorate.protocol.wire.Request;
+import io.quorate.protocol.wire.Signed;
+import io.quorate.protocol.wire.Specification;
+import io.quorate.protocol.wire.SubmitJob;
+import java.util.Optional;
+import java.util.function.Function;
+
+/**
+ * Judges a value for one of the register's names, so that no site can invent, fail or cancel a job.
+ *
+ * <p>A verdict follows from the proposal and from decisions, which never change. So all correct sites
+ * reach the same one, at any time. That is why a dataset's removal plays no part here.
+ */
+public final class Evidence {
+    private static final Verdict VALID = new Verdict.Valid();
+
+    private final Notary notary;
+
+    public Evidence(Notary notary) {
+        this.notary = notary;
+    }
+
+    /** How many sites must vouch for a failure. One liar and one weak site could claim a hang or a dead JVM. */
+    public static int witnessesFor(FailureKind kind, Federation federation) {
+        return switch (kind) {
+            case FAILURE_KIND_EXCEPTION, FAILURE_KIND_EXIT_CODE -> federation.witnesses();
+            default -> federation.correctMajority();
+        };
+    }
+
+    /** Judges any input without throwing. {@code decided} gives the value bound to a name, if known. */
+    public Verdict check(Proposal proposal, Function<String, Optional<Proposal>> decided) {
+        try {
+            requireBounded(proposal);
+            return switch (proposal.getValueCase()) {
+                case DATASET -> checkDataset(proposal);
+                case REMOVAL -> checkRemoval(proposal, decided);
+                case JOB -> checkJob(proposal, decided);
+                case COMMITTED, FAILED, CANCELLED -> checkOutcome(proposal, decided);
+                case VALUE_NOT_SET -> throw new Flaw("the proposal has no value");
+            };
+        } catch (Flaw flaw) {
+            return new Verdict.Invalid(flaw.getMessage());
+        }
+    }
+
+    private Verdict checkDataset(Proposal proposal) throws Flaw {
+        DatasetBinding binding = proposal.getDataset();
+        BindDataset dataset = openRequest(notary, binding.getRequest(), Request.KindCase.BIND_DATASET)
+                .getBindDataset();
+        RequestRules.check(dataset);
+        requireName(proposal, Names.DATASET, dataset.getName());
+        Statements.requireDistinctSigners(binding.getStatementsList());
+        for (Signed signed : binding.getStatementsList()) {
+            HoldingStatement statement = present(
+                    notary.openFromSite(signed, HoldingStatement.getDefaultInstance()),
+                    "a statement is not a site's word on a dataset");
+            require(
+                    statement.getRoot().equals(dataset.getRoot())
+                            && statement.getManifestDigest().equals(dataset.getManifestDigest()),
+                    "site %s vouches for other files",
+                    signed.getSigner());
+        }
+        require(
+                binding.getStatementsCount() >= notary.federation().correctMajority(),
+                "%s site(s) hold the dataset, and it takes %s",
+                binding.getStatementsCount(),
+                notary.federation().correctMajority());
+        return VALID;
+    }
+
+    private Verdict checkRemoval(Proposal proposal, Function<String, Optional<Proposal>> decided) throws Flaw {
+        String dataset = openRequest(notary, proposal.getRemoval(), Request.KindCase.REMOVE_DATASET)
+                .getRemoveDataset()
+                .getName();
+        requireName(proposal, Names.REMOVAL, dataset);
+        return decided.apply(Names.DATASET + dataset).isPresent() ? VALID : new Verdict.Needs(Names.DATASET + dataset);
+    }
+
+    private Verdict checkJob(Proposal proposal, Function<String, Optional<Proposal>> decided) throws Flaw {
+        Specification specification = openJob(notary, proposal).getSpecification();
+        String datasetName = Names.DATASET + specification.getDataset();
+        Optional<Proposal> dataset = decided.apply(datasetName);
+        if (dataset.isEmpty()) {
+            return new Verdict.Needs(datasetName);
+        }
+        RequestRules.checkInput(specification, Requests.datasetOf(dataset.get().getDataset()));
+        return VALID;
+    }
+
+    private Verdict checkOutcome(Proposal proposal, Function<String, Optional<Proposal>> decided) throws Flaw {
+        String jobId = Names.subjectOf(proposal.getName());
+        requireName(proposal, Names.OUTCOME, jobId);
+        Optional<Proposal> binding = decided.apply(Names.JOB + jobId);
+        if (binding.isEmpty()) {
+            return new Verdict.Needs(Names.JOB + jobId);
+        }
+        new OutcomeRules(notary, Requests.submitOf(binding.get().getJob())).check(proposal);
+        return VALID;
+    }
+
+    /** Checks all of a job's binding that does not depend on its dataset. */
+    static SubmitJob openJob(Notary notary, Proposal proposal) throws Flaw {
+        require(proposal.hasJob(), "the value is not a job's binding");
+        SubmitJob job = openRequest(notary, proposal.getJob().getRequest(), Request.KindCase.SUBMIT_JOB)
+                .getSubmitJob();
+        RequestRules.check(job, notary.federation());
+        requireName(proposal, Names.JOB, job.getId());
+        require(
+                proposal.getJob().getOrderList().stream()
+                        .sorted()
+                        .toList()
+                        .equals(notary.federation().sites()),
+                "the order must name every site once");
+        return job;
+    }
+
+    static Request openRequest(Notary notary, Signed signed, Request.KindCase kind) throws Flaw {
+        Request request = present(
+                notary.openFromClient(signed, Request.getDefaultInstance()),
+                "the request is not signed by a client of this federation");
+        require(request.getKindCase() == kind, "the client asked for something else");
+        return request;
+    }
+
+    private static void requireBounded(Proposal proposal) throws Flaw {
+        require(
+                proposal.getSerializedSize() <= Limits.MAX_PROPOSAL_BYTES,
+                "a proposal takes at most %s bytes",
+                Limits.MAX_PROPOSAL_BYTES);
+        require(Unpadded.holds(proposal), "the proposal has unknown fields");
+    }
+
+    private static void requireName(Proposal proposal, String kind, String subject) throws Flaw {
+        require(Names.isValid(subject), "a name is %s", Names.RULE);
+        require(proposal.getName().equals(kind + subject), "the value belongs to the name %s", kind + subject);
+    }
+}

@@ -1,0 +1,40 @@
+package io.quorate.protocol.evidence;
+
+import com.google.protobuf.ByteString;
+
+/** The bounds on what the register binds. They keep every decision within one message of 4 MiB. */
+public final class Limits {
+    public static final int MAX_PROPOSAL_BYTES = 2 << 20;
+
+    public static final int MAX_ROUNDS = 8;
+
+    /** Ten times the largest job planned for. A site keeps some hundred bytes for each task. */
+    public static final int MAX_TASKS = 1 << 20;
+
+    /** A result lists each part in at most 47 bytes, so this many take 1.5 MiB. */
+    public static final int MAX_PARTITIONS = 32_768;
+
+    /** Room for a Hadoop job's whole configuration. Larger things travel as shipped files. */
+    public static final int MAX_SPECIFICATION_BYTES = 256 << 10;
+
+    /** For a root and a class's name: the longest key that object stores take. */
+    public static final int MAX_PATH_BYTES = 1_024;
+
+    /** For each of a failure statement's two texts: a stack trace of about 200 frames. */
+    public static final int MAX_FAILURE_TEXT_BYTES = 16 << 10;
+
+    /** A year, so that adding a deadline to a time cannot overflow. */
+    public static final long MAX_DEADLINE_MILLIS = 365L * 24 * 3_600_000;
+
+    private Limits() {}
+
+    /** As much of the text as a failure statement may carry. */
+    public static String clipFailureText(String text) {
+        ByteString bytes = ByteString.copyFromUtf8(text);
+        if (bytes.size() <= MAX_FAILURE_TEXT_BYTES) {
+            return text;
+        }
+        // A character that is cut in two becomes a replacement character of three bytes.
+        return bytes.substring(0, MAX_FAILURE_TEXT_BYTES - 3).toStringUtf8();
+    }
+}

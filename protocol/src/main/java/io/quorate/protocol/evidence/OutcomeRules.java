@@ -1,0 +1,120 @@
+package io.quorate.protocol.evidence;
+
+import static io.quorate.protocol.evidence.Flaw.present;
+import static io.quorate.protocol.evidence.Flaw.require;
+
+import com.google.protobuf.ByteString;
+import io.quorate.protocol.model.Digests;
+import io.quorate.protocol.model.Names;
+import io.quorate.protocol.model.Notary;
+import io.quorate.protocol.model.TaskLayout;
+import io.quorate.protocol.wire.CancelJob;
+import io.quorate.protocol.wire.Committed;
+import io.quorate.protocol.wire.Failed;
+import io.quorate.protocol.wire.FailureStatement;
+import io.quorate.protocol.wire.JobResult;
+import io.quorate.protocol.wire.Proposal;
+import io.quorate.protocol.wire.Request;
+import io.quorate.protocol.wire.ResultStatement;
+import io.quorate.protocol.wire.Signed;
+import io.quorate.protocol.wire.SubmitJob;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+
+/** What it takes to end one bound job. */
+record OutcomeRules(Notary notary, SubmitJob job) {
+
+    void check(Proposal outcome) throws Flaw {
+        require(outcome.getName().equals(Names.OUTCOME + job.getId()), "the outcome is another job's");
+        switch (outcome.getValueCase()) {
+            case COMMITTED -> checkCommitted(outcome.getCommitted());
+            case FAILED -> checkFailed(outcome.getFailed());
+            case CANCELLED -> checkCancelled(outcome.getCancelled());
+            default -> throw new Flaw("the value is not an outcome");
+        }
+    }
+
+    private void checkCommitted(Committed committed) throws Flaw {
+        TaskLayout layout = new TaskLayout(job.getSpecification());
+        JobResult result = committed.getResult();
+        checkShape(result, layout);
+        Statements.requireDistinctSigners(committed.getStatementsList());
+        ByteString resultDigest = Digests.of(result);
+        int[] computedAt = new int[layout.reduces()];
+        int[] storedAt = new int[result.getPartsCount()];
+        for (Signed signed : committed.getStatementsList()) {
+            ResultStatement statement = present(
+                    Statements.openResult(notary, signed, job.getId(), job.getSpecification()),
+                    "a statement is not a site's word on this job");
+            require(
+                    statement.getJobResultDigest().equals(resultDigest),
+                    "site %s vouches for another result",
+                    signed.getSigner());
+            BitSet.valueOf(statement.getComputed().toByteArray()).stream().forEach(reduce -> computedAt[reduce]++);
+            BitSet.valueOf(statement.getStored().toByteArray()).stream().forEach(part -> storedAt[part]++);
+        }
+        int needed = notary.federation().witnesses();
+        for (int reduce = 0; reduce < computedAt.length; reduce++) {
+            if (computedAt[reduce] < needed) {
+                throw new Flaw(layout.describe(layout.maps() + reduce) + " was computed at " + computedAt[reduce]
+                        + " site(s), and it takes " + needed);
+            }
+        }
+        for (int part = 0; part < storedAt.length; part++) {
+            require(
+                    storedAt[part] >= needed,
+                    "part %s is stored at %s site(s), and it takes %s",
+                    part,
+                    storedAt[part],
+                    needed);
+        }
+    }
+
+    private void checkShape(JobResult result, TaskLayout layout) throws Flaw {
+        require(
+                result.getJobId().equals(job.getId())
+                        && result.getSpecificationDigest().equals(Digests.of(job.getSpecification())),
+                "the result is not that of the bound specification");
+        require(
+                result.getRoundDigestsCount() == layout.lastRound() + 1
+                        && result.getRoundDigestsList().stream().allMatch(digest -> digest.size() == Digests.BYTES),
+                "the result must have one digest for each round");
+        require(
+                result.getPartsCount() == layout.size(layout.lastRound())
+                        && result.getPartsList().stream()
+                                .allMatch(
+                                        part -> part.getSha256().size() == Digests.BYTES && part.getLengthBytes() >= 0),
+                "the result must have one part for each partition of the last round");
+    }
+
+    private void checkFailed(Failed failed) throws Flaw {
+        require(failed.getStatementsCount() > 0, "no site vouches for the failure");
+        Statements.requireDistinctSigners(failed.getStatementsList());
+        List<FailureStatement> statements = new ArrayList<>();
+        for (Signed signed : failed.getStatementsList()) {
+            statements.add(present(
+                    Statements.openFailure(notary, signed, job.getId(), job.getSpecification()),
+                    "a statement is not a site's word on a failure of this job"));
+        }
+        FailureStatement first = statements.get(0);
+        require(
+                statements.stream().allMatch(each -> Statements.match(first, each)),
+                "the statements tell of different failures");
+        int needed = Evidence.witnessesFor(first.getKind(), notary.federation());
+        require(
+                statements.size() >= needed,
+                "%s site(s) vouch for the failure, and this kind takes %s",
+                statements.size(),
+                needed);
+    }
+
+    private void checkCancelled(Signed signed) throws Flaw {
+        CancelJob cancel = Evidence.openRequest(notary, signed, Request.KindCase.CANCEL_JOB)
+                .getCancelJob();
+        require(
+                cancel.getId().equals(job.getId())
+                        && cancel.getSpecificationDigest().equals(Digests.of(job.getSpecification())),
+                "the request cancels another job");
+    }
+}

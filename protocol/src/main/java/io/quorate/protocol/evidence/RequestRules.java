@@ -1,0 +1,152 @@
+package io.quorate.protocol.evidence;
+
+import static io.quorate.protocol.evidence.Flaw.require;
+
+import com.google.common.collect.Comparators;
+import com.google.protobuf.ByteString;
+import io.quorate.protocol.model.Digests;
+import io.quorate.protocol.model.Federation;
+import io.quorate.protocol.model.Names;
+import io.quorate.protocol.wire.BindDataset;
+import io.quorate.protocol.wire.Parameter;
+import io.quorate.protocol.wire.ShippedFile;
+import io.quorate.protocol.wire.Specification;
+import io.quorate.protocol.wire.SubmitJob;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+
+/** What a client may ask for. A client checks these itself first, to spare a round trip. */
+public final class RequestRules {
+    /** The root of an uploaded dataset is this and its manifest's digest in hex. */
+    public static final String UPLOADS = "uploads/";
+
+    private RequestRules() {}
+
+    /** Why no site would bind this job, whatever its dataset holds. */
+    public static Optional<String> objectionTo(SubmitJob job, Federation federation) {
+        try {
+            check(job, federation);
+            return Optional.empty();
+        } catch (Flaw flaw) {
+            return Optional.of(flaw.getMessage());
+        }
+    }
+
+    /** Whether the path is relative, spelled in one way only, and stays under the folder that it starts from. */
+    public static boolean isSaneRoot(String root) {
+        return ByteString.copyFromUtf8(root).size() <= Limits.MAX_PATH_BYTES
+                && root.chars().noneMatch(each -> Character.isISOControl(each) || each == '\\' || each == ':')
+                && Arrays.stream(root.split("/", -1))
+                        .noneMatch(name -> name.isEmpty() || name.equals(".") || name.equals(".."));
+    }
+
+    static void check(BindDataset dataset) throws Flaw {
+        require(Names.isValid(dataset.getName()), "a dataset's name is %s", Names.RULE);
+        require(isSaneRoot(dataset.getRoot()), "a dataset's root must be a plain path inside the store");
+        require(dataset.getManifestDigest().size() == Digests.BYTES, "the manifest's digest is malformed");
+        require(
+                !(dataset.getRoot() + "/").startsWith(UPLOADS)
+                        || dataset.getRoot().equals(UPLOADS + Digests.hex(dataset.getManifestDigest())),
+                "%s is kept for uploaded datasets, each under its manifest's digest",
+                UPLOADS);
+        require(
+                dataset.getFiles() >= 1 && dataset.getFiles() < Limits.MAX_TASKS,
+                "a dataset has 1 to %s files",
+                Limits.MAX_TASKS - 1);
+        require(dataset.getTotalBytes() >= 0, "the dataset's size is malformed");
+    }
+
+    static void check(SubmitJob job, Federation federation) throws Flaw {
+        require(Names.isValid(job.getId()), "a job's ID is %s", Names.RULE);
+        check(job.getSpecification());
+        List<String> preferred = job.getPreferredSitesList();
+        require(
+                federation.sites().containsAll(preferred),
+                "a preferred site does not exist; the sites are %s",
+                String.join(", ", federation.sites()));
+        require(Set.copyOf(preferred).size() == preferred.size(), "a site is preferred twice");
+        require(
+                job.getReplicas() == 0
+                        || (job.getReplicas() >= federation.witnesses() && job.getReplicas() <= federation.size()),
+                "replicas must be from %s (f+1, the fewest that prove a result) to %s (all sites)",
+                federation.witnesses(),
+                federation.size());
+        require(
+                job.getDeadlineMillis() >= 0 && job.getDeadlineMillis() <= Limits.MAX_DEADLINE_MILLIS,
+                "a deadline is at most a year away");
+    }
+
+    /** The exact number of maps takes the manifest, which the engine has. Its totals give bounds. */
+    static void checkInput(Specification specification, BindDataset dataset) throws Flaw {
+        require(
+                specification.getManifestDigest().equals(dataset.getManifestDigest()),
+                "dataset %s is bound to other files than the job names",
+                dataset.getName());
+        long wholeSplits = dataset.getTotalBytes() / specification.getSplitBytes();
+        require(
+                specification.getMaps() >= Math.max(dataset.getFiles(), wholeSplits)
+                        && specification.getMaps() <= dataset.getFiles() + wholeSplits,
+                "%s maps cannot follow from the dataset's files and the split size",
+                specification.getMaps());
+    }
+
+    private static void check(Specification specification) throws Flaw {
+        require(
+                specification.getSerializedSize() <= Limits.MAX_SPECIFICATION_BYTES,
+                "a job's parameters take at most %s bytes; ship larger things as files",
+                Limits.MAX_SPECIFICATION_BYTES);
+        require(Names.isValid(specification.getDataset()), "a dataset's name is %s", Names.RULE);
+        require(
+                specification.getManifestDigest().size() == Digests.BYTES
+                        && specification.getCodeDigest().size() == Digests.BYTES,
+                "the specification has a malformed digest");
+        require(
+                !specification.getClassName().isEmpty()
+                        && specification.getClassNameBytes().size() <= Limits.MAX_PATH_BYTES,
+                "the job's class has no name, or too long a one");
+        require(
+                ascend(specification.getParametersList().stream()
+                        .map(Parameter::getName)
+                        .toList()),
+                "parameters must have distinct, sorted names that are not empty");
+        require(
+                ascend(specification.getFilesList().stream()
+                        .map(ShippedFile::getName)
+                        .toList()),
+                "shipped files must have distinct, sorted names");
+        for (ShippedFile file : specification.getFilesList()) {
+            require(Names.isValid(file.getName()), "a shipped file's name is %s", Names.RULE);
+            require(file.getDigest().size() == Digests.BYTES, "a shipped file's digest is malformed");
+        }
+        checkTasks(specification);
+    }
+
+    private static void checkTasks(Specification specification) throws Flaw {
+        require(specification.getSplitBytes() > 0, "the split size must be at least one byte");
+        require(specification.getMaps() != 0, "a job has at least one map");
+        require(
+                specification.getPartitionsCount() >= 1 && specification.getPartitionsCount() <= Limits.MAX_ROUNDS,
+                "a job has 1 to %s reduce rounds",
+                Limits.MAX_ROUNDS);
+        long tasks = Integer.toUnsignedLong(specification.getMaps());
+        for (int partitions : specification.getPartitionsList()) {
+            require(
+                    partitions >= 1 && partitions <= Limits.MAX_PARTITIONS,
+                    "a round has 1 to %s partitions",
+                    Limits.MAX_PARTITIONS);
+            tasks += partitions;
+        }
+        require(
+                tasks <= Limits.MAX_TASKS,
+                "a job has at most %s tasks, not %s; use larger splits",
+                Limits.MAX_TASKS,
+                tasks);
+    }
+
+    private static boolean ascend(List<String> names) {
+        return !names.contains("") && Comparators.isInStrictOrder(names, Comparator.naturalOrder());
+    }
+}

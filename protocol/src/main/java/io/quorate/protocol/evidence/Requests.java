@@ -1,0 +1,30 @@
+package io.quorate.protocol.evidence;
+
+import com.google.protobuf.InvalidProtocolBufferException;
+import io.quorate.protocol.wire.BindDataset;
+import io.quorate.protocol.wire.DatasetBinding;
+import io.quorate.protocol.wire.JobBinding;
+import io.quorate.protocol.wire.Request;
+import io.quorate.protocol.wire.Signed;
+import io.quorate.protocol.wire.SubmitJob;
+
+/** Reads the client's request out of a value that was already checked, or decided. */
+public final class Requests {
+    private Requests() {}
+
+    public static SubmitJob submitOf(JobBinding binding) {
+        return read(binding.getRequest()).getSubmitJob();
+    }
+
+    public static BindDataset datasetOf(DatasetBinding binding) {
+        return read(binding.getRequest()).getBindDataset();
+    }
+
+    private static Request read(Signed request) {
+        try {
+            return Request.parseFrom(request.getPayload());
+        } catch (InvalidProtocolBufferException e) {
+            throw new IllegalStateException("a request was used before it was checked", e);
+        }
+    }
+}

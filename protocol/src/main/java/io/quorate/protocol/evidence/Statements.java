@@ -1,0 +1,66 @@
+package io.quorate.protocol.evidence;
+
+import static io.quorate.protocol.evidence.Flaw.require;
+
+import com.google.protobuf.ByteString;
+import io.quorate.protocol.model.Digests;
+import io.quorate.protocol.model.Notary;
+import io.quorate.protocol.model.TaskLayout;
+import io.quorate.protocol.wire.FailureKind;
+import io.quorate.protocol.wire.FailureStatement;
+import io.quorate.protocol.wire.ResultStatement;
+import io.quorate.protocol.wire.Signed;
+import io.quorate.protocol.wire.Specification;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * Opens one site's statement. One malformed statement makes a whole proposal invalid, so whoever
+ * collects statements keeps only those that these methods accept.
+ */
+public final class Statements {
+    private Statements() {}
+
+    /** The statement, if it is a site's, about this job, and names no task or part that the job lacks. */
+    public static Optional<ResultStatement> openResult(
+            Notary notary, Signed signed, String jobId, Specification specification) {
+        TaskLayout layout = new TaskLayout(specification);
+        return notary.openFromSite(signed, ResultStatement.getDefaultInstance())
+                .filter(statement -> statement.getJobId().equals(jobId)
+                        && statement.getJobResultDigest().size() == Digests.BYTES
+                        && fits(statement.getComputed(), layout.reduces())
+                        && fits(statement.getStored(), layout.size(layout.lastRound())));
+    }
+
+    /** The statement, if it is a site's, about a task of this job, of a known kind, and within the limits. */
+    public static Optional<FailureStatement> openFailure(
+            Notary notary, Signed signed, String jobId, Specification specification) {
+        return notary.openFromSite(signed, FailureStatement.getDefaultInstance())
+                .filter(statement -> statement.getJobId().equals(jobId)
+                        && statement.getSpecificationDigest().equals(Digests.of(specification))
+                        && new TaskLayout(specification).contains(statement.getTask())
+                        && statement.getKind() != FailureKind.FAILURE_KIND_NONE
+                        && statement.getKind() != FailureKind.UNRECOGNIZED
+                        && statement.getDigest().size() <= Digests.BYTES
+                        && statement.getInputBytes().size() <= Limits.MAX_FAILURE_TEXT_BYTES
+                        && statement.getDetailBytes().size() <= Limits.MAX_FAILURE_TEXT_BYTES);
+    }
+
+    /** Whether two statements on one job tell of the same failure. Their texts may differ. */
+    public static boolean match(FailureStatement one, FailureStatement other) {
+        return one.getTask() == other.getTask()
+                && one.getKind() == other.getKind()
+                && one.getDigest().equals(other.getDigest());
+    }
+
+    static void requireDistinctSigners(List<Signed> signatures) throws Flaw {
+        require(
+                signatures.stream().map(Signed::getSigner).distinct().count() == signatures.size(),
+                "one site's signature appears twice");
+    }
+
+    private static boolean fits(ByteString set, int bits) {
+        return set.size() <= (bits + 7) / 8 && BitSet.valueOf(set.toByteArray()).length() <= bits;
+    }
+}
