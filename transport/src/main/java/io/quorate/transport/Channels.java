@@ -1,0 +1,26 @@
+package io.quorate.transport;
+
+import io.grpc.ChannelCredentials;
+import io.grpc.ManagedChannel;
+import io.grpc.TlsChannelCredentials;
+import io.grpc.netty.shaded.io.grpc.netty.NettyChannelBuilder;
+import java.util.Set;
+
+/** Connections to a site. Whatever answers at the address must hold that very site's key. */
+public final class Channels {
+    private Channels() {}
+
+    public static ManagedChannel toSite(Identity self, SiteEntry site) {
+        ChannelCredentials credentials = TlsChannelCredentials.newBuilder()
+                .keyManager(Transport.keyManager(self))
+                .trustManager(new PinnedTrust(Set.of(site.member().certificate()), "site " + site.name()))
+                .build();
+        return NettyChannelBuilder.forAddress(
+                        site.address().getHost(), site.address().getPort(), credentials)
+                .flowControlWindow(Transport.WINDOW_BYTES)
+                .maxInboundMessageSize(Transport.MAX_MESSAGE_BYTES)
+                // Callers know what is safe to repeat; gRPC would keep a copy of every stream in case.
+                .disableRetry()
+                .build();
+    }
+}

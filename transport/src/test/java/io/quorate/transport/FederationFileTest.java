@@ -1,0 +1,97 @@
+package io.quorate.transport;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.common.net.HostAndPort;
+import io.quorate.protocol.wire.Part;
+import io.quorate.protocol.wire.Signed;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class FederationFileTest {
+    private static final HostAndPort ADDRESS = HostAndPort.fromString("north.example:7400");
+
+    @TempDir
+    Path folder;
+
+    private Path path;
+    private Identity site;
+    private FederationFile written;
+
+    @BeforeEach
+    void writeFederation() {
+        site = Identity.create(folder.resolve("site"), "north.1");
+        Identity client = Identity.create(folder.resolve("client"), "teller");
+        written = FederationFile.create(0, List.of(new SiteEntry(site.member(), ADDRESS)), List.of(client.member()));
+        path = folder.resolve(FederationFile.NAME);
+        written.write(path);
+    }
+
+    @Test
+    void whatIsReadBackChecksTheSignaturesOfASavedIdentity() {
+        FederationFile read = FederationFile.read(path);
+        Part part = Part.newBuilder().setLengthBytes(7).build();
+        Signed signed =
+                Identity.load(folder.resolve("site")).signer(written.notary()).sign(part);
+
+        assertThat(read.notary().openFromSite(signed, Part.getDefaultInstance()))
+                .contains(part);
+        assertThat(read.sites()).isEqualTo(written.sites());
+        assertThat(read.clients()).isEqualTo(written.clients());
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            faults = 0      | faults = 1              | at least 4 sites
+            faults = 0      | faults = "none"         | faults must be a whole number
+            faults = 0      | ''                      | faults is missing
+            address =       | port = 1\\naddress =    | sites.north.1.port is not a setting
+            :7400           | ''                      | sites.north.1.address is wrong: write host:port
+            signing_key = " | signing_key = "AAAA     | sites.north.1.signing_key is wrong
+            certificate = " | certificate = "AAAA     | sites.north.1.certificate is wrong
+            faults = 0      | faults = = 0            | line 3
+            """)
+    void aMistakeIsRefusedByName(String good, String bad, String message) throws IOException {
+        Files.writeString(path, Files.readString(path).replace(good, bad.replace("\\n", "\n")));
+
+        assertThatThrownBy(() -> FederationFile.read(path))
+                .isInstanceOf(ConfigurationException.class)
+                .hasMessageContaining(path.toString())
+                .hasMessageContaining(message);
+    }
+
+    @Test
+    void onePartyCannotBeListedAsTwoSites() {
+        Member twin =
+                new Member("south", site.member().signingKey(), site.member().certificate());
+        List<SiteEntry> sites = List.of(new SiteEntry(site.member(), ADDRESS), new SiteEntry(twin, ADDRESS));
+
+        assertThatThrownBy(() -> FederationFile.create(0, sites, List.of())).hasMessageContaining("same signing key");
+    }
+
+    @Test
+    void anUnlistedIdentityIsToldSo() {
+        written.requireListed(site);
+        Identity stranger = Identity.create(folder.resolve("stranger"), "teller");
+
+        assertThatThrownBy(() -> written.requireListed(stranger)).hasMessageStartingWith("not authorised");
+    }
+
+    @Test
+    void privateKeysAreForTheirOwnerAndAreNeverReplaced() throws IOException {
+        assertThat(Files.getPosixFilePermissions(folder.resolve("site/identity.toml")))
+                .isEqualTo(PosixFilePermissions.fromString("rw-------"));
+        assertThatThrownBy(() -> Identity.create(folder.resolve("site"), "north.1"))
+                .hasMessageContaining("already holds an identity");
+        assertThat(Identity.load(folder.resolve("site")).member()).isEqualTo(site.member());
+    }
+}
