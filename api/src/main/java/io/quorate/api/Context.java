@@ -1,0 +1,30 @@
+package io.quorate.api;
+
+import java.io.InputStream;
+import java.nio.file.Path;
+
+/** A task's way to the outside. Not thread-safe. */
+public interface Context {
+    /** The most that a key and its value may hold together: a pair has to fit in an array. */
+    int MAX_PAIR_BYTES = 1 << 30;
+
+    /** Copies the pair, so the caller may reuse both. Allocates nothing. */
+    void emit(Bytes key, Bytes value);
+
+    /** Convenient, at the price of a few small objects for each pair. */
+    default <K, V> void emit(Codec<K> keyCodec, K key, Codec<V> valueCodec, V value) {
+        emit(keyCodec.encode(key), valueCodec.encode(value));
+    }
+
+    /** Finds or makes a counter. Keep the result if it is used for every record. */
+    Counter counter(String name);
+
+    /**
+     * Reads a file that was submitted with {@code --file}. If the machine cannot read it, the task is
+     * tried again and the job does not fail.
+     */
+    InputStream openFile(String name);
+
+    /** Where such a file lies, for code that needs a path. It differs between machines: never emit it. */
+    Path pathOfFile(String name);
+}

@@ -1,0 +1,44 @@
+package io.quorate.api;
+
+import java.lang.reflect.InvocationTargetException;
+
+/** Finds a job by its class name, in the same way for the submitter and for every site. */
+public final class Jobs {
+    private Jobs() {}
+
+    /** Runs the job's constructor and its {@link Job#plan}. The loader must share this API with the caller. */
+    public static Plan plan(ClassLoader loader, String className, Parameters parameters) throws InvalidJobException {
+        Job job = instantiate(loader, className);
+        Plan plan;
+        try {
+            plan = job.plan(parameters);
+        } catch (IllegalArgumentException e) {
+            throw new InvalidJobException(className + ": " + e.getMessage(), e);
+        } catch (RuntimeException | LinkageError e) {
+            throw new InvalidJobException(className + " failed to make its plan: " + e, e);
+        }
+        if (plan == null || plan.rounds().isEmpty()) {
+            throw new InvalidJobException(className + " has no reduce round: add one with Plan.reduce");
+        }
+        return plan;
+    }
+
+    private static Job instantiate(ClassLoader loader, String className) throws InvalidJobException {
+        try {
+            Class<?> type = Class.forName(className, false, loader);
+            if (!Job.class.isAssignableFrom(type)) {
+                throw new InvalidJobException(className + " does not implement " + Job.class.getName());
+            }
+            return type.asSubclass(Job.class).getConstructor().newInstance();
+        } catch (ClassNotFoundException e) {
+            throw new InvalidJobException("the jar has no class " + className + "; give its name with its package", e);
+        } catch (InvocationTargetException e) {
+            throw new InvalidJobException("the constructor of " + className + " threw " + e.getCause(), e.getCause());
+        } catch (ReflectiveOperationException e) {
+            throw new InvalidJobException(
+                    className + " must be a public, concrete class with a public constructor without arguments", e);
+        } catch (LinkageError e) {
+            throw new InvalidJobException(className + " cannot be loaded: " + e, e);
+        }
+    }
+}

@@ -1,0 +1,38 @@
+package io.quorate.api;
+
+import java.util.Collections;
+import java.util.Map;
+import java.util.Optional;
+import java.util.SortedMap;
+import java.util.TreeMap;
+
+/** The {@code -D name=value} pairs that the job was submitted with. */
+public final class Parameters {
+    private final SortedMap<String, String> values;
+
+    public Parameters(Map<String, String> values) {
+        this.values = Collections.unmodifiableSortedMap(new TreeMap<>(values));
+    }
+
+    public Optional<String> find(String name) {
+        return Optional.ofNullable(values.get(name));
+    }
+
+    public String require(String name) {
+        return find(name)
+                .orElseThrow(() -> new IllegalArgumentException("the job needs a parameter: add -D " + name + "=..."));
+    }
+
+    public long getLong(String name, long otherwise) {
+        try {
+            return find(name).map(Long::parseLong).orElse(otherwise);
+        } catch (NumberFormatException e) {
+            throw new IllegalArgumentException(
+                    "parameter " + name + " must be a whole number, not '" + values.get(name) + "'", e);
+        }
+    }
+
+    public SortedMap<String, String> asMap() {
+        return values;
+    }
+}

@@ -1,0 +1,10 @@
+package io.quorate.api;
+
+/** Chooses a key's partition. All tasks in a process share one, so it must keep no state. */
+@FunctionalInterface
+public interface Partitioner {
+    Partitioner HASH = (key, partitions) -> (int) (((key.hash() >>> 32) * partitions) >>> 32);
+
+    /** Returns a number from 0 to {@code partitions - 1}. */
+    int partition(Bytes key, int partitions);
+}

@@ -1,0 +1,62 @@
+package io.quorate.api;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Supplier;
+
+/**
+ * What a job consists of. Immutable; start with {@link #map}.
+ *
+ * @param mapper makes a mapper for each task
+ * @param longestLineBytes longer lines, LF excluded, go to {@link Mapper#skipLongLine}
+ * @param format how the last round's pairs become the bytes of a part
+ */
+public record Plan(Supplier<? extends Mapper> mapper, int longestLineBytes, List<Round> rounds, Format format) {
+    /** Far beyond ordinary text, yet small enough for every core of a machine to hold a few copies. */
+    public static final int DEFAULT_LONGEST_LINE_BYTES = 16 << 20;
+
+    /** A line has to fit in an array, with room for what is read after it. */
+    public static final int MAX_LINE_BYTES = 1 << 30;
+
+    public Plan {
+        requireNonNull(mapper, "mapper");
+        requireNonNull(format, "format");
+        rounds = List.copyOf(rounds);
+        if (longestLineBytes < 1 || longestLineBytes > MAX_LINE_BYTES) {
+            throw new IllegalArgumentException(
+                    "the longest line must be 1 to " + MAX_LINE_BYTES + " bytes, not " + longestLineBytes);
+        }
+        if (rounds.stream().skip(1).anyMatch(Round::sorted)) {
+            throw new IllegalArgumentException(
+                    "only the first round can be sorted by sampling; give later ones a partitioner, or one partition");
+        }
+    }
+
+    public static Plan map(Supplier<? extends Mapper> mapper) {
+        return new Plan(mapper, DEFAULT_LONGEST_LINE_BYTES, List.of(), Format.KEY_TAB_VALUE);
+    }
+
+    public Plan longestLine(int bytes) {
+        return new Plan(mapper, bytes, rounds, format);
+    }
+
+    /** Adds a round, which reads what the map or the round before it emits. */
+    public Plan reduce(Round round) {
+        List<Round> longer = new ArrayList<>(rounds);
+        longer.add(round);
+        return new Plan(mapper, longestLineBytes, longer, format);
+    }
+
+    public Plan writtenAs(Format newFormat) {
+        return new Plan(mapper, longestLineBytes, rounds, newFormat);
+    }
+
+    /** The number of partitions in each round, given the number that the submitter asked for. */
+    public List<Integer> partitions(int requested) {
+        return rounds.stream()
+                .map(round -> round.fixedPartitions().orElse(requested))
+                .toList();
+    }
+}

@@ -1,0 +1,17 @@
+package io.quorate.kernel;
+
+import java.io.IOException;
+
+/** The job's input files, in the manifest's order. One task uses it at a time. */
+public interface Dataset {
+    int files();
+
+    long lengthBytes(int file);
+
+    /**
+     * Reads exactly these bytes, which lie within the file, checked against the manifest. The kernel
+     * asks for whole chunks of 64 KiB, but for a file's last. What this throws comes out of the task
+     * as the same object.
+     */
+    void read(int file, long positionBytes, byte[] target, int offset, int length) throws IOException;
+}

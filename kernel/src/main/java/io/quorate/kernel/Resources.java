@@ -1,0 +1,19 @@
+package io.quorate.kernel;
+
+import java.nio.file.Path;
+
+/**
+ * What a machine gives one task. None of it changes the task's digest.
+ *
+ * @param memoryBytes for sorting and merging. A few mebibytes of fixed buffers, and a few copies of the
+ *     longest line or record, come on top
+ * @param scratch an existing directory for spills, which tasks may share
+ * @param compress whether pieces and spills are compressed with LZ4
+ */
+public record Resources(long memoryBytes, Path scratch, boolean compress, Tamper tamper) {
+    public Resources {
+        if (memoryBytes < 1) {
+            throw new IllegalArgumentException("a task needs some memory, not " + memoryBytes + " bytes");
+        }
+    }
+}
