@@ -1,0 +1,74 @@
+package io.quorate.generator;
+
+import java.io.IOException;
+import java.io.OutputStream;
+import java.util.Locale;
+
+/** One file of a {@link Night}: a stretch of one bank's reports. It can be written without the others. */
+public final class NightFile {
+    /** On a dirty night, one slot in this many is followed by a rejected line. */
+    static final int SLOTS_PER_REJECTED_LINE = 20;
+
+    /** On a storm night, the other lines weigh this many times as much as the repeated one's copies. */
+    static final int OTHER_BYTES_PER_STORM_BYTE = 4;
+
+    private final Night night;
+    private final int bank;
+    private final int sequence;
+    private final long firstPosition;
+    private final long endPosition;
+    private final long slotsOfEarlierBanks;
+
+    NightFile(Night night, int bank, int sequence, long firstPosition, long endPosition, long slotsOfEarlierBanks) {
+        this.night = night;
+        this.bank = bank;
+        this.sequence = sequence;
+        this.firstPosition = firstPosition;
+        this.endPosition = endPosition;
+        this.slotsOfEarlierBanks = slotsOfEarlierBanks;
+    }
+
+    /** Such as {@code BK07NL2A-00003.csv}. */
+    public String name() {
+        return String.format(Locale.ROOT, "%s-%05d.csv", Market.bankCode(bank), sequence);
+    }
+
+    /** Writes the file in large pieces, leaves {@code out} open, and returns the number of bytes. */
+    public long writeTo(OutputStream out) throws IOException {
+        LineBuffer buffer = new LineBuffer();
+        Ledger ledger = night.ledger(bank);
+        Payment repeated = night.firstPayment();
+        String stormLine = buffer.spell(repeated, repeated.debtor(), Report.FAITHFUL);
+        long stormBytes = 0;
+        for (long position = firstPosition; position < endPosition; position++) {
+            buffer.drainIfFull(out);
+            if (night.kind() == NightKind.STORM
+                    && stormBytes * OTHER_BYTES_PER_STORM_BYTE <= buffer.totalBytes() - stormBytes) {
+                buffer.addLine(stormLine);
+                stormBytes += stormLine.length() + 1;
+            }
+            addSlot(buffer, ledger.at(position), slotsOfEarlierBanks + position);
+        }
+        if (night.kind() == NightKind.DIRTY && (bank + sequence) % 2 == 1) {
+            buffer.dropFinalLineFeed();
+        }
+        buffer.drain(out);
+        return buffer.totalBytes();
+    }
+
+    private void addSlot(LineBuffer buffer, Ledger.Slot slot, long positionInNight) {
+        NettingSet set = slot.set();
+        Payment payment = night.payment(set, set.paymentIn(slot.number()));
+        Report report = payment.fate().report(payment.debtor() == bank, set.isSecondSlot(slot.number()));
+        if (night.kind() == NightKind.DIRTY && positionInNight % SLOTS_PER_REJECTED_LINE == 0) {
+            long ordinal = positionInNight / SLOTS_PER_REJECTED_LINE;
+            if (report != Report.NOTHING) {
+                buffer.addLine(Dirt.odd(buffer.spell(payment, bank, report), ordinal));
+            }
+            // A cancellation, so that accepting it would spoil a set's totals as well as the count.
+            buffer.addLine(Dirt.broken(buffer.spell(payment, bank, Report.CANCELLATION), ordinal));
+        } else if (report != Report.NOTHING) {
+            buffer.addReport(payment, bank, report);
+        }
+    }
+}
