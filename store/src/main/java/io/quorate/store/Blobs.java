@@ -1,0 +1,81 @@
+package io.quorate.store;
+
+import com.google.protobuf.ByteString;
+import io.quorate.protocol.model.Digests;
+import io.quorate.protocol.model.Hasher;
+import io.quorate.protocol.wire.Manifest;
+import java.io.IOException;
+import java.io.InputStream;
+import java.security.MessageDigest;
+
+/** Jars, shipped files and manifests, each under its SHA-256 and verified on every read. */
+public final class Blobs {
+    private final Volume volume;
+
+    Blobs(Volume volume) {
+        this.volume = volume;
+    }
+
+    /** Reads the whole blob to find out. */
+    public boolean isIntact(ByteString digest) throws IOException {
+        return VerifiedStream.isIntact(volume, StorePaths.blob(digest), digest);
+    }
+
+    /** Trust nothing that was read until the stream has ended: a damaged blob throws in place of its end. */
+    public InputStream open(ByteString digest) throws IOException {
+        return new VerifiedStream(volume, StorePaths.blob(digest), digest);
+    }
+
+    public ByteString read(ByteString digest) throws IOException {
+        try (InputStream in = open(digest)) {
+            return ByteString.readFrom(in);
+        }
+    }
+
+    public Manifest readManifest(ByteString digest) throws IOException {
+        return Manifest.parseFrom(read(digest));
+    }
+
+    /** Returns the blob's digest, once it is synced. */
+    public ByteString put(ByteString bytes) throws IOException {
+        ByteString digest = Digests.sha256(bytes);
+        try (Upload upload = upload(digest)) {
+            bytes.writeTo(upload);
+            upload.finish();
+        }
+        return digest;
+    }
+
+    public Upload upload(ByteString digest) throws IOException {
+        String path = StorePaths.blob(digest);
+        MessageDigest sha256 = Hasher.newSha256();
+        Draft draft = new Draft(volume, path);
+        return new Upload() {
+            @Override
+            public void write(byte[] bytes, int offset, int length) throws IOException {
+                sha256.update(bytes, offset, length);
+                draft.write(bytes, offset, length);
+            }
+
+            @Override
+            public void finish() throws IOException {
+                if (!digest.equals(ByteString.copyFrom(sha256.digest()))) {
+                    throw new WrongBytesException("the bytes sent for " + path + " have another digest");
+                }
+                // Not every file system replaces a file in one step, so a good copy is left alone.
+                if (isIntact(digest)) {
+                    try (Volume.Source existing = volume.open(path)) {
+                        existing.sync();
+                    }
+                } else {
+                    draft.name(path);
+                }
+            }
+
+            @Override
+            public void close() throws IOException {
+                draft.close();
+            }
+        };
+    }
+}

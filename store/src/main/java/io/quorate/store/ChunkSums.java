@@ -1,0 +1,111 @@
+package io.quorate.store;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import com.google.protobuf.ByteString;
+import io.quorate.protocol.model.Digests;
+import io.quorate.protocol.model.Hasher;
+import io.quorate.protocol.model.Manifests;
+import java.io.Serializable;
+import java.nio.ByteBuffer;
+import java.security.MessageDigest;
+import java.util.Arrays;
+import java.util.zip.CRC32C;
+
+/** The SHA-256 and CRC32C of some consecutive chunks of a file: 36 bytes for each 64 KiB. */
+public final class ChunkSums implements Serializable {
+    private static final long serialVersionUID = 1;
+
+    // Big-endian: | SHA-256 (32) | CRC32C (4) |
+    static final int BYTES = Digests.BYTES + Integer.BYTES;
+
+    /** Stands for a CRC that is not known. The one chunk in four billion that has it is checked by SHA-256. */
+    private static final int NO_CRC = 0;
+
+    private byte[] sums = new byte[BYTES];
+    private int size;
+
+    ChunkSums() {}
+
+    /** From digests alone, 32 bytes for each chunk. */
+    static ChunkSums ofDigests(ByteString joined) {
+        checkArgument(joined.size() % Digests.BYTES == 0, "%s bytes are not whole digests", joined.size());
+        ChunkSums all = new ChunkSums();
+        byte[] sum = new byte[BYTES];
+        for (int at = 0; at < joined.size(); at += Digests.BYTES) {
+            joined.substring(at, at + Digests.BYTES).copyTo(sum, 0);
+            all.addSum(sum, 0);
+        }
+        return all;
+    }
+
+    static long chunksIn(long lengthBytes) {
+        return (lengthBytes + Manifests.CHUNK_BYTES - 1) / Manifests.CHUNK_BYTES;
+    }
+
+    static int crc(byte[] bytes, int offset, int length) {
+        CRC32C crc = new CRC32C();
+        crc.update(bytes, offset, length);
+        return (int) crc.getValue();
+    }
+
+    /** The CRC answers for nearly every chunk; SHA-256 has the last word when it does not match. */
+    static boolean matches(byte[] sum, int sumOffset, byte[] chunk, int offset, int length) {
+        int crc = ByteBuffer.wrap(sum).getInt(sumOffset + Digests.BYTES);
+        return (crc != NO_CRC && crc == crc(chunk, offset, length))
+                || matchesDigest(sum, sumOffset, chunk, offset, length);
+    }
+
+    static boolean matchesDigest(byte[] sum, int sumOffset, byte[] chunk, int offset, int length) {
+        MessageDigest sha256 = Hasher.newSha256();
+        sha256.update(chunk, offset, length);
+        return Arrays.equals(sha256.digest(), 0, Digests.BYTES, sum, sumOffset, sumOffset + Digests.BYTES);
+    }
+
+    int size() {
+        return size;
+    }
+
+    /** The CRC comes first: a bit that flips between the two then spoils the digest, where it is noticed. */
+    void addChunk(byte[] chunk, int offset, int length) {
+        int crc = crc(chunk, offset, length);
+        MessageDigest sha256 = Hasher.newSha256();
+        sha256.update(chunk, offset, length);
+        addSum(ByteBuffer.allocate(BYTES).put(sha256.digest()).putInt(crc).array(), 0);
+    }
+
+    void addSum(byte[] sum, int offset) {
+        int end = Math.multiplyExact(size + 1, BYTES);
+        if (end > sums.length) {
+            sums = Arrays.copyOf(sums, Math.max(end, end + end / 2));
+        }
+        System.arraycopy(sum, offset, sums, size++ * BYTES, BYTES);
+    }
+
+    void addAll(ChunkSums next) {
+        for (int chunk = 0; chunk < next.size; chunk++) {
+            addSum(next.sums, chunk * BYTES);
+        }
+    }
+
+    void copySum(int chunk, byte[] target) {
+        System.arraycopy(sums, chunk * BYTES, target, 0, BYTES);
+    }
+
+    ByteString joinedDigests() {
+        ByteString.Output joined = ByteString.newOutput();
+        for (int chunk = 0; chunk < size; chunk++) {
+            joined.write(sums, chunk * BYTES, Digests.BYTES);
+        }
+        return joined.toByteString();
+    }
+
+    /** The digest of a file that has exactly these chunks. */
+    ByteString fileDigest() {
+        MessageDigest sha256 = Hasher.newSha256();
+        for (int chunk = 0; chunk < size; chunk++) {
+            sha256.update(sums, chunk * BYTES, Digests.BYTES);
+        }
+        return ByteString.copyFrom(sha256.digest());
+    }
+}

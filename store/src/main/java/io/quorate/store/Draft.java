@@ -1,0 +1,83 @@
+package io.quorate.store;
+
+import static com.google.common.base.Preconditions.checkState;
+
+import java.io.BufferedOutputStream;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.util.UUID;
+
+/**
+ * A file that is being written, under a name that no reader looks for. It gets its real name only
+ * once it is whole and synced, so a crash or a failed check never harms a good copy.
+ */
+final class Draft implements AutoCloseable {
+    private static final int BUFFER_BYTES = 64 * 1024;
+
+    private final Volume volume;
+    private final String destination;
+    private final String nonce = UUID.randomUUID().toString().replace("-", "");
+    private final Volume.Sink sink;
+    private final OutputStream buffered;
+    private boolean open = true;
+    private boolean named;
+
+    Draft(Volume volume, String destination) throws IOException {
+        beforeWrite(destination);
+        this.destination = destination;
+        this.volume = volume;
+        this.sink = volume.create(path());
+        this.buffered = new BufferedOutputStream(sink, BUFFER_BYTES);
+    }
+
+    static void write(Volume volume, String path, byte[] bytes) throws IOException {
+        try (Draft draft = new Draft(volume, path)) {
+            draft.write(bytes, 0, bytes.length);
+            draft.name(path);
+        }
+    }
+
+    String nonce() {
+        return nonce;
+    }
+
+    void write(byte[] bytes, int offset, int length) throws IOException {
+        buffered.write(bytes, offset, length);
+    }
+
+    void name(String path) throws IOException {
+        checkState(open, "the draft of %s is closed", path);
+        beforeWrite(destination);
+        buffered.flush();
+        sink.sync();
+        open = false;
+        sink.close();
+        volume.move(path(), path);
+        named = true;
+    }
+
+    /** Discards the draft unless it was named. */
+    @Override
+    public void close() throws IOException {
+        try {
+            if (open) {
+                open = false;
+                sink.close();
+            }
+        } finally {
+            if (!named) {
+                volume.delete(path());
+            }
+        }
+    }
+
+    private static void beforeWrite(String destination) throws IOException {
+        for (StoreHook hook : StoreHook.INSTALLED) {
+            hook.beforeWrite(destination);
+        }
+    }
+
+    private String path() {
+        return StorePaths.DRAFTS + "/" + nonce;
+    }
+}

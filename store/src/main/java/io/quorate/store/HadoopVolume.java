@@ -1,0 +1,192 @@
+package io.quorate.store;
+
+import java.io.EOFException;
+import java.io.FileNotFoundException;
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.URI;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.apache.hadoop.conf.Configuration;
+import org.apache.hadoop.fs.BlockLocation;
+import org.apache.hadoop.fs.ChecksumException;
+import org.apache.hadoop.fs.FSDataInputStream;
+import org.apache.hadoop.fs.FSDataOutputStream;
+import org.apache.hadoop.fs.FileStatus;
+import org.apache.hadoop.fs.FileSystem;
+import org.apache.hadoop.fs.Path;
+import org.apache.hadoop.fs.StreamCapabilities;
+import org.apache.hadoop.hdfs.BlockMissingException;
+import org.apache.hadoop.hdfs.DistributedFileSystem;
+
+/** A store on HDFS, an object store, or anything else that Hadoop can open. */
+final class HadoopVolume implements Volume {
+    // As many as HDFS keeps replicas by default; more would only blur the scheduler's preference.
+    private static final int MAX_HOSTS = 3;
+
+    private final FileSystem fileSystem;
+    private final URI base;
+
+    HadoopVolume(URI base, Map<String, String> settings) throws IOException {
+        Configuration configuration = new Configuration();
+        settings.forEach(configuration::set);
+        // An instance of its own: Hadoop's shared ones are closed by whoever closes first.
+        this.fileSystem = FileSystem.newInstance(base, configuration);
+        this.base = base;
+    }
+
+    /** Built from its parts, because {@code new Path(parent, child)} takes a colon in a name for a scheme. */
+    private Path resolve(String path) {
+        return new Path(base.getScheme(), base.getAuthority(), base.getPath() + "/" + path);
+    }
+
+    @Override
+    public Source open(String path) throws IOException {
+        return new HadoopSource(fileSystem.open(resolve(path)));
+    }
+
+    @Override
+    public Sink create(String path) throws IOException {
+        Path file = resolve(path);
+        // hsync() covers only the block that is being written; SYNC_BLOCK covers those before it.
+        if (fileSystem instanceof DistributedFileSystem hdfs) {
+            return new HadoopSink(hdfs.createFile(file)
+                    .recursive()
+                    .overwrite(true)
+                    .syncBlock()
+                    .build());
+        }
+        return new HadoopSink(fileSystem.create(file, true));
+    }
+
+    @Override
+    public void move(String from, String to) throws IOException {
+        Path target = resolve(to);
+        fileSystem.mkdirs(target.getParent());
+        if (rename(resolve(from), target) || (fileSystem.delete(target, false) && rename(resolve(from), target))) {
+            return;
+        }
+        try (InputStream in = fileSystem.open(resolve(from));
+                Sink out = create(to)) {
+            in.transferTo(out);
+            out.sync();
+        }
+        delete(from);
+    }
+
+    private boolean rename(Path from, Path to) {
+        try {
+            return fileSystem.rename(from, to);
+        } catch (IOException | UnsupportedOperationException refused) {
+            // Renaming only saves a copy. If the file system is down, the copy will say so.
+            return false;
+        }
+    }
+
+    @Override
+    public List<StoredFile> list(String folder) throws IOException {
+        List<StoredFile> found = new ArrayList<>();
+        try {
+            if (fileSystem.getFileStatus(resolve(folder)).isDirectory()) {
+                list(resolve(folder), "", found);
+            }
+            return found;
+        } catch (FileNotFoundException noFolder) {
+            return found;
+        }
+    }
+
+    private void list(Path folder, String prefix, List<StoredFile> found) throws IOException {
+        for (FileStatus status : fileSystem.listStatus(folder)) {
+            String path = prefix + status.getPath().getName();
+            if (status.isDirectory()) {
+                list(status.getPath(), path + "/", found);
+            } else {
+                found.add(new StoredFile(path, status.getLen(), status.getModificationTime()));
+            }
+        }
+    }
+
+    @Override
+    public void delete(String path) throws IOException {
+        fileSystem.delete(resolve(path), true);
+    }
+
+    @Override
+    public List<String> hosts(String path, long offsetBytes, long lengthBytes) throws IOException {
+        Map<String, Long> bytesAt = new TreeMap<>();
+        for (BlockLocation block : fileSystem.getFileBlockLocations(resolve(path), offsetBytes, lengthBytes)) {
+            long shared = Math.min(block.getOffset() + block.getLength(), offsetBytes + lengthBytes)
+                    - Math.max(block.getOffset(), offsetBytes);
+            for (String host : block.getHosts()) {
+                bytesAt.merge(host, shared, Long::sum);
+            }
+        }
+        return bytesAt.entrySet().stream()
+                .sorted(Map.Entry.<String, Long>comparingByValue().reversed())
+                .limit(MAX_HOSTS)
+                .map(Map.Entry::getKey)
+                .toList();
+    }
+
+    @Override
+    public void close() throws IOException {
+        fileSystem.close();
+    }
+
+    private record HadoopSource(FSDataInputStream in) implements Source {
+        /** Seeks and streams, because each of HDFS's positioned reads is a new request to a datanode. */
+        @Override
+        public int read(long position, byte[] buffer, int offset, int length) throws IOException {
+            try {
+                if (in.getPos() != position) {
+                    in.seek(position);
+                }
+            } catch (EOFException pastTheEnd) {
+                return 0;
+            }
+            try {
+                return in.readNBytes(buffer, offset, length);
+            } catch (ChecksumException | BlockMissingException mediumFailed) {
+                throw new UnreadableException(mediumFailed);
+            }
+        }
+
+        /** Hadoop offers no way; a file that its writer closed is as durable as the file system makes it. */
+        @Override
+        public void sync() {}
+
+        @Override
+        public void close() throws IOException {
+            in.close();
+        }
+    }
+
+    private static final class HadoopSink extends Sink {
+        private final FSDataOutputStream out;
+
+        HadoopSink(FSDataOutputStream out) {
+            this.out = out;
+        }
+
+        @Override
+        public void write(byte[] bytes, int offset, int length) throws IOException {
+            out.write(bytes, offset, length);
+        }
+
+        /** Object stores have no sync: there, closing is what makes a file durable. */
+        @Override
+        void sync() throws IOException {
+            if (out.hasCapability(StreamCapabilities.HSYNC)) {
+                out.hsync();
+            }
+        }
+
+        @Override
+        public void close() throws IOException {
+            out.close();
+        }
+    }
+}

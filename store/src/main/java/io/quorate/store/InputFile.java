@@ -1,0 +1,251 @@
+package io.quorate.store;
+
+import static io.quorate.protocol.model.Manifests.CHUNK_BYTES;
+
+import com.google.common.util.concurrent.Striped;
+import com.google.protobuf.ByteString;
+import io.quorate.protocol.model.Digests;
+import io.quorate.protocol.wire.ManifestFile;
+import java.io.Closeable;
+import java.io.FileNotFoundException;
+import java.io.IOException;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.locks.Lock;
+
+/**
+ * One of a dataset's files, as its manifest describes it: every byte is checked before it is handed
+ * out, bytes past the manifest's length do not exist, and a chunk that was repaired is read from
+ * its repair. Not thread-safe.
+ */
+public final class InputFile implements Closeable {
+    // So that the many splits of one file rebuild its index once, not once each.
+    private static final Striped<Lock> REBUILDING = Striped.lock(64);
+
+    private final Volume volume;
+    private final String path;
+    private final ManifestFile file;
+    private final byte[] sum = new byte[ChunkSums.BYTES];
+    private final byte[] held;
+    private long heldChunk = Long.MIN_VALUE;
+    private final Optional<ChunkIndex> index;
+    private Optional<ChunkSums> rebuilt = Optional.empty();
+    private final Optional<Volume.Source> source;
+
+    InputFile(Volume volume, String root, ManifestFile file) throws IOException {
+        this.volume = volume;
+        this.path = StorePaths.input(root, file.getPath());
+        this.file = file;
+        this.held = new byte[(int) Math.min(CHUNK_BYTES, file.getLengthBytes())];
+        this.index = chunks() > 1 ? Optional.of(new ChunkIndex(volume, file.getDigest())) : Optional.empty();
+        this.source = openIfPresent(path);
+    }
+
+    public long lengthBytes() {
+        return file.getLengthBytes();
+    }
+
+    public long chunks() {
+        return ChunkSums.chunksIn(file.getLengthBytes());
+    }
+
+    /**
+     * Fills the buffer unless the file ends first. Whole chunks go straight into it and are checked
+     * there, so large reads are the cheapest.
+     *
+     * @return the number of bytes read, or -1 at the end of the file
+     * @throws DamagedInputException if a chunk does not match the manifest
+     */
+    public int read(long position, byte[] buffer, int offset, int length) throws IOException {
+        Objects.checkFromIndexSize(offset, length, buffer.length);
+        if (position >= lengthBytes()) {
+            return -1;
+        }
+        int wanted = (int) Math.min(length, lengthBytes() - position);
+        for (int done = 0; done < wanted; ) {
+            long chunk = (position + done) / CHUNK_BYTES;
+            int skipped = (int) ((position + done) % CHUNK_BYTES);
+            int step = Math.min(lengthOf(chunk) - skipped, wanted - done);
+            if (step == lengthOf(chunk)) {
+                readChunk(chunk, buffer, offset + done);
+            } else {
+                hold(chunk);
+                System.arraycopy(held, skipped, buffer, offset + done, step);
+            }
+            done += step;
+        }
+        return wanted;
+    }
+
+    /** Whether {@link #read} would succeed on this chunk. Ask {@link #chunkDigests} first. */
+    public boolean isIntact(long chunk) throws IOException {
+        try {
+            hold(chunk);
+            return true;
+        } catch (DamagedInputException damaged) {
+            return false;
+        }
+    }
+
+    /**
+     * The SHA-256s of all the chunks, joined, and checked against the file's digest. Empty if both
+     * the file and its index are damaged, so that this site cannot tell which chunks are good.
+     */
+    public Optional<ByteString> chunkDigests() throws IOException {
+        return recoverSums().map(ChunkSums::joinedDigests);
+    }
+
+    /**
+     * Saves a chunk that came from elsewhere, beside the file: that may be another's hard link, or
+     * on a file system that cannot overwrite.
+     *
+     * @throws WrongBytesException if its SHA-256 is not the chunk's
+     */
+    public void repair(long chunk, ByteString bytes) throws IOException {
+        Objects.checkIndex(chunk, chunks());
+        byte[] data = bytes.toByteArray();
+        if (index.isPresent()) {
+            loadSum(chunk);
+        }
+        if (data.length != lengthOf(chunk) || !matchesDigest(data, 0, data.length)) {
+            throw new WrongBytesException("the bytes sent for chunk " + chunk + " of " + path + " have another digest");
+        }
+        Draft.write(volume, StorePaths.repair(file.getDigest(), chunk), data);
+    }
+
+    private int lengthOf(long chunk) {
+        return (int) Math.min(CHUNK_BYTES, lengthBytes() - chunk * CHUNK_BYTES);
+    }
+
+    private void hold(long chunk) throws IOException {
+        if (heldChunk != chunk) {
+            heldChunk = Long.MIN_VALUE;
+            readChunk(chunk, held, 0);
+            heldChunk = chunk;
+        }
+    }
+
+    private void readChunk(long chunk, byte[] buffer, int offset) throws IOException {
+        if (index.isPresent()) {
+            loadSum(chunk);
+        }
+        int length = lengthOf(chunk);
+        boolean whole = readFully(source, chunk * CHUNK_BYTES, buffer, offset, length);
+        if (whole
+                && (index.isPresent()
+                        ? ChunkSums.matches(sum, 0, buffer, offset, length)
+                        : matchesDigest(buffer, offset, length))) {
+            return;
+        }
+        if (!readRepair(chunk, buffer, offset) || !matchesDigest(buffer, offset, length)) {
+            throw new DamagedInputException(
+                    path,
+                    chunk,
+                    source.isEmpty() ? "is missing" : whole ? "was changed" : "is cut short or unreadable");
+        }
+    }
+
+    private boolean matchesDigest(byte[] buffer, int offset, int length) {
+        return index.isPresent()
+                ? ChunkSums.matchesDigest(sum, 0, buffer, offset, length)
+                : Digests.sha256(Digests.sha256(ByteString.copyFrom(buffer, offset, length)))
+                        .equals(file.getDigest());
+    }
+
+    private void loadSum(long chunk) throws IOException {
+        if (rebuilt.isEmpty() && index.orElseThrow().read(chunk, sum)) {
+            return;
+        }
+        recoverSums()
+                .orElseThrow(() -> new DamagedInputException(path, chunk, "is damaged, and so is its index"))
+                .copySum(Math.toIntExact(chunk), sum);
+    }
+
+    /** Takes what is sound in the index, and hashes the other chunks. Failing that, believes the file alone. */
+    private Optional<ChunkSums> recoverSums() throws IOException {
+        if (rebuilt.isPresent()) {
+            return rebuilt;
+        }
+        Lock lock = REBUILDING.get(file.getDigest());
+        lock.lock();
+        try {
+            index.ifPresent(ChunkIndex::forgetPage);
+            rebuilt = gatherSums(index);
+            if (rebuilt.isEmpty() && index.isPresent() && index.get().read(0, sum)) {
+                rebuilt = gatherSums(Optional.empty());
+            }
+            return rebuilt;
+        } finally {
+            lock.unlock();
+        }
+    }
+
+    private Optional<ChunkSums> gatherSums(Optional<ChunkIndex> believed) throws IOException {
+        ChunkSums sums = new ChunkSums();
+        byte[] buffer = new byte[held.length];
+        boolean hashed = false;
+        // A repair was verified when it was saved, so it is the better guess at a chunk.
+        boolean repaired = !volume.list(StorePaths.repairs(file.getDigest())).isEmpty();
+        for (long chunk = 0; chunk < chunks(); chunk++) {
+            if (believed.isPresent() && believed.get().read(chunk, sum)) {
+                sums.addSum(sum, 0);
+            } else if ((repaired && readRepair(chunk, buffer, 0))
+                    || readFully(source, chunk * CHUNK_BYTES, buffer, 0, lengthOf(chunk))) {
+                sums.addChunk(buffer, 0, lengthOf(chunk));
+                hashed = true;
+            } else {
+                return Optional.empty();
+            }
+        }
+        if (!sums.fileDigest().equals(file.getDigest())) {
+            return Optional.empty();
+        }
+        if (hashed) {
+            saveIndexIfPossible(sums);
+        }
+        return Optional.of(sums);
+    }
+
+    private void saveIndexIfPossible(ChunkSums sums) {
+        try {
+            ChunkIndex.write(volume, sums);
+        } catch (IOException cannotWrite) {
+            // A full disk must not stop a read. The next reader will hash the file again.
+        }
+    }
+
+    private boolean readRepair(long chunk, byte[] buffer, int offset) throws IOException {
+        Optional<Volume.Source> repair = openIfPresent(StorePaths.repair(file.getDigest(), chunk));
+        try {
+            return readFully(repair, 0, buffer, offset, lengthOf(chunk));
+        } finally {
+            if (repair.isPresent()) {
+                repair.get().close();
+            }
+        }
+    }
+
+    private Optional<Volume.Source> openIfPresent(String name) throws IOException {
+        try {
+            return Optional.of(volume.open(name));
+        } catch (FileNotFoundException missing) {
+            return Optional.empty();
+        }
+    }
+
+    private static boolean readFully(Optional<Volume.Source> from, long position, byte[] buffer, int offset, int length)
+            throws IOException {
+        try {
+            return from.isPresent() && from.get().read(position, buffer, offset, length) == length;
+        } catch (Volume.UnreadableException badMedium) {
+            return false;
+        }
+    }
+
+    @Override
+    public void close() throws IOException {
+        if (source.isPresent()) {
+            source.get().close();
+        }
+    }
+}

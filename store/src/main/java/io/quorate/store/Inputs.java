@@ -1,0 +1,179 @@
+package io.quorate.store;
+
+import static com.google.common.base.Preconditions.checkArgument;
+import static io.quorate.protocol.model.Manifests.CHUNK_BYTES;
+
+import com.google.protobuf.ByteString;
+import io.quorate.protocol.model.Digests;
+import io.quorate.protocol.wire.ManifestFile;
+import java.io.FileNotFoundException;
+import java.io.IOException;
+import java.util.Comparator;
+import java.util.List;
+
+/** Datasets' files: taking them in, hashing them, and reading them checked. A root is a folder of the store. */
+public final class Inputs {
+    private final Volume volume;
+
+    Inputs(Volume volume) {
+        this.volume = volume;
+    }
+
+    /** Every file under the root, at any depth, in order of path. Empty if there is no such folder. */
+    public List<StoredFile> list(String root) throws IOException {
+        return volume.list(StorePaths.checkRoot(root)).stream()
+                .sorted(Comparator.comparing(StoredFile::path))
+                .toList();
+    }
+
+    /** A missing file opens too, and fails when it is read. */
+    public InputFile open(String root, ManifestFile file) throws IOException {
+        return new InputFile(volume, root, file);
+    }
+
+    /** The machines whose disks hold most of this range, best first. Empty if that makes no difference. */
+    public List<String> hosts(String root, String path, long offsetBytes, long lengthBytes) throws IOException {
+        try {
+            return volume.hosts(StorePaths.input(root, path), offsetBytes, lengthBytes);
+        } catch (FileNotFoundException missing) {
+            return List.of();
+        }
+    }
+
+    /** Hashes a range that starts at a multiple of the chunk size, and ends at one or at the end of the file. */
+    public ChunkSums hash(String root, String path, long offsetBytes, long lengthBytes) throws IOException {
+        checkArgument(offsetBytes % CHUNK_BYTES == 0, "a range cannot start inside a chunk, at %s", offsetBytes);
+        ChunkSums sums = new ChunkSums();
+        byte[] chunk = new byte[(int) Math.min(CHUNK_BYTES, lengthBytes)];
+        try (Volume.Source source = volume.open(StorePaths.input(root, path))) {
+            if (offsetBytes == 0) {
+                // The site is about to promise that it holds this file, and whoever delivered it may not have synced.
+                source.sync();
+            }
+            for (long done = 0; done < lengthBytes; done += CHUNK_BYTES) {
+                int length = (int) Math.min(CHUNK_BYTES, lengthBytes - done);
+                if (source.read(offsetBytes + done, chunk, 0, length) != length) {
+                    throw new IOException(path + " shrank while it was hashed; try again when its delivery is over");
+                }
+                sums.addChunk(chunk, 0, length);
+            }
+        }
+        return sums;
+    }
+
+    /** Stores the index of a file whose ranges were hashed, in order, and returns the file's line in a manifest. */
+    public ManifestFile index(String path, long lengthBytes, List<ChunkSums> ranges) throws IOException {
+        ChunkSums sums = new ChunkSums();
+        ranges.forEach(sums::addAll);
+        checkArgument(
+                sums.size() == ChunkSums.chunksIn(lengthBytes),
+                "%s chunks cannot make the %s bytes of %s",
+                sums.size(),
+                lengthBytes,
+                path);
+        ChunkIndex.write(volume, sums);
+        return ManifestFile.newBuilder()
+                .setPath(path)
+                .setLengthBytes(lengthBytes)
+                .setDigest(sums.fileDigest())
+                .build();
+    }
+
+    /**
+     * Stores an index from a peer's {@link InputFile#chunkDigests}. It has no CRCs, because the
+     * manifest cannot vouch for a peer's; the file is checked by SHA-256 until it is hashed again.
+     */
+    public void restoreIndex(ManifestFile file, ByteString chunkDigests) throws IOException {
+        if (chunkDigests.size() != ChunkSums.chunksIn(file.getLengthBytes()) * Digests.BYTES
+                || !Digests.sha256(chunkDigests).equals(file.getDigest())) {
+            throw new WrongBytesException("the digests sent for " + file.getPath() + " are not those of its chunks");
+        }
+        ChunkIndex.write(volume, ChunkSums.ofDigests(chunkDigests));
+    }
+
+    /** Takes one of a manifest's files, for {@link StorePaths#uploadRoot}. It replaces a damaged one. */
+    public Upload upload(ByteString manifestDigest, ManifestFile file) throws IOException {
+        return new FileUpload(StorePaths.input(StorePaths.uploadRoot(manifestDigest), file.getPath()), file);
+    }
+
+    /** The only input that a site ever deletes: adopted files belong to whoever delivered them. */
+    public void deleteUpload(ByteString manifestDigest) throws IOException {
+        volume.delete(StorePaths.uploadRoot(manifestDigest));
+    }
+
+    /** For a file that no dataset has any more. */
+    public void deleteIndexAndRepairs(ByteString fileDigest) throws IOException {
+        volume.delete(StorePaths.index(fileDigest));
+        volume.delete(StorePaths.repairs(fileDigest));
+    }
+
+    private final class FileUpload extends Upload {
+        private final String path;
+        private final ManifestFile file;
+        private final Draft draft;
+        private final ChunkSums sums = new ChunkSums();
+        private final byte[] chunk = new byte[CHUNK_BYTES];
+        private long writtenBytes;
+
+        FileUpload(String path, ManifestFile file) throws IOException {
+            this.path = path;
+            this.file = file;
+            this.draft = new Draft(volume, path);
+        }
+
+        @Override
+        public void write(byte[] bytes, int offset, int length) throws IOException {
+            if (length > file.getLengthBytes() - writtenBytes) {
+                throw mismatch();
+            }
+            draft.write(bytes, offset, length);
+            for (int done = 0; done < length; ) {
+                int filled = (int) (writtenBytes % CHUNK_BYTES);
+                int step = Math.min(CHUNK_BYTES - filled, length - done);
+                System.arraycopy(bytes, offset + done, chunk, filled, step);
+                done += step;
+                writtenBytes += step;
+                if (filled + step == CHUNK_BYTES || writtenBytes == file.getLengthBytes()) {
+                    sums.addChunk(chunk, 0, filled + step);
+                }
+            }
+        }
+
+        @Override
+        public void finish() throws IOException {
+            if (writtenBytes != file.getLengthBytes() || !sums.fileDigest().equals(file.getDigest())) {
+                throw mismatch();
+            }
+            // Not every file system replaces a file in one step, so a good copy is left alone.
+            if (!isAlreadyThere()) {
+                draft.name(path);
+            }
+        }
+
+        private boolean isAlreadyThere() throws IOException {
+            try (Volume.Source existing = volume.open(path)) {
+                ChunkSums found = new ChunkSums();
+                for (long at = 0; at <= file.getLengthBytes(); at += CHUNK_BYTES) {
+                    int length = existing.read(at, chunk, 0, CHUNK_BYTES);
+                    if (length > 0) {
+                        found.addChunk(chunk, 0, length);
+                    }
+                }
+                existing.sync();
+                return found.fileDigest().equals(file.getDigest());
+            } catch (FileNotFoundException | Volume.UnreadableException lost) {
+                return false;
+            }
+        }
+
+        private WrongBytesException mismatch() {
+            return new WrongBytesException(
+                    file.getPath() + " does not match the manifest; if it changed during the upload, upload again");
+        }
+
+        @Override
+        public void close() throws IOException {
+            draft.close();
+        }
+    }
+}

@@ -1,0 +1,191 @@
+package io.quorate.store;
+
+import static java.nio.file.StandardOpenOption.CREATE_NEW;
+import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
+import java.io.FileNotFoundException;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.ClosedChannelException;
+import java.nio.channels.FileChannel;
+import java.nio.file.FileVisitOption;
+import java.nio.file.FileVisitResult;
+import java.nio.file.Files;
+import java.nio.file.LinkOption;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.nio.file.SimpleFileVisitor;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.BasicFileAttributes;
+import java.util.ArrayList;
+import java.util.EnumSet;
+import java.util.List;
+
+/**
+ * A {@code file://} store. Hadoop's own local file system will not do: it cannot sync a folder, it
+ * leaves {@code .crc} files, and it starts a process to set each new file's permissions.
+ */
+final class LocalVolume implements Volume {
+    // The JDK copies through a native buffer as large as the call; this much stays in the L2 cache.
+    private static final int STEP_BYTES = 256 * 1024;
+
+    private final Path base;
+
+    LocalVolume(Path base) {
+        this.base = base.toAbsolutePath().normalize();
+    }
+
+    @Override
+    public Source open(String path) throws IOException {
+        Path file = base.resolve(path);
+        if (!Files.isRegularFile(file)) {
+            throw new FileNotFoundException(file + " is missing");
+        }
+        try {
+            return new LocalSource(file, FileChannel.open(file, READ));
+        } catch (NoSuchFileException justDeleted) {
+            throw new FileNotFoundException(file + " is missing");
+        }
+    }
+
+    @Override
+    public Sink create(String path) throws IOException {
+        Path file = base.resolve(path);
+        Files.createDirectories(file.getParent());
+        return new LocalSink(FileChannel.open(file, CREATE_NEW, WRITE));
+    }
+
+    @Override
+    public void move(String from, String to) throws IOException {
+        Path target = base.resolve(to);
+        Files.createDirectories(target.getParent());
+        Files.move(base.resolve(from), target, StandardCopyOption.ATOMIC_MOVE);
+        syncFoldersAbove(target);
+    }
+
+    /** All of them, since another process may have made one a moment ago and not synced it yet. */
+    private void syncFoldersAbove(Path file) throws IOException {
+        for (Path folder = file.getParent(); folder != null && folder.startsWith(base); folder = folder.getParent()) {
+            try (FileChannel channel = FileChannel.open(folder, READ)) {
+                channel.force(true);
+            }
+        }
+    }
+
+    @Override
+    public List<StoredFile> list(String folder) throws IOException {
+        Path top = base.resolve(folder);
+        List<StoredFile> found = new ArrayList<>();
+        if (!Files.isDirectory(top)) {
+            return found;
+        }
+        Files.walkFileTree(top, EnumSet.of(FileVisitOption.FOLLOW_LINKS), Integer.MAX_VALUE, new SimpleFileVisitor<>() {
+            @Override
+            public FileVisitResult visitFile(Path file, BasicFileAttributes attributes) {
+                if (attributes.isRegularFile()) {
+                    found.add(new StoredFile(
+                            top.relativize(file).toString(),
+                            attributes.size(),
+                            attributes.lastModifiedTime().toMillis()));
+                }
+                return FileVisitResult.CONTINUE;
+            }
+
+            @Override
+            public FileVisitResult visitFileFailed(Path file, IOException failure) throws IOException {
+                if (failure instanceof NoSuchFileException) {
+                    return FileVisitResult.CONTINUE;
+                }
+                throw failure;
+            }
+        });
+        return found;
+    }
+
+    @Override
+    public void delete(String path) throws IOException {
+        Path target = base.resolve(path);
+        if (Files.isDirectory(target, LinkOption.NOFOLLOW_LINKS)) {
+            MoreFiles.deleteRecursively(target, RecursiveDeleteOption.ALLOW_INSECURE);
+        } else {
+            Files.deleteIfExists(target);
+        }
+    }
+
+    @Override
+    public List<String> hosts(String path, long offsetBytes, long lengthBytes) {
+        return List.of();
+    }
+
+    @Override
+    public void close() {}
+
+    private final class LocalSource implements Source {
+        private final Path file;
+        private final FileChannel channel;
+
+        LocalSource(Path file, FileChannel channel) {
+            this.file = file;
+            this.channel = channel;
+        }
+
+        @Override
+        public int read(long position, byte[] buffer, int offset, int length) throws IOException {
+            int done = 0;
+            try {
+                while (done < length) {
+                    int step = Math.min(STEP_BYTES, length - done);
+                    int read = channel.read(ByteBuffer.wrap(buffer, offset + done, step), position + done);
+                    if (read < 0) {
+                        break;
+                    }
+                    done += read;
+                }
+            } catch (ClosedChannelException interrupted) {
+                throw interrupted;
+            } catch (IOException mediumFailed) {
+                throw new UnreadableException(mediumFailed);
+            }
+            return done;
+        }
+
+        @Override
+        public void sync() throws IOException {
+            channel.force(true);
+            syncFoldersAbove(file);
+        }
+
+        @Override
+        public void close() throws IOException {
+            channel.close();
+        }
+    }
+
+    private static final class LocalSink extends Sink {
+        private final FileChannel channel;
+
+        LocalSink(FileChannel channel) {
+            this.channel = channel;
+        }
+
+        @Override
+        public void write(byte[] bytes, int offset, int length) throws IOException {
+            for (int done = 0; done < length; ) {
+                done += channel.write(ByteBuffer.wrap(bytes, offset + done, Math.min(STEP_BYTES, length - done)));
+            }
+        }
+
+        @Override
+        void sync() throws IOException {
+            channel.force(true);
+        }
+
+        @Override
+        public void close() throws IOException {
+            channel.close();
+        }
+    }
+}

@@ -1,0 +1,124 @@
+package io.quorate.store;
+
+import com.google.protobuf.ByteString;
+import io.quorate.protocol.model.Digests;
+import io.quorate.protocol.model.Hasher;
+import io.quorate.protocol.wire.Part;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.security.MessageDigest;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/**
+ * The parts of jobs' output, as {@code outputs/<job>/<index>-<sha256>-<nonce>}. No two attempts
+ * write the same name, so none can harm another's copy. A name is only a claim: the bytes decide.
+ */
+public final class Outputs {
+    private static final Pattern NAME = Pattern.compile("([0-9]{1,9})-([0-9a-f]{64})-[0-9a-f]+");
+
+    /** One file that claims to be a part. */
+    public record Copy(String path, int index, ByteString sha256, long lengthBytes) {
+        public boolean claimsToBe(Part part) {
+            return sha256.equals(part.getSha256());
+        }
+    }
+
+    private final Volume volume;
+
+    Outputs(Volume volume) {
+        this.volume = volume;
+    }
+
+    public PartWriter create(String jobId, int index) throws IOException {
+        return new PartWriter(StorePaths.outputs(jobId) + "/" + index);
+    }
+
+    /** In order of path. */
+    public List<Copy> list(String jobId) throws IOException {
+        String folder = StorePaths.outputs(jobId);
+        List<Copy> copies = new ArrayList<>();
+        for (StoredFile file : volume.list(folder)) {
+            Matcher name = NAME.matcher(file.path());
+            if (name.matches()) {
+                copies.add(new Copy(
+                        folder + "/" + file.path(),
+                        Integer.parseInt(name.group(1)),
+                        ByteString.fromHex(name.group(2)),
+                        file.lengthBytes()));
+            }
+        }
+        copies.sort(Comparator.comparing(Copy::path));
+        return copies;
+    }
+
+    /** Reads the whole copy to find out whether it is what its name claims. */
+    public boolean isIntact(Copy copy) throws IOException {
+        return VerifiedStream.isIntact(volume, copy.path(), copy.sha256());
+    }
+
+    /** Trust nothing that was read until the stream has ended: a damaged copy throws in place of its end. */
+    public InputStream open(Copy copy) throws IOException {
+        return new VerifiedStream(volume, copy.path(), copy.sha256());
+    }
+
+    public void delete(Copy copy) throws IOException {
+        volume.delete(copy.path());
+    }
+
+    /** Closing it without {@link #finish} leaves nothing behind. */
+    public final class PartWriter extends OutputStream {
+        private final String prefix;
+        private final MessageDigest sha256 = Hasher.newSha256();
+        private final Draft draft;
+        private long lengthBytes;
+
+        private PartWriter(String prefix) throws IOException {
+            this.prefix = prefix;
+            this.draft = new Draft(volume, prefix);
+        }
+
+        @Override
+        public void write(int oneByte) throws IOException {
+            write(new byte[] {(byte) oneByte}, 0, 1);
+        }
+
+        @Override
+        public void write(byte[] bytes, int offset, int length) throws IOException {
+            sha256.update(bytes, offset, length);
+            draft.write(bytes, offset, length);
+            lengthBytes += length;
+        }
+
+        /**
+         * Returns once the part is synced and was read back.
+         *
+         * @param expected the SHA-256 of the part, taken where its bytes were made
+         * @throws WrongBytesException if other bytes were written, or came back
+         */
+        public Part finish(ByteString expected) throws IOException {
+            if (!expected.equals(ByteString.copyFrom(sha256.digest()))) {
+                throw new WrongBytesException("the bytes written for " + prefix + " have another digest");
+            }
+            String path = prefix + "-" + Digests.hex(expected) + "-" + draft.nonce();
+            draft.name(path);
+            if (!VerifiedStream.isIntact(volume, path, expected)) {
+                volume.delete(path);
+                throw new WrongBytesException(path + " did not read back as it was written");
+            }
+            return Part.newBuilder()
+                    .setSha256(expected)
+                    .setLengthBytes(lengthBytes)
+                    .build();
+        }
+
+        @Override
+        public void close() throws IOException {
+            draft.close();
+        }
+    }
+}

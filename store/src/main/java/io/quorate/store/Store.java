@@ -1,0 +1,65 @@
+package io.quorate.store;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Map;
+
+/**
+ * A site's files. Any number of threads and processes may use one store at once. Nothing that is
+ * read from it is believed without its digest, and nothing is called saved before it is synced.
+ */
+public final class Store implements Closeable {
+    // Far longer than any live writer leaves a draft untouched.
+    private static final Duration ABANDONED_AFTER = Duration.ofDays(1);
+
+    private final Volume volume;
+
+    Store(Volume volume) {
+        this.volume = volume;
+    }
+
+    /**
+     * @param location a Hadoop FileSystem's URI, or a local path
+     * @param hadoopSettings laid over Hadoop's defaults; a local store needs none
+     */
+    public static Store open(String location, Map<String, String> hadoopSettings) throws IOException {
+        if (!location.matches("[A-Za-z][A-Za-z0-9+.-]*:/.*")) {
+            return new Store(new LocalVolume(Path.of(location)));
+        }
+        URI uri = URI.create(location.replace(" ", "%20"));
+        return new Store(
+                uri.getScheme().equals("file")
+                        ? new LocalVolume(Path.of(uri.getPath()))
+                        : new HadoopVolume(uri, hadoopSettings));
+    }
+
+    public Blobs blobs() {
+        return new Blobs(volume);
+    }
+
+    public Inputs inputs() {
+        return new Inputs(volume);
+    }
+
+    public Outputs outputs() {
+        return new Outputs(volume);
+    }
+
+    /** Deletes the half-written files that crashed writers left. */
+    public void deleteAbandonedDrafts(Instant now) throws IOException {
+        for (StoredFile draft : volume.list(StorePaths.DRAFTS)) {
+            if (draft.modifiedEpochMillis() < now.minus(ABANDONED_AFTER).toEpochMilli()) {
+                volume.delete(StorePaths.DRAFTS + "/" + draft.path());
+            }
+        }
+    }
+
+    @Override
+    public void close() throws IOException {
+        volume.close();
+    }
+}

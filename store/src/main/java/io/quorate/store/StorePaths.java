@@ -1,0 +1,77 @@
+package io.quorate.store;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import com.google.common.base.Splitter;
+import com.google.protobuf.ByteString;
+import io.quorate.protocol.model.Digests;
+import io.quorate.protocol.model.Names;
+import java.util.List;
+
+/** The store's layout, and the rule that keeps every path inside it. A bad path is an {@link IllegalArgumentException}. */
+public final class StorePaths {
+    static final String DRAFTS = "drafts";
+    private static final String BLOBS = "blobs";
+    private static final String INDEXES = "indexes";
+    private static final String OUTPUTS = "outputs";
+    private static final String REPAIRS = "repairs";
+    private static final String UPLOADS = "uploads";
+    private static final List<String> RESERVED = List.of(DRAFTS, BLOBS, INDEXES, OUTPUTS, REPAIRS);
+
+    private StorePaths() {}
+
+    /** The root of a dataset that a client uploads. */
+    public static String uploadRoot(ByteString manifestDigest) {
+        return UPLOADS + "/" + hex(manifestDigest);
+    }
+
+    /** A dataset's root may be any folder whose files the site itself never deletes behind its back. */
+    public static String checkRoot(String root) {
+        List<String> names = Splitter.on('/').splitToList(checkRelative(root));
+        checkArgument(
+                !RESERVED.contains(names.get(0)) && (!names.get(0).equals(UPLOADS) || names.size() == 2),
+                "the folder '%s' of a store is Quorate's own; deliver the files to another",
+                names.get(0));
+        return root;
+    }
+
+    static String checkRelative(String path) {
+        for (String name : Splitter.on('/').split(path)) {
+            checkArgument(
+                    !name.isEmpty() && !name.equals(".") && !name.equals("..") && name.indexOf('\0') < 0,
+                    "'%s' is not a path inside the store; give a relative one, without '.', '..' or empty names",
+                    path);
+        }
+        return path;
+    }
+
+    static String input(String root, String path) {
+        return checkRoot(root) + "/" + checkRelative(path);
+    }
+
+    static String blob(ByteString digest) {
+        return BLOBS + "/" + hex(digest);
+    }
+
+    static String index(ByteString fileDigest) {
+        return INDEXES + "/" + hex(fileDigest);
+    }
+
+    static String repairs(ByteString fileDigest) {
+        return REPAIRS + "/" + hex(fileDigest);
+    }
+
+    static String repair(ByteString fileDigest, long chunk) {
+        return repairs(fileDigest) + "/" + chunk;
+    }
+
+    static String outputs(String jobId) {
+        checkArgument(Names.isValid(jobId), "a job's ID is %s", Names.RULE);
+        return OUTPUTS + "/" + jobId;
+    }
+
+    private static String hex(ByteString digest) {
+        checkArgument(digest.size() == Digests.BYTES, "a digest has %s bytes, not %s", Digests.BYTES, digest.size());
+        return Digests.hex(digest);
+    }
+}

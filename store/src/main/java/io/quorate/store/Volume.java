@@ -1,0 +1,59 @@
+package io.quorate.store;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.util.List;
+
+/** The little that a store needs of a file system. Paths obey {@link StorePaths}. Thread-safe. */
+interface Volume extends Closeable {
+    /** Throws {@link java.io.FileNotFoundException} if there is no such file. */
+    Source open(String path) throws IOException;
+
+    Sink create(String path) throws IOException;
+
+    /**
+     * Gives a synced file another name, durably, replacing whatever has that name. This need not be
+     * atomic: whoever reads a file checks it against a digest.
+     */
+    void move(String from, String to) throws IOException;
+
+    /** Every file at any depth, by its path relative to the folder, in no order. Empty if there is no folder. */
+    List<StoredFile> list(String folder) throws IOException;
+
+    /** Removes a file or a whole folder, if there is one. */
+    void delete(String path) throws IOException;
+
+    /** The machines whose disks hold most of this range, best first. Empty if no machine is better than another. */
+    List<String> hosts(String path, long offsetBytes, long lengthBytes) throws IOException;
+
+    /** Not thread-safe. */
+    interface Source extends Closeable {
+        /** Returns the number of bytes read, which is less than asked only at the end of the file. */
+        int read(long position, byte[] buffer, int offset, int length) throws IOException;
+
+        /** Makes durable a file that someone else wrote. */
+        void sync() throws IOException;
+    }
+
+    abstract class Sink extends OutputStream {
+        abstract void sync() throws IOException;
+
+        @Override
+        public final void write(int oneByte) throws IOException {
+            write(new byte[] {(byte) oneByte}, 0, 1);
+        }
+
+        @Override
+        public abstract void write(byte[] bytes, int offset, int length) throws IOException;
+    }
+
+    /** The file is there, but the medium cannot produce these bytes. */
+    final class UnreadableException extends IOException {
+        private static final long serialVersionUID = 1;
+
+        UnreadableException(IOException cause) {
+            super(cause.getMessage(), cause);
+        }
+    }
+}
