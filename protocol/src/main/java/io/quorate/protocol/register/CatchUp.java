@@ -1,0 +1,160 @@
+package io.quorate.protocol.register;
+
+import com.google.common.collect.Iterables;
+import io.quorate.protocol.wire.RegisterMessage;
+import io.quorate.protocol.wire.RegisterMessage.OpenInstance;
+import io.quorate.protocol.wire.RegisterMessage.OpenInstances;
+import io.quorate.protocol.wire.RegisterMessage.Survey;
+import io.quorate.protocol.wire.Signed;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+
+/**
+ * What a site does at every start before it signs a vote. From each peer it reads the open
+ * instances and the marks, and then the decisions: in that order, so that a name which is decided
+ * meanwhile is in one or the other.
+ */
+final class CatchUp {
+    private static final long RETRY_MILLIS = 500;
+
+    /** Each takes a kilobyte or two. */
+    private static final int INSTANCES_PER_PAGE = 256;
+
+    /** Far more than clients keep undecided at once. A peer that lists more is not counted. */
+    private static final int MAX_INSTANCES_PER_PEER = 16_384;
+
+    /** One peer's answer so far. */
+    private static final class Answer {
+        final NavigableMap<String, Round> rounds = new TreeMap<>();
+        long nonce;
+        long dueMillis;
+        boolean isSurveyed;
+    }
+
+    private final Surroundings site;
+    private final Instances instances;
+    private final Map<String, Follower> followers;
+    private final SortedMap<String, Answer> answers = new TreeMap<>();
+    private boolean isDone;
+
+    CatchUp(Surroundings site, Instances instances, Map<String, Follower> followers, long nowMillis) {
+        this.site = site;
+        this.instances = instances;
+        this.followers = followers;
+        for (String peer : site.context().peers()) {
+            Answer answer = new Answer();
+            answer.nonce = site.context().incarnation();
+            answer.dueMillis = nowMillis;
+            answers.put(peer, answer);
+        }
+    }
+
+    /** A site answers others during its own catch-up, so that all can start together. */
+    OpenInstances answer(Survey survey) {
+        List<OpenInstance> page = instances
+                .openAfter(survey.getAfter())
+                .limit(INSTANCES_PER_PAGE)
+                .map(Instance::describe)
+                .toList();
+        return OpenInstances.newBuilder()
+                .setNonce(survey.getNonce())
+                .addAllInstances(page)
+                .setMore(page.size() == INSTANCES_PER_PAGE)
+                .addAllMarks(site.disk().marks())
+                .build();
+    }
+
+    boolean isDone() {
+        return isDone;
+    }
+
+    void tick(long nowMillis) {
+        answers.forEach((peer, answer) -> {
+            if (!answer.isSurveyed && nowMillis >= answer.dueMillis) {
+                ask(peer, answer, nowMillis);
+            }
+        });
+    }
+
+    void onPage(String peer, OpenInstances page, long nowMillis) {
+        Answer answer = answers.get(peer);
+        if (isDone
+                || answer.isSurveyed
+                || page.getNonce() != answer.nonce
+                || answer.rounds.size() + page.getInstancesCount() > MAX_INSTANCES_PER_PEER) {
+            return;
+        }
+        answer.nonce++;
+        for (Signed mark :
+                Iterables.limit(page.getMarksList(), site.federation().size())) {
+            Vote.openEither(site.notary(), mark).ifPresent(site.disk()::note);
+        }
+        for (OpenInstance instance : page.getInstancesList()) {
+            String name = instance.getStanding().getName();
+            if (Vote.isName(name)) {
+                answer.rounds.put(name, Round.open(site.notary(), name, instance.getRoundProofList()));
+                instances.onStanding(peer, instance.getStanding(), nowMillis);
+            }
+        }
+        if (page.getMore()) {
+            ask(peer, answer, nowMillis);
+        } else {
+            answer.isSurveyed = true;
+            followers.get(peer).startOver(nowMillis);
+        }
+    }
+
+    void maybeFinish(long nowMillis) {
+        if (isDone || answered().size() < needed()) {
+            return;
+        }
+        if (site.disk().isOld()) {
+            // One transaction holds the doubts and the trust, so a crash leaves both or neither.
+            answered().forEach(peer -> answers.get(peer).rounds.forEach(instances::doubt));
+            site.disk().trustAgain();
+        }
+        isDone = true;
+        answers.clear();
+        instances.startVoting(nowMillis);
+    }
+
+    String status() {
+        List<String> answered = answered();
+        return "%s, so it must hear from %d of its peers; %d answered, and it waits for %s"
+                .formatted(
+                        site.disk().isOld()
+                                ? "its journal is empty or older than its last vote"
+                                : "it has just started",
+                        needed(),
+                        answered.size(),
+                        answers.keySet().stream()
+                                .filter(peer -> !answered.contains(peer))
+                                .map(peer -> answers.get(peer).isSurveyed ? peer + " (sending decisions)" : peer)
+                                .collect(Collectors.joining(", ")));
+    }
+
+    private int needed() {
+        return site.disk().isOld()
+                ? site.peersAfterLoss()
+                : 2 * site.federation().faults();
+    }
+
+    private List<String> answered() {
+        return answers.keySet().stream()
+                .filter(peer ->
+                        answers.get(peer).isSurveyed && followers.get(peer).hasReachedEnd())
+                .toList();
+    }
+
+    private void ask(String peer, Answer answer, long nowMillis) {
+        Survey.Builder survey = Survey.newBuilder()
+                .setNonce(answer.nonce)
+                .setAfter(answer.rounds.isEmpty() ? "" : answer.rounds.lastKey());
+        site.links().send(peer, RegisterMessage.newBuilder().setSurvey(survey));
+        answer.dueMillis = nowMillis + RETRY_MILLIS;
+    }
+}

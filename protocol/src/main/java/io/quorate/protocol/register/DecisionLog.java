@@ -1,0 +1,103 @@
+package io.quorate.protocol.register;
+
+import static com.google.common.base.Preconditions.checkState;
+
+import com.google.common.collect.Iterables;
+import io.quorate.protocol.core.Context;
+import io.quorate.protocol.core.Recovered;
+import io.quorate.protocol.model.Hasher;
+import io.quorate.protocol.wire.Decision;
+import io.quorate.protocol.wire.RegisterMessage.Fetched;
+import io.quorate.protocol.wire.RegisterMessage.Listing;
+import io.quorate.protocol.wire.RegisterMessage.Poll;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.SortedMap;
+
+/** The decided names, in order of name for the site and in order of arrival for its peers. */
+final class DecisionLog {
+    private static final String KEYS = "register/decided/";
+
+    /** At most 140 KB. */
+    static final int NAMES_PER_LISTING = 1_024;
+
+    /** Few enough that peers who are asked at the same time seldom send the same ones. */
+    static final int NAMES_PER_FETCH = 128;
+
+    /** A reply is full at this size. With one more decision it still fits a message. */
+    private static final int FETCHED_BYTES = 1 << 20;
+
+    private final Context context;
+    private final SortedMap<String, Decision> byName;
+    private final List<String> byArrival = new ArrayList<>();
+    private long fingerprint;
+
+    DecisionLog(Context context, Recovered journal) {
+        this.context = context;
+        byName = journal.readAll(KEYS, Decision.parser());
+        byName.keySet().forEach(this::append);
+    }
+
+    boolean contains(String name) {
+        return byName.containsKey(name);
+    }
+
+    Optional<Decision> get(String name) {
+        return Optional.ofNullable(byName.get(name));
+    }
+
+    List<Decision> startingWith(String prefix) {
+        return List.copyOf(byName.subMap(prefix, prefix + Character.MAX_VALUE).values());
+    }
+
+    /** Equal at two sites that have decided the same names. Only clients choose names, so a sum will do. */
+    long fingerprint() {
+        return fingerprint;
+    }
+
+    void add(String name, Decision decision) {
+        checkState(byName.put(name, decision) == null, "%s was decided twice", name);
+        append(name);
+        context.outbox().save(KEYS + name, decision);
+    }
+
+    Optional<Listing> list(Poll poll) {
+        int size = byArrival.size();
+        int cursor = poll.getLog() == context.incarnation() ? Math.max(0, Math.min(size, poll.getCursor())) : 0;
+        if (cursor == size && !poll.getMustAnswer()) {
+            return Optional.empty();
+        }
+        int from = poll.getFingerprint() == fingerprint ? size : cursor;
+        int to = Math.min(size, from + NAMES_PER_LISTING);
+        return Optional.of(Listing.newBuilder()
+                .setNonce(poll.getNonce())
+                .setLog(context.incarnation())
+                .addAllNames(byArrival.subList(from, to))
+                .setNextCursor(to)
+                .setMore(to < size)
+                .build());
+    }
+
+    Fetched fetch(List<String> names) {
+        Fetched.Builder fetched = Fetched.newBuilder();
+        int bytes = 0;
+        for (String name : Iterables.limit(names, NAMES_PER_FETCH)) {
+            Decision decision = byName.get(name);
+            if (decision != null && bytes < FETCHED_BYTES) {
+                fetched.addDecisions(decision);
+                bytes += decision.getSerializedSize();
+            }
+        }
+        return fetched.build();
+    }
+
+    private void append(String name) {
+        byArrival.add(name);
+        fingerprint += new Hasher("quorate decided name")
+                .add(name)
+                .finish()
+                .asReadOnlyByteBuffer()
+                .getLong();
+    }
+}

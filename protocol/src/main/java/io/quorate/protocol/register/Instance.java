@@ -1,0 +1,287 @@
+package io.quorate.protocol.register;
+
+import io.quorate.protocol.core.Recovered;
+import io.quorate.protocol.wire.Decision;
+import io.quorate.protocol.wire.RegisterMessage;
+import io.quorate.protocol.wire.RegisterMessage.Inquiry;
+import io.quorate.protocol.wire.RegisterMessage.OpenInstance;
+import io.quorate.protocol.wire.RegisterMessage.Standing;
+import io.quorate.protocol.wire.RegisterMessage.Testimony;
+import io.quorate.protocol.wire.RegisterMessage.Want;
+import io.quorate.protocol.wire.Signed;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.stream.Stream;
+
+/**
+ * One undecided name: carries its {@link Consensus} to the peers and the journal.
+ *
+ * <p>It starts as a rumour, which is neither saved nor voted on nor passed on. It opens on a valid
+ * value, a polka or f+1 sites' votes, none of which liars can make up.
+ */
+final class Instance {
+    /** A value this small is sent unasked to whoever may have to propose it, to save a round trip. */
+    private static final int SMALL_VALUE_BYTES = 8 << 10;
+
+    private final Surroundings site;
+    private final String name;
+    private final Consensus consensus;
+    private final Puller puller;
+    private final InstanceJournal journal;
+    private final Backoff repeat = new Backoff();
+    private Optional<Doubt> doubt = Optional.empty();
+    private boolean isOpen;
+    private boolean hasNewOffer;
+
+    Instance(Surroundings site, String name) {
+        this.site = site;
+        this.name = name;
+        consensus = new Consensus(site, name);
+        puller = new Puller(site, name, consensus);
+        journal = new InstanceJournal(site, name);
+    }
+
+    void restore(Recovered recovered, long nowMillis) {
+        journal.restore(recovered, consensus);
+        isOpen = true;
+        repeat.restart(nowMillis, consensus.timeoutMillis() / 2);
+    }
+
+    String name() {
+        return name;
+    }
+
+    boolean isOpen() {
+        return isOpen;
+    }
+
+    boolean isInDoubt() {
+        return doubt.isPresent();
+    }
+
+    /** Whether enough sites have voted that all the others will join in. */
+    boolean isWitnessed() {
+        return consensus.votes.isWitnessed(0);
+    }
+
+    Values values() {
+        return consensus.values;
+    }
+
+    void offer(Value value) {
+        if (!consensus.values.candidate().map(Value::digest).equals(Optional.of(value.digest()))) {
+            consensus.values.offer(value);
+            hasNewOffer = true;
+        }
+    }
+
+    void doubt(Doubt fresh) {
+        doubt = Optional.of(fresh);
+        consensus.setInDoubt(true);
+        consensus.enter(fresh.horizon());
+        // The site may have been first into the round after the horizon, and have prevoted there.
+        consensus.supportNothingBefore(fresh.horizon().number() + 2);
+    }
+
+    void onStanding(String peer, Standing standing, long nowMillis) {
+        if (standing.hasPrevote()) {
+            takeVote(peer, Vote.Step.PREVOTE, standing.getPrevote());
+        }
+        if (standing.hasPrecommit()) {
+            takeVote(peer, Vote.Step.PRECOMMIT, standing.getPrecommit());
+        }
+        List<Signed> polka = standing.getPolkaList();
+        Stream.concat(consensus.polkaShownBy(peer).stream(), consensus.locks.latest().map(Locks.Backed::polka).stream())
+                .filter(known -> known.signatures().equals(polka))
+                .findFirst()
+                .or(() -> Polka.open(site.notary(), name, polka))
+                .ifPresent(shown -> consensus.show(peer, shown));
+        puller.noteCandidate(
+                peer,
+                standing.getCandidateSha256().isEmpty()
+                        ? consensus
+                                .votes
+                                .latest(Vote.Step.PREVOTE, peer)
+                                .map(Vote::digest)
+                                .orElse(Vote.NIL)
+                        : standing.getCandidateSha256());
+        if (!standing.getValue().isEmpty()) {
+            Value.parse(name, standing.getValue()).ifPresent(value -> consensus.values.receive(peer, value, nowMillis));
+        }
+    }
+
+    void onWant(String peer, Want want, long nowMillis) {
+        consensus
+                .find(want.getProposalSha256())
+                .filter(unused -> isOpen)
+                .ifPresent(value -> site.links()
+                        .reply(
+                                peer,
+                                RegisterMessage.newBuilder()
+                                        .setStanding(standing().setValue(value.bytes())),
+                                nowMillis));
+    }
+
+    void onInquiry(String peer, Inquiry inquiry, long nowMillis) {
+        if (!isOpen || !consensus.hasFinished(inquiry.getRound())) {
+            return;
+        }
+        Testimony.Builder testimony =
+                Testimony.newBuilder().setNonce(inquiry.getNonce()).setName(name);
+        consensus
+                .locks
+                .lock()
+                .ifPresent(lock -> testimony
+                        .addAllLock(lock.polka().signatures())
+                        .setValue(lock.value().bytes()));
+        consensus.locks.rival().ifPresent(rival -> testimony.addAllRival(rival.signatures()));
+        site.links().reply(peer, RegisterMessage.newBuilder().setTestimony(testimony), nowMillis);
+    }
+
+    void onTestimony(String peer, Testimony testimony) {
+        if (doubt.isEmpty()
+                || doubt.get().hasHeard(peer)
+                || testimony.getNonce() != site.context().incarnation()) {
+            return;
+        }
+        Polka.open(site.notary(), name, testimony.getLockList())
+                .ifPresent(polka -> Value.parse(name, testimony.getValue())
+                        .filter(value -> value.digest().equals(polka.digest()))
+                        .ifPresent(value -> consensus.locks.lockOn(new Locks.Backed(polka, value))));
+        Polka.open(site.notary(), name, testimony.getRivalList()).ifPresent(consensus.locks::noteRival);
+        doubt.get().hear(peer);
+    }
+
+    /** Does all that is due. {@code mayKnowMore} is told of peers that may have decisions which this site lacks. */
+    Optional<Decision> advance(boolean mayVote, Consumer<String> mayKnowMore, long nowMillis) {
+        consensus.values.judge(nowMillis, mayKnowMore);
+        consensus.learnPolkas();
+        if (!isOpen
+                && (consensus.values.candidate().isPresent()
+                        || consensus.locks.latest().isPresent()
+                        || isWitnessed())) {
+            isOpen = true;
+            postponeRepeat(nowMillis);
+        }
+        if (isOpen && mayVote) {
+            maybeSettleDoubt();
+            vote(nowMillis);
+        }
+        Optional<Decision> decision = consensus.decision();
+        if (decision.isEmpty()) {
+            if (isOpen) {
+                journal.save(consensus);
+            }
+            puller.pull(nowMillis);
+        }
+        return decision;
+    }
+
+    /** Sends this site's standing, with the value unless the peer holds it or would not get it. */
+    void sendTo(String peer, Optional<Value> value) {
+        Standing.Builder standing = standing();
+        value.filter(it -> !puller.isHeldBy(peer, it.digest()) && !site.isSilent(peer))
+                .ifPresent(it -> standing.setValue(it.bytes()));
+        site.links().send(peer, RegisterMessage.newBuilder().setStanding(standing));
+        if (doubt.isPresent() && !doubt.get().hasHeard(peer)) {
+            Inquiry.Builder inquiry = Inquiry.newBuilder()
+                    .setNonce(site.context().incarnation())
+                    .setName(name)
+                    .setRound(doubt.get().horizon().number());
+            site.links().send(peer, RegisterMessage.newBuilder().setInquiry(inquiry));
+        }
+    }
+
+    OpenInstance describe() {
+        return OpenInstance.newBuilder()
+                .setStanding(standing())
+                .addAllRoundProof(consensus.round().proof())
+                .build();
+    }
+
+    void erase() {
+        journal.erase();
+    }
+
+    private void vote(long nowMillis) {
+        for (Optional<Vote> vote = consensus.nextVote(nowMillis);
+                vote.isPresent();
+                vote = consensus.nextVote(nowMillis)) {
+            boolean isProposal = vote.get().step() == Vote.Step.PREVOTE
+                    && consensus.proposer().equals(site.self());
+            Optional<Value> proposed = isProposal ? consensus.find(vote.get().digest()) : Optional.empty();
+            broadcast(peer -> proposed.or(() -> offerFor(peer)));
+            postponeRepeat(nowMillis);
+        }
+        boolean isDue = repeat.fire(nowMillis);
+        if (isDue || hasNewOffer) {
+            broadcast(this::offerFor);
+        }
+    }
+
+    private Optional<Value> offerFor(String peer) {
+        String proposer = consensus.proposer();
+        return consensus
+                .values
+                .candidate()
+                .filter(value -> hasNewOffer
+                        && value.bytes().size() <= SMALL_VALUE_BYTES
+                        && !puller.hasHeardFrom(peer)
+                        && (peer.equals(proposer) || site.isSilent(proposer)));
+    }
+
+    private void broadcast(Function<String, Optional<Value>> valueFor) {
+        site.context().peers().forEach(peer -> sendTo(peer, valueFor.apply(peer)));
+        hasNewOffer = false;
+    }
+
+    private void postponeRepeat(long nowMillis) {
+        repeat.restart(nowMillis + consensus.timeoutMillis() / 2, consensus.timeoutMillis() / 2);
+    }
+
+    /** The site must be past the horizon itself, so that it can prove that round to the next who forgets. */
+    private void maybeSettleDoubt() {
+        if (doubt.filter(it -> it.countHeard() >= site.peersAfterLoss()
+                        && consensus.round().number() > it.horizon().number())
+                .isPresent()) {
+            doubt = Optional.empty();
+            consensus.setInDoubt(false);
+        }
+    }
+
+    private void takeVote(String peer, Vote.Step step, Signed signed) {
+        if (signed.getSigner().equals(peer)
+                && !consensus.votes.latest(step, peer).map(Vote::signed).equals(Optional.of(signed))) {
+            Vote.open(site.notary(), step, signed)
+                    .filter(vote -> vote.name().equals(name))
+                    .ifPresent(vote -> {
+                        site.disk().note(vote);
+                        consensus.votes.add(vote);
+                    });
+        }
+    }
+
+    private Standing.Builder standing() {
+        Standing.Builder standing = Standing.newBuilder().setName(name);
+        Optional<Vote> prevote = consensus.votes.latest(Vote.Step.PREVOTE, site.self());
+        prevote.map(Vote::signed).ifPresent(standing::setPrevote);
+        consensus
+                .votes
+                .latest(Vote.Step.PRECOMMIT, site.self())
+                .map(Vote::signed)
+                .ifPresent(standing::setPrecommit);
+        consensus
+                .locks
+                .latest()
+                .ifPresent(latest -> standing.addAllPolka(latest.polka().signatures()));
+        consensus
+                .values
+                .candidate()
+                .map(Value::digest)
+                .filter(digest -> !prevote.map(Vote::digest).equals(Optional.of(digest)))
+                .ifPresent(standing::setCandidateSha256);
+        return standing;
+    }
+}

@@ -1,0 +1,198 @@
+package io.quorate.protocol.register;
+
+import io.quorate.protocol.core.Recovered;
+import io.quorate.protocol.evidence.Limits;
+import io.quorate.protocol.wire.Decision;
+import io.quorate.protocol.wire.RegisterDoubt;
+import io.quorate.protocol.wire.RegisterMessage.Standing;
+import io.quorate.protocol.wire.RegisterMessage.Testimony;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+
+/** The undecided names, and the bounds on what a peer can make this site keep for them. */
+final class Instances {
+    private static final String DOUBTS = "register/doubt/";
+
+    /** A correct peer repeats itself, so a rumour that is pushed out is only put off. */
+    private static final int MAX_RUMOURS_PER_PEER = 128;
+
+    /** Four of the longest waits between a peer's repeats. */
+    private static final long RUMOUR_LIFE_MILLIS = 120_000;
+
+    private static final long MAX_UNPROVEN_BYTES_PER_PEER = 8L * Limits.MAX_PROPOSAL_BYTES;
+
+    private record Rumour(String peer, long sinceMillis) {}
+
+    private final Surroundings site;
+    private final Consumer<String> mayKnowMore;
+    private final Consumer<Decision> decided;
+    private final NavigableMap<String, Instance> byName = new TreeMap<>();
+    /** Oldest first. */
+    private final Map<String, Rumour> rumours = new LinkedHashMap<>();
+    /** A doubt outlives a rumour, and costs no time while it has no instance. */
+    private final Map<String, Doubt> doubts = new HashMap<>();
+
+    private boolean mayVote;
+
+    Instances(
+            Surroundings site,
+            Recovered journal,
+            Consumer<String> mayKnowMore,
+            Consumer<Decision> decided,
+            long nowMillis) {
+        this.site = site;
+        this.mayKnowMore = mayKnowMore;
+        this.decided = decided;
+        journal.readAll(DOUBTS, RegisterDoubt.parser()).forEach((key, saved) -> {
+            String name = key.substring(0, key.length() - 1);
+            doubts.put(name, new Doubt(Round.open(site.notary(), name, saved.getRoundProofList())));
+        });
+        for (String name : InstanceJournal.namesIn(journal)) {
+            obtain(name).restore(journal, nowMillis);
+        }
+    }
+
+    void startVoting(long nowMillis) {
+        mayVote = true;
+        tick(nowMillis);
+    }
+
+    void doubt(String name, Round horizon) {
+        Doubt held = doubts.get(name);
+        if (site.log().contains(name) || (held != null && held.horizon().number() >= horizon.number())) {
+            return;
+        }
+        Doubt doubt = new Doubt(horizon);
+        doubts.put(name, doubt);
+        site.context()
+                .outbox()
+                .save(
+                        doubtKey(name),
+                        RegisterDoubt.newBuilder()
+                                .addAllRoundProof(horizon.proof())
+                                .build());
+        find(name).ifPresent(instance -> instance.doubt(doubt));
+    }
+
+    Optional<Instance> find(String name) {
+        return Optional.ofNullable(byName.get(name));
+    }
+
+    Stream<Instance> openAfter(String name) {
+        return byName.tailMap(name, false).values().stream().filter(Instance::isOpen);
+    }
+
+    Stream<Instance> inDoubt() {
+        return byName.values().stream().filter(Instance::isInDoubt);
+    }
+
+    void offer(Value value, long nowMillis) {
+        Instance instance = obtain(value.proposal().getName());
+        instance.offer(value);
+        advance(instance, nowMillis);
+    }
+
+    void onStanding(String peer, Standing standing, long nowMillis) {
+        String name = standing.getName();
+        if (!Vote.isName(name) || site.log().contains(name)) {
+            return;
+        }
+        if (!byName.containsKey(name)) {
+            rumours.put(name, new Rumour(peer, nowMillis));
+        }
+        Instance instance = obtain(name);
+        instance.onStanding(peer, standing, nowMillis);
+        advance(instance, nowMillis);
+        if (!standing.getValue().isEmpty()
+                && instance.values().unprovenBytes(peer) > 0
+                && unprovenBytes(peer) > MAX_UNPROVEN_BYTES_PER_PEER) {
+            instance.values().drop(peer);
+        }
+        if (rumours.size() > MAX_RUMOURS_PER_PEER) {
+            limitRumoursOf(peer);
+        }
+    }
+
+    void onTestimony(String peer, Testimony testimony, long nowMillis) {
+        find(testimony.getName()).filter(unused -> mayVote).ifPresent(instance -> {
+            instance.onTestimony(peer, testimony);
+            advance(instance, nowMillis);
+        });
+    }
+
+    /** For a peer that was silent, and need not wait for the next repeat. */
+    void repeatTo(String peer) {
+        openAfter("").filter(unused -> mayVote).forEach(instance -> instance.sendTo(peer, Optional.empty()));
+    }
+
+    void tick(long nowMillis) {
+        rumours.keySet().stream()
+                .takeWhile(name -> nowMillis - rumours.get(name).sinceMillis() > RUMOUR_LIFE_MILLIS)
+                .toList()
+                .forEach(this::forget);
+        List.copyOf(byName.values()).forEach(instance -> advance(instance, nowMillis));
+    }
+
+    void close(String name) {
+        find(name).ifPresent(Instance::erase);
+        forget(name);
+        dropDoubt(name);
+    }
+
+    private Instance obtain(String name) {
+        return byName.computeIfAbsent(name, unused -> {
+            Instance instance = new Instance(site, name);
+            Optional.ofNullable(doubts.get(name)).ifPresent(instance::doubt);
+            return instance;
+        });
+    }
+
+    private void advance(Instance instance, long nowMillis) {
+        Optional<Decision> decision = instance.advance(mayVote, mayKnowMore, nowMillis);
+        if (instance.isOpen()) {
+            rumours.remove(instance.name());
+        }
+        if (!instance.isInDoubt()) {
+            dropDoubt(instance.name());
+        }
+        decision.ifPresent(decided);
+    }
+
+    private long unprovenBytes(String peer) {
+        return byName.values().stream()
+                .mapToLong(instance -> instance.values().unprovenBytes(peer))
+                .sum();
+    }
+
+    private void limitRumoursOf(String peer) {
+        List<String> names = rumours.keySet().stream()
+                .filter(name -> rumours.get(name).peer().equals(peer))
+                .toList();
+        if (names.size() > MAX_RUMOURS_PER_PEER) {
+            forget(names.get(0));
+        }
+    }
+
+    private void forget(String name) {
+        byName.remove(name);
+        rumours.remove(name);
+    }
+
+    private void dropDoubt(String name) {
+        if (doubts.remove(name) != null) {
+            site.context().outbox().erase(doubtKey(name));
+        }
+    }
+
+    /** The journal erases by prefix, and one name can be the start of another. */
+    private static String doubtKey(String name) {
+        return DOUBTS + name + "/";
+    }
+}

@@ -1,0 +1,267 @@
+package io.quorate.protocol.register;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import com.google.common.collect.Iterables;
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import io.quorate.protocol.core.Context;
+import io.quorate.protocol.core.Recovered;
+import io.quorate.protocol.evidence.Decisions;
+import io.quorate.protocol.evidence.Verdict;
+import io.quorate.protocol.model.Federation;
+import io.quorate.protocol.model.Unpadded;
+import io.quorate.protocol.wire.Decision;
+import io.quorate.protocol.wire.Proposal;
+import io.quorate.protocol.wire.RegisterMessage;
+import io.quorate.protocol.wire.RegisterMessage.Fetched;
+import io.quorate.protocol.wire.RegisterMessage.Want;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+
+/**
+ * Names that are bound once: one instance of Byzantine consensus for each, and the catch-up that
+ * lets a site take part again after a restart. docs/register.md has the rules and their reasons.
+ *
+ * <p>Not thread-safe; reads no clock, disk or socket. Its effects go to the context's outbox, and
+ * the journal's changes must be synced before the messages are sent.
+ */
+public final class Register {
+    /** What the register asks of the site around it, also while it catches up. */
+    public interface Host {
+        /** {@code Invalid} is final. After {@code Needs} and {@code Waiting} the register asks again. */
+        Verdict judge(Proposal proposal);
+
+        /** A hint that shortens waits. A wrong one costs only time. */
+        boolean isSilent(String site);
+
+        /**
+         * Once for each decision that was not in the journal at the start, in no set order. It may
+         * call the register.
+         */
+        void decided(Proposal proposal);
+    }
+
+    /** When a peer has decided, this site's own quorum is usually only moments behind. */
+    private static final long NEWS_PATIENCE_MILLIS = 150;
+
+    /**
+     * How long a doubt on a name that few have voted on keeps a site from being caught up. A real
+     * name gathers votes in that time; one that a liar made up never does.
+     */
+    private static final long UNWITNESSED_DOUBT_MILLIS = 10_000;
+
+    private final Surroundings site;
+    private final Instances instances;
+    private final CatchUp catchUp;
+    private final SortedMap<String, Follower> followers = new TreeMap<>();
+    private final Set<String> silentPeers = new HashSet<>();
+    private final Deque<Proposal> untold = new ArrayDeque<>();
+    private long nowMillis;
+    private long votingSinceMillis = Long.MAX_VALUE;
+    private boolean hasNews;
+    private boolean isTelling;
+    private boolean isCaughtUp;
+
+    /** Reads the journal's keys under "register/". Calls nothing on the host, and sends nothing. */
+    public Register(Context context, Host host, Recovered journal, long nowMillis) {
+        this.nowMillis = nowMillis;
+        site = new Surroundings(
+                context, host, new Links(context), new Disk(context, journal), new DecisionLog(context, journal));
+        context.peers().forEach(peer -> followers.put(peer, new Follower(site, peer, nowMillis)));
+        instances = new Instances(
+                site, journal, peer -> followers.get(peer).nudge(this.nowMillis), this::onOwnDecision, nowMillis);
+        catchUp = new CatchUp(site, instances, followers, nowMillis);
+    }
+
+    /**
+     * What creating a federation writes to a site's journal, so that its first boot is not an empty
+     * disk. It must never be written again: that would pass a lost disk off as a new one.
+     */
+    public static SortedMap<String, ByteString> firstJournal(Federation federation, String site) {
+        return Disk.firstJournal(federation, site);
+    }
+
+    /**
+     * Works to get the name decided, with this value or another. The caller has found it valid. It
+     * replaces the site's earlier offer for the name.
+     */
+    public void offer(Proposal proposal, long nowMillis) {
+        this.nowMillis = nowMillis;
+        Optional<Value> value = Value.parse(proposal.getName(), proposal.toByteString());
+        checkArgument(
+                Vote.isName(proposal.getName()) && value.isPresent(),
+                "the offer for %s is padded, too large or misnamed",
+                proposal.getName());
+        if (!site.log().contains(proposal.getName())) {
+            instances.offer(value.get(), nowMillis);
+            finishStep();
+        }
+    }
+
+    public void onMessage(String from, RegisterMessage message, long nowMillis) {
+        this.nowMillis = nowMillis;
+        Follower follower = followers.get(from);
+        if (follower == null) {
+            return;
+        }
+        RegisterMessage.Builder reply = RegisterMessage.newBuilder();
+        switch (message.getKindCase()) {
+            case STANDING -> instances.onStanding(from, message.getStanding(), nowMillis);
+            case WANT -> onWant(from, message.getWant());
+            case NEWS -> follower.nudge(nowMillis + NEWS_PATIENCE_MILLIS);
+            case POLL -> site.log().list(message.getPoll()).ifPresent(reply::setListing);
+            case LISTING -> follower.onListing(message.getListing(), nowMillis);
+            case FETCH -> reply.setFetched(site.log().fetch(message.getFetch().getNamesList()));
+            case FETCHED -> follower.onFetched(learnAll(message.getFetched()), nowMillis);
+            case SURVEY -> reply.setOpenInstances(catchUp.answer(message.getSurvey()));
+            case OPEN_INSTANCES -> catchUp.onPage(from, message.getOpenInstances(), nowMillis);
+            case INQUIRY ->
+                instances
+                        .find(message.getInquiry().getName())
+                        .ifPresent(instance -> instance.onInquiry(from, message.getInquiry(), nowMillis));
+            case TESTIMONY -> instances.onTestimony(from, message.getTestimony(), nowMillis);
+            case KIND_NOT_SET -> {}
+        }
+        if (reply.getKindCase() != RegisterMessage.KindCase.KIND_NOT_SET) {
+            site.links().reply(from, reply, nowMillis);
+        }
+        finishStep();
+    }
+
+    /** To be called every 50 ms or oftener. Its cost grows with the undecided names only. */
+    public void tick(long nowMillis) {
+        this.nowMillis = nowMillis;
+        followers.forEach((peer, follower) -> {
+            if (site.isSilent(peer)) {
+                silentPeers.add(peer);
+            } else if (silentPeers.remove(peer)) {
+                follower.nudge(nowMillis);
+                site.links().send(peer, RegisterMessage.newBuilder().setNews(true));
+                instances.repeatTo(peer);
+            }
+        });
+        catchUp.tick(nowMillis);
+        instances.tick(nowMillis);
+        followers.values().forEach(follower -> follower.tick(nowMillis));
+        finishStep();
+    }
+
+    /** Until this is true the site counts among the f. Once true, it stays so. */
+    public boolean isCaughtUp() {
+        return isCaughtUp;
+    }
+
+    /** For people: whom the site still waits for, and why. */
+    public String catchUpStatus() {
+        if (isCaughtUp) {
+            return "caught up";
+        }
+        if (!catchUp.isDone()) {
+            return catchUp.status();
+        }
+        return "it may have voted on %s before its journal was lost, and waits for a decision, or for %d peers to finish that round"
+                .formatted(pressingDoubt().map(Instance::name).orElse("an open name"), site.peersAfterLoss());
+    }
+
+    public Optional<Decision> decision(String name) {
+        return site.log().get(name);
+    }
+
+    /** The decided value. It is parsed at each call. */
+    public Optional<Proposal> value(String name) {
+        return decision(name).map(Register::proposalOf);
+    }
+
+    /** In order of name. */
+    public List<Decision> decisions(String namePrefix) {
+        return site.log().startingWith(namePrefix);
+    }
+
+    private void onWant(String peer, Want want) {
+        if (site.log().contains(want.getName())) {
+            site.links()
+                    .reply(
+                            peer,
+                            RegisterMessage.newBuilder().setFetched(site.log().fetch(List.of(want.getName()))),
+                            nowMillis);
+        } else {
+            instances.find(want.getName()).ifPresent(instance -> instance.onWant(peer, want, nowMillis));
+        }
+    }
+
+    /** Returns the names of the genuine decisions. */
+    private Set<String> learnAll(Fetched fetched) {
+        Set<String> names = new HashSet<>();
+        for (Decision decision : Iterables.limit(fetched.getDecisionsList(), DecisionLog.NAMES_PER_FETCH)) {
+            Optional<Proposal> proposal =
+                    Decisions.open(site.notary(), decision).filter(unused -> Unpadded.holds(decision));
+            if (proposal.isEmpty()) {
+                break;
+            }
+            names.add(proposal.get().getName());
+            if (!site.log().contains(proposal.get().getName())) {
+                learn(proposal.get(), decision);
+            }
+        }
+        return names;
+    }
+
+    private void onOwnDecision(Decision decision) {
+        learn(proposalOf(decision), decision);
+        hasNews = true;
+    }
+
+    private void learn(Proposal proposal, Decision decision) {
+        site.log().add(proposal.getName(), decision);
+        instances.close(proposal.getName());
+        untold.add(proposal);
+    }
+
+    /** The host is told last, when nothing is half done, so that it may call back. */
+    private void finishStep() {
+        catchUp.maybeFinish(nowMillis);
+        if (!isCaughtUp && catchUp.isDone()) {
+            votingSinceMillis = Math.min(votingSinceMillis, nowMillis);
+            isCaughtUp = pressingDoubt().isEmpty();
+        }
+        if (hasNews) {
+            hasNews = false;
+            followers
+                    .keySet()
+                    .forEach(peer ->
+                            site.links().send(peer, RegisterMessage.newBuilder().setNews(true)));
+        }
+        if (!isTelling) {
+            isTelling = true;
+            while (!untold.isEmpty()) {
+                site.host().decided(untold.remove());
+            }
+            isTelling = false;
+        }
+    }
+
+    private Optional<Instance> pressingDoubt() {
+        boolean isEarly = nowMillis - votingSinceMillis < UNWITNESSED_DOUBT_MILLIS;
+        return instances
+                .inDoubt()
+                .filter(instance -> isEarly || instance.isWitnessed())
+                .findFirst();
+    }
+
+    private static Proposal proposalOf(Decision decision) {
+        try {
+            return Proposal.parseFrom(decision.getProposal());
+        } catch (InvalidProtocolBufferException e) {
+            throw new IllegalStateException(
+                    "a decision in the journal is damaged; move the journal away and restart to catch up from peers",
+                    e);
+        }
+    }
+}

@@ -1,0 +1,48 @@
+package io.quorate.protocol.register;
+
+import io.quorate.protocol.model.Federation;
+import io.quorate.protocol.model.Notary;
+import io.quorate.protocol.wire.Signed;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * A round, with the votes which prove that it was reached: those of q sites in the round before or
+ * later, or those of f+1 sites in this round or later. Liars alone can prove none.
+ */
+record Round(int number, List<Signed> proof) {
+    static final Round FIRST = new Round(0, List.of());
+
+    /** The highest round that the votes prove. They are of distinct sites. */
+    static Round provenBy(Federation federation, List<Vote> votes) {
+        List<Integer> rounds = votes.stream()
+                .map(Vote::round)
+                .sorted(Comparator.reverseOrder())
+                .toList();
+        int number = 0;
+        if (rounds.size() >= federation.witnesses()) {
+            number = rounds.get(federation.witnesses() - 1);
+        }
+        if (rounds.size() >= federation.quorum()) {
+            number = Math.max(number, rounds.get(federation.quorum() - 1) + 1);
+        }
+        return new Round(number, votes.stream().map(Vote::signed).toList());
+    }
+
+    /** What is forged, or about another name, proves nothing. */
+    static Round open(Notary notary, String name, List<Signed> proof) {
+        Map<String, Vote> bySite = new TreeMap<>();
+        proof.stream()
+                .limit(notary.federation().size())
+                .flatMap(signed -> Vote.openEither(notary, signed).stream())
+                .filter(vote -> vote.name().equals(name))
+                .forEach(vote -> bySite.put(vote.site(), vote));
+        return provenBy(notary.federation(), List.copyOf(bySite.values()));
+    }
+
+    Round orLater(Round other) {
+        return other.number > number ? other : this;
+    }
+}

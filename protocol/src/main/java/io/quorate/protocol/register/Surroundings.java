@@ -1,0 +1,34 @@
+package io.quorate.protocol.register;
+
+import io.quorate.protocol.core.Context;
+import io.quorate.protocol.model.Federation;
+import io.quorate.protocol.model.Notary;
+
+/** What every part of the register is given. */
+record Surroundings(Context context, Register.Host host, Links links, Disk disk, DecisionLog log) {
+
+    Federation federation() {
+        return context.federation();
+    }
+
+    Notary notary() {
+        return context.notary();
+    }
+
+    String self() {
+        return context.self();
+    }
+
+    boolean isSilent(String site) {
+        return !site.equals(self()) && host.isSilent(site);
+    }
+
+    /**
+     * How many peers a site with a lost disk must hear: n-q+f+1, so that they include a correct
+     * member of every quorum that it was part of. A lone site has nobody to ask.
+     */
+    int peersAfterLoss() {
+        Federation federation = federation();
+        return Math.min(federation.size() - 1, federation.size() - federation.quorum() + federation.witnesses());
+    }
+}

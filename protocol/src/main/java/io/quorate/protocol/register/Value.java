@@ -1,0 +1,21 @@
+package io.quorate.protocol.register;
+
+import com.google.protobuf.ByteString;
+import io.quorate.protocol.evidence.Limits;
+import io.quorate.protocol.model.Digests;
+import io.quorate.protocol.model.Unpadded;
+import io.quorate.protocol.wire.Proposal;
+import java.util.Optional;
+
+/** A proposal, with the bytes that votes name by their digest. */
+record Value(ByteString bytes, ByteString digest, Proposal proposal) {
+
+    static Optional<Value> parse(String name, ByteString bytes) {
+        if (bytes.size() > Limits.MAX_PROPOSAL_BYTES) {
+            return Optional.empty();
+        }
+        return Unpadded.parse(bytes, Proposal.getDefaultInstance())
+                .filter(proposal -> proposal.getName().equals(name))
+                .map(proposal -> new Value(bytes, Digests.sha256(bytes), proposal));
+    }
+}

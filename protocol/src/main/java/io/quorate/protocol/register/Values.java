@@ -1,0 +1,123 @@
+package io.quorate.protocol.register;
+
+import com.google.protobuf.ByteString;
+import io.quorate.protocol.evidence.Verdict;
+import java.util.Optional;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+
+/**
+ * The values that a site holds for one name, other than those of its polkas: its candidate, the
+ * one that it last prevoted, and at most one from each peer.
+ */
+final class Values {
+    /** A value that could not be judged is tried again after an eighth of its age, up to this long. */
+    private static final long MAX_JUDGING_GAP_MILLIS = 2_000;
+
+    private static final class Received {
+        final Value value;
+        final long sinceMillis;
+        Verdict verdict = new Verdict.Waiting("not judged yet");
+        long judgeMillis;
+
+        Received(Value value, long nowMillis) {
+            this.value = value;
+            sinceMillis = nowMillis;
+            judgeMillis = nowMillis;
+        }
+    }
+
+    private final Surroundings site;
+    private final SortedMap<String, Received> received = new TreeMap<>();
+    private Optional<Value> candidate = Optional.empty();
+    private Optional<Value> prevoted = Optional.empty();
+
+    Values(Surroundings site) {
+        this.site = site;
+    }
+
+    /** A valid value to propose: the site's own offer, or else the first from a peer. */
+    Optional<Value> candidate() {
+        return candidate;
+    }
+
+    void offer(Value value) {
+        candidate = Optional.of(value);
+    }
+
+    void notePrevoted(Value value) {
+        prevoted = Optional.of(value);
+    }
+
+    void receive(String peer, Value value, long nowMillis) {
+        received.put(peer, receivedAs(value.digest()).orElseGet(() -> new Received(value, nowMillis)));
+    }
+
+    void drop(String peer) {
+        received.remove(peer);
+    }
+
+    /** What the peer makes this site hold without evidence. */
+    int unprovenBytes(String peer) {
+        Received held = received.get(peer);
+        return held == null || held.verdict instanceof Verdict.Valid
+                ? 0
+                : held.value.bytes().size();
+    }
+
+    /** Tells {@code mayKnowMore} of each peer whose value rests on a decision that this site lacks. */
+    void judge(long nowMillis, Consumer<String> mayKnowMore) {
+        received.forEach((peer, held) -> {
+            if (held.verdict instanceof Verdict.Valid || held.verdict instanceof Verdict.Invalid) {
+                return;
+            }
+            if (nowMillis >= held.judgeMillis
+                    || (held.verdict instanceof Verdict.Needs needs
+                            && site.log().contains(needs.name()))) {
+                held.verdict = isCandidate(held.value.digest())
+                        ? new Verdict.Valid()
+                        : site.host().judge(held.value.proposal());
+                held.judgeMillis = nowMillis + 1 + Math.min(MAX_JUDGING_GAP_MILLIS, (nowMillis - held.sinceMillis) / 8);
+                if (held.verdict instanceof Verdict.Valid && candidate.isEmpty()) {
+                    candidate = Optional.of(held.value);
+                } else if (held.verdict instanceof Verdict.Needs) {
+                    mayKnowMore.accept(peer);
+                }
+            }
+        });
+    }
+
+    boolean isValid(ByteString digest) {
+        return isCandidate(digest)
+                || receivedAs(digest)
+                        .filter(held -> held.verdict instanceof Verdict.Valid)
+                        .isPresent();
+    }
+
+    boolean isInvalid(ByteString digest) {
+        return receivedAs(digest)
+                .filter(held -> held.verdict instanceof Verdict.Invalid)
+                .isPresent();
+    }
+
+    /** Those that outlast a restart. */
+    Stream<Value> own() {
+        return Stream.concat(candidate.stream(), prevoted.stream());
+    }
+
+    Stream<Value> all() {
+        return Stream.concat(own(), received.values().stream().map(held -> held.value));
+    }
+
+    private boolean isCandidate(ByteString digest) {
+        return candidate.filter(value -> value.digest().equals(digest)).isPresent();
+    }
+
+    private Optional<Received> receivedAs(ByteString digest) {
+        return received.values().stream()
+                .filter(held -> held.value.digest().equals(digest))
+                .findFirst();
+    }
+}

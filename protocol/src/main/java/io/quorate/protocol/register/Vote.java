@@ -1,0 +1,88 @@
+package io.quorate.protocol.register;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.Message;
+import io.quorate.protocol.model.Digests;
+import io.quorate.protocol.model.Names;
+import io.quorate.protocol.model.Notary;
+import io.quorate.protocol.model.Signer;
+import io.quorate.protocol.wire.Precommit;
+import io.quorate.protocol.wire.Prevote;
+import io.quorate.protocol.wire.Signed;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/** A prevote or precommit whose signature has been checked. */
+record Vote(Step step, String name, int round, ByteString digest, long serial, Signed signed) {
+    enum Step {
+        PREVOTE,
+        PRECOMMIT
+    }
+
+    /** The digest in a vote for no value. */
+    static final ByteString NIL = ByteString.EMPTY;
+
+    /** Out of reach of correct sites, and far enough from overflow to add to. */
+    private static final int MAX_ROUND = 1 << 30;
+
+    static Optional<Vote> open(Notary notary, Step step, Signed signed) {
+        Optional<Vote> vote = switch (step) {
+            case PREVOTE ->
+                notary.openFromSite(signed, Prevote.getDefaultInstance())
+                        .map(it -> new Vote(
+                                step, it.getName(), it.getRound(), it.getProposalSha256(), it.getSerial(), signed));
+            case PRECOMMIT ->
+                notary.openFromSite(signed, Precommit.getDefaultInstance())
+                        .map(it -> new Vote(
+                                step, it.getName(), it.getRound(), it.getProposalSha256(), it.getSerial(), signed));
+        };
+        return vote.filter(Vote::isWellFormed);
+    }
+
+    static Optional<Vote> openEither(Notary notary, Signed signed) {
+        return open(notary, Step.PREVOTE, signed).or(() -> open(notary, Step.PRECOMMIT, signed));
+    }
+
+    static Vote sign(Signer signer, Step step, String name, int round, ByteString digest, long serial) {
+        Message payload = switch (step) {
+            case PREVOTE ->
+                Prevote.newBuilder()
+                        .setName(name)
+                        .setRound(round)
+                        .setProposalSha256(digest)
+                        .setSerial(serial)
+                        .build();
+            case PRECOMMIT ->
+                Precommit.newBuilder()
+                        .setName(name)
+                        .setRound(round)
+                        .setProposalSha256(digest)
+                        .setSerial(serial)
+                        .build();
+        };
+        return new Vote(step, name, round, digest, serial, signer.sign(payload));
+    }
+
+    static boolean isName(String name) {
+        return Stream.of(Names.DATASET, Names.REMOVAL, Names.JOB, Names.OUTCOME).anyMatch(name::startsWith)
+                && Names.isValid(Names.subjectOf(name));
+    }
+
+    String site() {
+        return signed.getSigner();
+    }
+
+    boolean isNil() {
+        return digest.isEmpty();
+    }
+
+    /** Votes are stored and handed on, so none may be larger than it needs to be. */
+    private boolean isWellFormed() {
+        return round >= 0
+                && round <= MAX_ROUND
+                && serial >= 0
+                && (isNil() || digest.size() == Digests.BYTES)
+                && isName(name)
+                && signed.getUnknownFields().getSerializedSize() == 0;
+    }
+}
