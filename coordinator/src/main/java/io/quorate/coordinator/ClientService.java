@@ -1,0 +1,119 @@
+package io.quorate.coordinator;
+
+import io.grpc.Status;
+import io.grpc.StatusRuntimeException;
+import io.grpc.stub.ServerCallStreamObserver;
+import io.grpc.stub.StreamObserver;
+import io.quorate.coordinator.core.CoreLoop;
+import io.quorate.protocol.site.SiteCore;
+import io.quorate.protocol.wire.Decision;
+import io.quorate.protocol.wire.JobView;
+import io.quorate.protocol.wire.SiteView;
+import io.quorate.transport.wire.ClientServiceGrpc;
+import io.quorate.transport.wire.DescribeJobRequest;
+import io.quorate.transport.wire.ListRequest;
+import io.quorate.transport.wire.LookupReply;
+import io.quorate.transport.wire.LookupRequest;
+import io.quorate.transport.wire.Nothing;
+import io.quorate.transport.wire.OfferRequest;
+import io.quorate.transport.wire.ReleaseRequest;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** Turns clients' calls into calls on the core thread, and the core's answers into gRPC's. */
+final class ClientService extends ClientServiceGrpc.ClientServiceImplBase {
+    // Bounds how long the waiter of a client that vanished is kept. A client that still cares asks again.
+    private static final long LONGEST_WAIT_MILLIS = 60_000;
+
+    private final CoreLoop loop;
+
+    ClientService(CoreLoop loop) {
+        this.loop = loop;
+    }
+
+    @Override
+    public void offer(OfferRequest request, StreamObserver<LookupReply> reply) {
+        answer(reply, loop.offer(request.getProposal()).thenCompose(answer -> {
+            requireTaken(answer);
+            return await(request.getProposal().getName(), request.getWaitMillis());
+        }));
+    }
+
+    @Override
+    public void lookup(LookupRequest request, StreamObserver<LookupReply> reply) {
+        answer(reply, await(request.getName(), request.getWaitMillis()));
+    }
+
+    @Override
+    public void list(ListRequest request, StreamObserver<Decision> reply) {
+        answerAll(reply, loop.callIfCaughtUp(core -> List.copyOf(core.decisions(request.getNamePrefix()))));
+    }
+
+    @Override
+    public void describeJob(DescribeJobRequest request, StreamObserver<JobView> reply) {
+        answer(
+                reply,
+                loop.callIfCaughtUp(core -> core.jobView(request.getJobId(), request.getWithIncidents()))
+                        .thenApply(view -> view.orElseThrow(
+                                () -> error(Status.NOT_FOUND, "no job has the ID '" + request.getJobId() + "'"))));
+    }
+
+    @Override
+    public void describeSite(Nothing request, StreamObserver<SiteView> reply) {
+        answer(
+                reply,
+                loop.call(SiteCore::view)
+                        .thenApply(view -> view.toBuilder()
+                                .setJavaVersion(System.getProperty("java.version"))
+                                .build()));
+    }
+
+    @Override
+    public void release(ReleaseRequest request, StreamObserver<Nothing> reply) {
+        answer(reply, loop.callIfCaughtUp(core -> core.release(request.getMachine())).thenApply(released -> {
+            if (!released) {
+                throw error(Status.NOT_FOUND, "no machine '" + request.getMachine() + "' is quarantined at this site");
+            }
+            return Nothing.getDefaultInstance();
+        }));
+    }
+
+    private CompletableFuture<LookupReply> await(String name, int unsignedWaitMillis) {
+        long waitMillis = Math.min(Integer.toUnsignedLong(unsignedWaitMillis), LONGEST_WAIT_MILLIS);
+        return loop.awaitDecision(name, waitMillis).thenApply(decision -> {
+            LookupReply.Builder reply = LookupReply.newBuilder();
+            decision.ifPresent(reply::setDecision);
+            return reply.build();
+        });
+    }
+
+    private static void requireTaken(SiteCore.Answer answer) {
+        if (answer instanceof SiteCore.Refused refused) {
+            throw error(Status.INVALID_ARGUMENT, refused.reason());
+        }
+        if (answer instanceof SiteCore.NotYet notYet) {
+            throw error(Status.UNAVAILABLE, notYet.reason());
+        }
+    }
+
+    private static <T> void answer(StreamObserver<T> reply, CompletableFuture<T> result) {
+        answerAll(reply, result.thenApply(List::of));
+    }
+
+    private static <T> void answerAll(StreamObserver<T> reply, CompletableFuture<List<T>> results) {
+        // A client that has its answer from other sites hangs up; without a handler, gRPC would throw.
+        ((ServerCallStreamObserver<T>) reply).setOnCancelHandler(() -> {});
+        var unused = results.whenComplete((values, failure) -> {
+            if (failure != null) {
+                reply.onError(failure);
+            } else {
+                values.forEach(reply::onNext);
+                reply.onCompleted();
+            }
+        });
+    }
+
+    private static StatusRuntimeException error(Status status, String sentence) {
+        return status.withDescription(sentence).asRuntimeException();
+    }
+}

@@ -1,0 +1,81 @@
+package io.quorate.coordinator;
+
+import io.quorate.coordinator.engine.EngineSettings;
+import io.quorate.transport.Settings;
+import java.io.File;
+import java.net.URI;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** Reads the {@code [engine]} table of a site's file into the engine's command line and properties. */
+final class EngineSection {
+    private static final String MAIN_CLASS = "io.quorate.engine.Main";
+
+    // Spark reaches into these packages of the JDK.
+    private static final List<String> OPENED = List.of("java.lang", "java.lang.invoke", "java.nio", "java.util", "sun.nio.ch");
+
+    private EngineSection() {}
+
+    static EngineSettings read(Settings engine, Path state, URI store, Map<String, String> hadoop) {
+        Path folder = state.resolve("engine");
+        Path scratch = engine.optional("scratch", engine::resolve).orElse(folder.resolve("scratch"));
+        SortedMap<String, String> properties = properties(engine);
+        properties.put("store", store.toString());
+        properties.put("work", scratch.toString());
+        hadoop.forEach((key, value) -> properties.put("hadoop." + key, value));
+        return new EngineSettings(
+                folder, scratch, javaArguments(engine), properties, engine.table("environment").passThrough());
+    }
+
+    private static List<String> javaArguments(Settings engine) {
+        String classpath = classpath(engine, "classpath");
+        if (classpath.isEmpty()) {
+            throw engine.refuse("classpath", "is missing; list the engine's jar and its lib/*");
+        }
+        List<String> options = engine.texts("jvm_options");
+        // A job's failure is voted on, so its stack trace must not depend on what the JIT has compiled.
+        List<String> arguments = new ArrayList<>(List.of("-Dfile.encoding=UTF-8", "-XX:-OmitStackTraceInFastThrow"));
+        // The JVM refuses to start with two collectors.
+        if (options.stream().noneMatch(option -> option.matches("-XX:\\+Use\\w+GC"))) {
+            arguments.add("-XX:+UseParallelGC");
+        }
+        OPENED.forEach(name -> arguments.add("--add-opens=java.base/" + name + "=ALL-UNNAMED"));
+        engine.optional("heap", Units::heap).ifPresent(heap -> arguments.add("-Xmx" + heap));
+        return Stream.of(arguments, options, List.of("-cp", classpath, MAIN_CLASS))
+                .flatMap(List::stream)
+                .toList();
+    }
+
+    private static SortedMap<String, String> properties(Settings engine) {
+        SortedMap<String, String> properties = new TreeMap<>();
+        Settings spark = engine.table("spark");
+        spark.passThrough().forEach((key, value) -> {
+            if (!key.startsWith("spark.")) {
+                throw spark.refuse(key, "must start with 'spark.'");
+            }
+            properties.put(key, value);
+        });
+        engine.optionalNumber("cores", 1).ifPresent(cores -> properties.put("cores", cores.toString()));
+        engine.optional("master", text -> text).ifPresent(master -> properties.put("master", master));
+        engine.optional("machine", text -> text).ifPresent(machine -> properties.put("machine", machine));
+        engine.optional("executor_heap", Units::heap).ifPresent(heap -> properties.put("memory", heap));
+        engine.optional("task_limit", Units::millis)
+                .ifPresent(millis -> properties.put("task.limit.seconds", String.valueOf((millis + 999) / 1_000)));
+        properties.put("executor.classpath", classpath(engine, "executor_classpath"));
+        properties.put("executor.java.options", String.join(" ", engine.texts("executor_jvm_options")));
+        properties.values().removeIf(String::isEmpty);
+        return properties;
+    }
+
+    private static String classpath(Settings engine, String key) {
+        return engine.texts(key).stream()
+                .map(entry -> engine.resolve(entry).toString())
+                .collect(Collectors.joining(File.pathSeparator));
+    }
+}

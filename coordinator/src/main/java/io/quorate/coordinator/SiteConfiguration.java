@@ -1,0 +1,111 @@
+package io.quorate.coordinator;
+
+import com.google.common.net.HostAndPort;
+import io.quorate.coordinator.engine.EngineSettings;
+import io.quorate.protocol.core.Timing;
+import io.quorate.protocol.model.Digests;
+import io.quorate.transport.FederationFile;
+import io.quorate.transport.Identity;
+import io.quorate.transport.Settings;
+import io.quorate.transport.SiteEntry;
+import java.net.InetSocketAddress;
+import java.net.URI;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/**
+ * A site's file, checked, with the identity and the federation that it names.
+ *
+ * @param peers the other sites, at the addresses that this one should dial
+ */
+record SiteConfiguration(
+        Identity identity,
+        FederationFile federation,
+        Path state,
+        HostAndPort listen,
+        Optional<InetSocketAddress> console,
+        List<SiteEntry> peers,
+        URI store,
+        Map<String, String> hadoop,
+        EngineSettings engine,
+        Timing timing) {
+
+    static SiteConfiguration read(Path file) {
+        return Settings.read(file, SiteConfiguration::from);
+    }
+
+    String name() {
+        return identity.name();
+    }
+
+    String journalOwner() {
+        return "site " + name() + " of federation " + Digests.hex(federation.federation().id());
+    }
+
+    private static SiteConfiguration from(Settings site) {
+        String name = site.required("name", text -> text);
+        FederationFile federation = FederationFile.read(site.required("federation", site::resolve));
+        Identity identity = Identity.load(site.required("identity", site::resolve));
+        if (!federation.federation().sites().contains(name)) {
+            throw site.refuse("name", "must be one of the federation's sites: " + federation.federation().sites());
+        }
+        if (!federation.site(name).member().equals(identity.member())) {
+            throw site.refuse("identity", "does not hold the keys that the federation's file lists for " + name);
+        }
+        Path state = site.required("state", site::resolve);
+        Settings store = site.table("store");
+        URI storeUri = store.required("uri", SiteConfiguration::storeUri);
+        Map<String, String> hadoop = store.table("hadoop").passThrough();
+        return new SiteConfiguration(
+                identity,
+                federation,
+                state,
+                site.required("listen", Settings::address),
+                site.optional("console", SiteConfiguration::loopback),
+                peers(site.table("peers"), federation, name),
+                storeUri,
+                hadoop,
+                EngineSection.read(site.table("engine"), state, storeUri, hadoop),
+                timing(site.table("timing")));
+    }
+
+    private static List<SiteEntry> peers(Settings overrides, FederationFile federation, String self) {
+        return federation.sites().stream()
+                .filter(site -> !site.name().equals(self))
+                .map(site -> new SiteEntry(
+                        site.member(),
+                        overrides.optional(site.name(), Settings::address).orElse(site.address())))
+                .toList();
+    }
+
+    private static Timing timing(Settings settings) {
+        Timing timing = new Timing(
+                settings.optional("heartbeat", Units::millis).orElse(Timing.DEFAULT.heartbeatMillis()),
+                settings.optional("silence", Units::millis).orElse(Timing.DEFAULT.silenceMillis()),
+                settings.optional("allowance", Units::millis).orElse(Timing.DEFAULT.allowanceMillis()),
+                settings.optional("scrub", Units::millis).orElse(Timing.DEFAULT.scrubMillis()));
+        if (timing.silenceMillis() < 2 * timing.heartbeatMillis()) {
+            throw settings.refuse("silence", "must be at least two heartbeats, or healthy peers will seem silent");
+        }
+        return timing;
+    }
+
+    private static URI storeUri(String text) {
+        URI uri = URI.create(text);
+        if (uri.getScheme() == null || uri.isOpaque()) {
+            throw new IllegalArgumentException("write a URI such as file:///srv/quorate or hdfs://host:8020/quorate");
+        }
+        return uri;
+    }
+
+    private static InetSocketAddress loopback(String text) {
+        HostAndPort address = Settings.address(text);
+        InetSocketAddress resolved = new InetSocketAddress(address.getHost(), address.getPort());
+        if (resolved.isUnresolved() || !resolved.getAddress().isLoopbackAddress()) {
+            throw new IllegalArgumentException("the console asks for no password, so it listens on loopback only");
+        }
+        return resolved;
+    }
+}

@@ -1,0 +1,52 @@
+package io.quorate.coordinator;
+
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
+import io.quorate.transport.ConfigurationException;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+
+/** A site's state folder, locked: two coordinators on one journal would sign contradicting votes. */
+final class StateFolder implements AutoCloseable {
+    private final Path folder;
+    private final FileChannel lock;
+
+    private StateFolder(Path folder, FileChannel lock) {
+        this.folder = folder;
+        this.lock = lock;
+    }
+
+    /** The operating system drops the lock with the process, however that ends. */
+    static StateFolder lock(Path folder) throws IOException {
+        Files.createDirectories(folder);
+        FileChannel lock = FileChannel.open(folder.resolve("coordinator.lock"), CREATE, WRITE);
+        if (lock.tryLock() == null) {
+            lock.close();
+            throw new ConfigurationException(
+                    "another coordinator is using " + folder + "; its process ID is in coordinator.pid there");
+        }
+        return new StateFolder(folder, lock);
+    }
+
+    Path journal() {
+        return folder.resolve("journal.db");
+    }
+
+    /** Marks the folder as this process's, and gives SQLite a place for its library that a kill cannot litter. */
+    void moveIn() throws IOException {
+        Files.writeString(folder.resolve("coordinator.pid"), ProcessHandle.current().pid() + "\n");
+        Path libraries = Files.createDirectories(folder.resolve("native"));
+        MoreFiles.deleteDirectoryContents(libraries, RecursiveDeleteOption.ALLOW_INSECURE);
+        System.getProperties().putIfAbsent("org.sqlite.tmpdir", libraries.toString());
+    }
+
+    @Override
+    public void close() throws IOException {
+        lock.close();
+    }
+}

@@ -1,0 +1,188 @@
+package io.quorate.coordinator.core;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.grpc.Status;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.Timer;
+import io.quorate.protocol.core.Effects;
+import io.quorate.protocol.site.Event;
+import io.quorate.protocol.site.SiteCore;
+import io.quorate.protocol.wire.Decision;
+import io.quorate.protocol.wire.Proposal;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.Function;
+
+/**
+ * The one thread that touches the {@link SiteCore}. Each turn hands it a batch of events and calls,
+ * syncs what it wants remembered, and only then lets anything out: messages, commands and answers.
+ * What arrives during one sync shares the next. All methods but {@link #run} are for other threads.
+ */
+public final class CoreLoop {
+    // Long enough to share a sync among hundreds of events, short enough to keep timers punctual.
+    private static final long BATCH_NANOS = MILLISECONDS.toNanos(10);
+
+    private final Inbox inbox = new Inbox(System::nanoTime);
+    private final List<Runnable> unsentAnswers = new ArrayList<>();
+    private final Map<String, List<CompletableFuture<Optional<Decision>>>> waiters = new LinkedHashMap<>();
+    private final SiteCore core;
+    private final AwakeClock clock;
+    private final Executor answering;
+    private final Timer turns;
+    private final Timer syncs;
+    private volatile boolean stopping;
+
+    /** @param answering completes the futures, so that no caller's code runs on the core thread */
+    public CoreLoop(SiteCore core, AwakeClock clock, Executor answering, MeterRegistry metrics) {
+        this.core = core;
+        this.clock = clock;
+        this.answering = answering;
+        turns = Timer.builder("quorate.core.turn")
+                .description("Turns of the core thread, with their syncs")
+                .register(metrics);
+        syncs = Timer.builder("quorate.journal.sync")
+                .description("Transactions of the journal")
+                .register(metrics);
+        metrics.gauge("quorate.core.waiting", inbox, Inbox::size);
+    }
+
+    /** Returns after {@link #stop}. If it throws, the core knows more than the disk, and the process must end. */
+    public void run(Shell shell) throws IOException, InterruptedException {
+        while (!stopping) {
+            long startNanos = System.nanoTime();
+            boolean more = true;
+            while (more && System.nanoTime() - startNanos < BATCH_NANOS) {
+                more = inbox.runNext();
+            }
+            finishTurn(shell);
+            long turnNanos = System.nanoTime() - startNanos;
+            turns.record(Duration.ofNanos(turnNanos));
+            inbox.awaitWork(MILLISECONDS.toNanos(SiteCore.TICK_MILLIS) - turnNanos);
+        }
+    }
+
+    public void stop() {
+        stopping = true;
+    }
+
+    /** Queues an event behind the earlier ones of its source, which holds back the next until the result completes. */
+    public CompletableFuture<Void> post(Event event) {
+        Runnable work = () -> core.handle(event, clock.nowMillis());
+        if (event instanceof Event.FromPeer peer) {
+            return inbox.add("peer " + peer.from(), peer.message().getSerializedSize(), work);
+        }
+        if (event instanceof Event.FromStore store) {
+            return inbox.add("store", store.event().getSerializedSize(), work);
+        }
+        if (event instanceof Event.FromEngine engine) {
+            return inbox.add("engine", engine.event().getSerializedSize(), work);
+        }
+        // The engine came or went. Its next connection must not receive a command meant for the last.
+        return postAndPerform(event);
+    }
+
+    /** Queues one of the engine's events. The result completes once its effects were performed. */
+    public CompletableFuture<Void> postAndPerform(Event event) {
+        CompletableFuture<Void> performed = new CompletableFuture<>();
+        var unused = inbox.add("engine", 0, () -> {
+            core.handle(event, clock.nowMillis());
+            answerAfterSync(performed, null);
+        });
+        return performed;
+    }
+
+    /** Runs the function on the core thread. Its result is released once all that it could have seen is synced. */
+    public <T> CompletableFuture<T> call(Function<SiteCore, T> function) {
+        CompletableFuture<T> answer = new CompletableFuture<>();
+        enqueue(answer, 0, () -> answerAfterSync(answer, function.apply(core)));
+        return answer;
+    }
+
+    /** Like the two methods below, fails as UNAVAILABLE while the site is catching up. */
+    public <T> CompletableFuture<T> callIfCaughtUp(Function<SiteCore, T> function) {
+        CompletableFuture<T> answer = new CompletableFuture<>();
+        enqueueIfCaughtUp(answer, 0, () -> answerAfterSync(answer, function.apply(core)));
+        return answer;
+    }
+
+    public CompletableFuture<SiteCore.Answer> offer(Proposal proposal) {
+        CompletableFuture<SiteCore.Answer> answer = new CompletableFuture<>();
+        enqueueIfCaughtUp(
+                answer,
+                proposal.getSerializedSize(),
+                () -> answerAfterSync(answer, core.offer(proposal, clock.nowMillis())));
+        return answer;
+    }
+
+    /** Completes with the sync that binds the name, or empty when the wait is over. Holds no thread meanwhile. */
+    public CompletableFuture<Optional<Decision>> awaitDecision(String name, long waitMillis) {
+        CompletableFuture<Optional<Decision>> answer = new CompletableFuture<>();
+        enqueueIfCaughtUp(answer, name.length(), () -> {
+            Optional<Decision> known = core.decision(name);
+            if (known.isPresent() || waitMillis == 0) {
+                answerAfterSync(answer, known);
+            } else {
+                waiters.computeIfAbsent(name, unused -> new ArrayList<>()).add(answer);
+                var unused = answer.completeOnTimeout(Optional.empty(), waitMillis, MILLISECONDS);
+            }
+        });
+        return answer;
+    }
+
+    private void enqueue(CompletableFuture<?> answer, long bytes, Runnable work) {
+        if (inbox.hasRoom("clients")) {
+            var unused = inbox.add("clients", bytes, work);
+        } else {
+            refuse(answer, "the site has too many calls waiting");
+        }
+    }
+
+    private void enqueueIfCaughtUp(CompletableFuture<?> answer, long bytes, Runnable work) {
+        enqueue(answer, bytes, () -> {
+            if (core.isCaughtUp()) {
+                work.run();
+            } else {
+                unsentAnswers.add(() -> refuse(answer, "the site is catching up with its peers"));
+            }
+        });
+    }
+
+    private static void refuse(CompletableFuture<?> answer, String reason) {
+        answer.completeExceptionally(Status.UNAVAILABLE.withDescription(reason).asRuntimeException());
+    }
+
+    private <T> void answerAfterSync(CompletableFuture<T> answer, T value) {
+        unsentAnswers.add(() -> answer.complete(value));
+    }
+
+    private void finishTurn(Shell shell) throws IOException {
+        Effects effects = core.advance(clock.nowMillis());
+        if (!effects.journal().isEmpty()) {
+            long startNanos = System.nanoTime();
+            shell.save(effects.journal());
+            syncs.record(Duration.ofNanos(System.nanoTime() - startNanos));
+        }
+        shell.perform(effects);
+        waiters.entrySet().removeIf(entry -> answerWaiters(entry.getKey(), entry.getValue()));
+        unsentAnswers.forEach(answering::execute);
+        unsentAnswers.clear();
+    }
+
+    /** True if nobody waits for the name any more. */
+    private boolean answerWaiters(String name, List<CompletableFuture<Optional<Decision>>> waiting) {
+        waiting.removeIf(CompletableFuture::isDone);
+        Optional<Decision> decision = core.decision(name);
+        if (decision.isPresent()) {
+            waiting.forEach(answer -> answerAfterSync(answer, decision));
+        }
+        return decision.isPresent() || waiting.isEmpty();
+    }
+}

@@ -1,0 +1,154 @@
+package io.quorate.coordinator.core;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.protobuf.ByteString;
+import io.quorate.protocol.core.Effects;
+import io.quorate.protocol.core.Recovered;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.PreparedStatement;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.Arrays;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.zip.CRC32C;
+import org.sqlite.SQLiteConfig;
+
+/** A site's durable memory: a sorted map in one SQLite file. For one thread at a time. */
+public final class Journal implements AutoCloseable {
+    private final Path file;
+    private final Connection connection;
+    private final PreparedStatement put;
+    private final PreparedStatement erase;
+
+    private Journal(Path file, Connection connection) throws SQLException {
+        this.file = file;
+        this.connection = connection;
+        put = connection.prepareStatement("INSERT OR REPLACE INTO entries VALUES (?, ?, ?)");
+        erase = connection.prepareStatement("DELETE FROM entries WHERE key >= ? AND key < ?");
+    }
+
+    /**
+     * Opens the file, or makes an empty one.
+     *
+     * @param owner names the site and its federation, so that no other can take these votes for its own
+     */
+    public static Journal open(Path file, String owner) throws IOException {
+        SQLiteConfig config = new SQLiteConfig();
+        config.setJournalMode(SQLiteConfig.JournalMode.WAL);
+        // WAL's usual setting, NORMAL, lets a power cut undo the last commits: votes already sent.
+        config.setSynchronous(SQLiteConfig.SynchronousMode.FULL);
+        try {
+            Connection connection = config.createConnection("jdbc:sqlite:" + file.toUri());
+            try {
+                connection.setAutoCommit(false);
+                claim(connection, file, owner);
+                return new Journal(file, connection);
+            } catch (SQLException | IOException e) {
+                connection.close();
+                throw e;
+            }
+        } catch (SQLException e) {
+            throw unreadable(file, e.getMessage());
+        }
+    }
+
+    public Recovered recover() throws IOException {
+        SortedMap<String, ByteString> entries = new TreeMap<>();
+        try (Statement statement = connection.createStatement();
+                ResultSet rows = statement.executeQuery("SELECT key, value, checksum FROM entries")) {
+            while (rows.next()) {
+                byte[] key = rows.getBytes(1);
+                byte[] value = rows.getBytes(2);
+                if (checksum(key, value) != rows.getLong(3)) {
+                    throw unreadable(file, "entry " + new String(key, UTF_8) + " is damaged");
+                }
+                entries.put(new String(key, UTF_8), ByteString.copyFrom(value));
+            }
+        } catch (SQLException e) {
+            throw unreadable(file, e.getMessage());
+        }
+        return new Recovered(entries);
+    }
+
+    /** Applies all of the changes, in order, or none, and returns once they are synced. After a failure, close. */
+    public void commit(List<Effects.JournalChange> changes) throws IOException {
+        try {
+            for (Effects.JournalChange change : changes) {
+                if (change instanceof Effects.Put entry) {
+                    put(entry.key().getBytes(UTF_8), entry.value().toByteArray());
+                } else {
+                    erase(((Effects.Erase) change).prefix().getBytes(UTF_8));
+                }
+            }
+            connection.commit();
+        } catch (SQLException e) {
+            throw new IOException("cannot write " + file + ": " + e.getMessage(), e);
+        }
+    }
+
+    @Override
+    public void close() throws IOException {
+        try {
+            connection.close();
+        } catch (SQLException e) {
+            throw new IOException("cannot close " + file + ": " + e.getMessage(), e);
+        }
+    }
+
+    private void put(byte[] key, byte[] value) throws SQLException {
+        put.setBytes(1, key);
+        put.setBytes(2, value);
+        put.setLong(3, checksum(key, value));
+        put.executeUpdate();
+    }
+
+    private void erase(byte[] prefix) throws SQLException {
+        // 0xFF is in no UTF-8 text, so this sorts after every key with the prefix and before all later ones.
+        byte[] end = Arrays.copyOf(prefix, prefix.length + 1);
+        end[prefix.length] = (byte) 0xFF;
+        erase.setBytes(1, prefix);
+        erase.setBytes(2, end);
+        erase.executeUpdate();
+    }
+
+    /** SQLite does not check its pages, and a flipped bit in a saved vote would make this site a liar. */
+    private static long checksum(byte[] key, byte[] value) {
+        CRC32C crc = new CRC32C();
+        crc.update(key);
+        crc.update(0xFF);
+        crc.update(value);
+        return crc.getValue();
+    }
+
+    private static void claim(Connection connection, Path file, String owner) throws SQLException, IOException {
+        try (Statement statement = connection.createStatement()) {
+            statement.execute("CREATE TABLE IF NOT EXISTS entries"
+                    + " (key BLOB PRIMARY KEY, value BLOB NOT NULL, checksum INTEGER NOT NULL)");
+            statement.execute("CREATE TABLE IF NOT EXISTS owner (name TEXT NOT NULL)");
+            try (PreparedStatement insert =
+                    connection.prepareStatement("INSERT INTO owner SELECT ? WHERE NOT EXISTS (SELECT 1 FROM owner)")) {
+                insert.setString(1, owner);
+                insert.executeUpdate();
+            }
+            try (ResultSet row = statement.executeQuery("SELECT name FROM owner")) {
+                String found = row.next() ? row.getString(1) : "nobody";
+                if (!found.equals(owner)) {
+                    throw new IOException(
+                            file + " belongs to " + found + ", not to " + owner + "; give each site its own state folder");
+                }
+            }
+        }
+        connection.commit();
+    }
+
+    private static IOException unreadable(Path file, String reason) {
+        return new IOException("cannot read " + file + " (" + reason + "). If the disk is sound and has room, move "
+                + file.getFileName() + "* away and start again: the site will catch up from its peers");
+    }
+}

@@ -1,0 +1,143 @@
+package io.quorate.coordinator.engine;
+
+import com.google.common.hash.Hashing;
+import java.io.File;
+import java.io.IOException;
+import java.io.StringWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.Properties;
+import java.util.stream.Collectors;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The engine's JVM. It shares no pipe with the coordinator, so it outlives one that is killed. */
+final class EngineProcess {
+    private static final Logger LOG = LoggerFactory.getLogger(EngineProcess.class);
+    private static final long POLL_MILLIS = 20;
+
+    private final ProcessHandle handle;
+    private final Optional<Process> child;
+    private final EngineSettings settings;
+
+    private EngineProcess(ProcessHandle handle, Optional<Process> child, EngineSettings settings) {
+        this.handle = handle;
+        this.child = child;
+        this.settings = settings;
+    }
+
+    /** Adopts the engine that an earlier coordinator left, unless the settings have changed since. */
+    static EngineProcess adoptOrStart(EngineSettings settings) throws IOException, InterruptedException {
+        Optional<EngineProcess> running = ProcessHandle.allProcesses()
+                .filter(handle -> bearsMark(handle, settings))
+                .findFirst()
+                .map(handle -> new EngineProcess(handle, Optional.empty(), settings));
+        if (running.isPresent()) {
+            Path file = propertiesFile(settings);
+            if (Files.exists(file) && Files.readString(file).equals(propertiesText(settings))) {
+                LOG.info("found the engine running as process {}", running.get().handle.pid());
+                return running.get();
+            }
+            LOG.info("replacing the running engine, whose settings have changed or whose folder is gone");
+            running.get().stop(Duration.ZERO);
+        }
+        return start(settings);
+    }
+
+    boolean isRunning() {
+        // A dead process that nobody has reaped counts as alive, but has no command line.
+        return child.map(Process::isAlive).orElseGet(() -> handle.isAlive() && bearsMark(handle, settings));
+    }
+
+    long pid() {
+        return handle.pid();
+    }
+
+    long processorMillis() {
+        return handle.info().totalCpuDuration().map(Duration::toMillis).orElse(0L);
+    }
+
+    String describeExit() {
+        return "the engine exited"
+                + child.map(process -> " with code " + process.exitValue()).orElse("") + "; see " + logFile(settings);
+    }
+
+    /** Asks, waits, then kills it with whatever it started. */
+    void stop(Duration grace) throws InterruptedException {
+        if (!isRunning()) {
+            return;
+        }
+        List<ProcessHandle> descendants = handle.descendants().toList();
+        handle.destroy();
+        long deadline = System.nanoTime() + grace.toNanos();
+        while (isRunning() && System.nanoTime() - deadline < 0) {
+            Thread.sleep(POLL_MILLIS);
+        }
+        handle.destroyForcibly();
+        descendants.forEach(ProcessHandle::destroyForcibly);
+        while (isRunning()) {
+            Thread.sleep(POLL_MILLIS);
+        }
+    }
+
+    private static EngineProcess start(EngineSettings settings) throws IOException {
+        Files.createDirectories(settings.folder());
+        Files.createDirectories(settings.scratch());
+        Files.writeString(propertiesFile(settings), propertiesText(settings));
+        List<String> command = new ArrayList<>();
+        command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+        command.add(mark(settings));
+        command.addAll(settings.javaArguments());
+        command.add(propertiesFile(settings).toString());
+        ProcessBuilder builder = new ProcessBuilder(command)
+                .directory(settings.folder().toFile())
+                .redirectInput(new File("/dev/null"))
+                .redirectErrorStream(true)
+                .redirectOutput(ProcessBuilder.Redirect.appendTo(logFile(settings).toFile()));
+        builder.environment().putAll(settings.environment());
+        Process process = builder.start();
+        LOG.info("started the engine as process {}", process.pid());
+        Files.writeString(settings.folder().resolve("engine.pid"), process.pid() + "\n");
+        return new EngineProcess(process.toHandle(), Optional.of(process), settings);
+    }
+
+    /** An engine is known by this argument: a saved process ID may be missing, old or reused. */
+    private static String mark(EngineSettings settings) {
+        return "-Dquorate.engine.folder=" + settings.folder();
+    }
+
+    private static boolean bearsMark(ProcessHandle handle, EngineSettings settings) {
+        return handle.info()
+                .commandLine()
+                .filter(line -> line.contains("java " + mark(settings) + " "))
+                .isPresent();
+    }
+
+    /** The same settings give the same text. Its first line stands for those that are not properties. */
+    private static String propertiesText(EngineSettings settings) throws IOException {
+        Properties properties = new Properties();
+        properties.putAll(settings.properties());
+        StringWriter text = new StringWriter();
+        properties.store(text, null);
+        String launch = Hashing.sha256()
+                .hashUnencodedChars(settings.javaArguments() + "" + settings.environment())
+                .toString();
+        return text.toString()
+                .lines()
+                .filter(line -> !line.startsWith("#"))
+                .sorted()
+                .collect(Collectors.joining("\n", "# Written by the coordinator for launch " + launch + "\n", "\n"));
+    }
+
+    private static Path propertiesFile(EngineSettings settings) {
+        return settings.folder().resolve("engine.properties");
+    }
+
+    private static Path logFile(EngineSettings settings) {
+        return settings.folder().resolve("engine.log");
+    }
+}

@@ -1,0 +1,116 @@
+package io.quorate.coordinator.peers;
+
+import io.grpc.Status;
+import io.grpc.stub.ServerCallStreamObserver;
+import io.grpc.stub.StreamObserver;
+import io.quorate.protocol.site.Event;
+import io.quorate.protocol.wire.PeerMessage;
+import io.quorate.transport.Caller;
+import io.quorate.transport.wire.Nothing;
+import io.quorate.transport.wire.PeerServiceGrpc;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
+
+/**
+ * Receives peers' messages. A stream is read only while the core has room for its sender, so a
+ * flood backs up, through HTTP/2's flow control, into the sender's own memory.
+ */
+final class PeerService extends PeerServiceGrpc.PeerServiceImplBase {
+    static final long PULSE_MILLIS = 1_000;
+
+    // A correct peer has one stream, and up to six while it dials. Each can pin a window and a message.
+    static final int MAX_STREAMS_PER_PEER = 8;
+
+    private final List<Incoming> streams = new ArrayList<>();
+    private final Map<String, CompletableFuture<Void>> room = new ConcurrentHashMap<>();
+    private final Function<Event, CompletableFuture<Void>> core;
+    private final Map<String, PeerLink> links;
+    private final PeerTraffic traffic;
+
+    PeerService(Function<Event, CompletableFuture<Void>> core, Map<String, PeerLink> links, PeerTraffic traffic) {
+        this.core = core;
+        this.links = links;
+        this.traffic = traffic;
+    }
+
+    @Override
+    public StreamObserver<PeerMessage> deliver(StreamObserver<Nothing> pulses) {
+        String peer = Caller.current().name();
+        if (!links.containsKey(peer)) {
+            throw Status.PERMISSION_DENIED.withDescription("a site is not its own peer").asRuntimeException();
+        }
+        Incoming stream = new Incoming(peer, (ServerCallStreamObserver<Nothing>) pulses);
+        stream.call.disableAutoRequest();
+        stream.call.setOnCancelHandler(() -> forget(stream));
+        stream.call.onNext(Nothing.getDefaultInstance());
+        admit(stream);
+        links.get(peer).peerCalled();
+        return stream;
+    }
+
+    synchronized void pulse() {
+        for (Incoming stream : streams) {
+            if (stream.call.isReady()) {
+                stream.call.onNext(Nothing.getDefaultInstance());
+            }
+        }
+    }
+
+    private synchronized void admit(Incoming stream) {
+        List<Incoming> others =
+                streams.stream().filter(other -> other.peer.equals(stream.peer)).toList();
+        if (others.size() >= MAX_STREAMS_PER_PEER) {
+            forget(others.get(0));
+            others.get(0)
+                    .call
+                    .onError(Status.RESOURCE_EXHAUSTED
+                            .withDescription("replaced by a newer stream")
+                            .asException());
+        }
+        streams.add(stream);
+        stream.readWhenThereIsRoom();
+    }
+
+    private synchronized boolean forget(Incoming stream) {
+        return streams.remove(stream);
+    }
+
+    private final class Incoming implements StreamObserver<PeerMessage> {
+        final String peer;
+        final ServerCallStreamObserver<Nothing> call;
+
+        Incoming(String peer, ServerCallStreamObserver<Nothing> call) {
+            this.peer = peer;
+            this.call = call;
+        }
+
+        /** Room belongs to the peer, not the stream, or opening streams would be a way round it. */
+        void readWhenThereIsRoom() {
+            var unused = room.getOrDefault(peer, CompletableFuture.completedFuture(null))
+                    .thenRun(() -> call.request(1));
+        }
+
+        @Override
+        public void onNext(PeerMessage message) {
+            traffic.received(peer, message);
+            room.compute(peer, (same, before) -> core.apply(new Event.FromPeer(peer, message)));
+            readWhenThereIsRoom();
+        }
+
+        @Override
+        public void onError(Throwable ignored) {
+            forget(this);
+        }
+
+        @Override
+        public void onCompleted() {
+            if (forget(this)) {
+                call.onCompleted();
+            }
+        }
+    }
+}
