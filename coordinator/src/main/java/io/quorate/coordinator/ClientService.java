@@ -70,12 +70,16 @@ final class ClientService extends ClientServiceGrpc.ClientServiceImplBase {
 
     @Override
     public void release(ReleaseRequest request, StreamObserver<Nothing> reply) {
-        answer(reply, loop.callIfCaughtUp(core -> core.release(request.getMachine())).thenApply(released -> {
-            if (!released) {
-                throw error(Status.NOT_FOUND, "no machine '" + request.getMachine() + "' is quarantined at this site");
-            }
-            return Nothing.getDefaultInstance();
-        }));
+        answer(
+                reply,
+                loop.callIfCaughtUp(core -> core.release(request.getMachine())).thenApply(released -> {
+                    if (!released) {
+                        throw error(
+                                Status.NOT_FOUND,
+                                "no machine '" + request.getMachine() + "' is quarantined at this site");
+                    }
+                    return Nothing.getDefaultInstance();
+                }));
     }
 
     private CompletableFuture<LookupReply> await(String name, int unsignedWaitMillis) {

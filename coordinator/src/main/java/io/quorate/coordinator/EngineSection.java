@@ -18,7 +18,8 @@ final class EngineSection {
     private static final String MAIN_CLASS = "io.quorate.engine.Main";
 
     // Spark reaches into these packages of the JDK.
-    private static final List<String> OPENED = List.of("java.lang", "java.lang.invoke", "java.nio", "java.util", "sun.nio.ch");
+    private static final List<String> OPENED =
+            List.of("java.lang", "java.lang.invoke", "java.nio", "java.util", "sun.nio.ch");
 
     private EngineSection() {}
 
@@ -30,7 +31,11 @@ final class EngineSection {
         properties.put("work", scratch.toString());
         hadoop.forEach((key, value) -> properties.put("hadoop." + key, value));
         return new EngineSettings(
-                folder, scratch, javaArguments(engine), properties, engine.table("environment").passThrough());
+                folder,
+                scratch,
+                javaArguments(engine),
+                properties,
+                engine.table("environment").passThrough());
     }
 
     private static List<String> javaArguments(Settings engine) {

@@ -41,7 +41,8 @@ record SiteConfiguration(
     }
 
     String journalOwner() {
-        return "site " + name() + " of federation " + Digests.hex(federation.federation().id());
+        return "site " + name() + " of federation "
+                + Digests.hex(federation.federation().id());
     }
 
     private static SiteConfiguration from(Settings site) {
@@ -49,7 +50,10 @@ record SiteConfiguration(
         FederationFile federation = FederationFile.read(site.required("federation", site::resolve));
         Identity identity = Identity.load(site.required("identity", site::resolve));
         if (!federation.federation().sites().contains(name)) {
-            throw site.refuse("name", "must be one of the federation's sites: " + federation.federation().sites());
+            throw site.refuse(
+                    "name",
+                    "must be one of the federation's sites: "
+                            + federation.federation().sites());
         }
         if (!federation.site(name).member().equals(identity.member())) {
             throw site.refuse("identity", "does not hold the keys that the federation's file lists for " + name);

@@ -39,7 +39,8 @@ final class StateFolder implements AutoCloseable {
 
     /** Marks the folder as this process's, and gives SQLite a place for its library that a kill cannot litter. */
     void moveIn() throws IOException {
-        Files.writeString(folder.resolve("coordinator.pid"), ProcessHandle.current().pid() + "\n");
+        Files.writeString(
+                folder.resolve("coordinator.pid"), ProcessHandle.current().pid() + "\n");
         Path libraries = Files.createDirectories(folder.resolve("native"));
         MoreFiles.deleteDirectoryContents(libraries, RecursiveDeleteOption.ALLOW_INSECURE);
         System.getProperties().putIfAbsent("org.sqlite.tmpdir", libraries.toString());

@@ -1,6 +1,7 @@
 package io.quorate.coordinator.core;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.grpc.Status;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -30,20 +31,20 @@ public final class CoreLoop {
     // Long enough to share a sync among hundreds of events, short enough to keep timers punctual.
     private static final long BATCH_NANOS = MILLISECONDS.toNanos(10);
 
+    private static final long ORIGIN_NANOS = System.nanoTime();
+
     private final Inbox inbox = new Inbox(System::nanoTime);
     private final List<Runnable> unsentAnswers = new ArrayList<>();
     private final Map<String, List<CompletableFuture<Optional<Decision>>>> waiters = new LinkedHashMap<>();
     private final SiteCore core;
-    private final AwakeClock clock;
     private final Executor answering;
     private final Timer turns;
     private final Timer syncs;
     private volatile boolean stopping;
 
     /** @param answering completes the futures, so that no caller's code runs on the core thread */
-    public CoreLoop(SiteCore core, AwakeClock clock, Executor answering, MeterRegistry metrics) {
+    public CoreLoop(SiteCore core, Executor answering, MeterRegistry metrics) {
         this.core = core;
-        this.clock = clock;
         this.answering = answering;
         turns = Timer.builder("quorate.core.turn")
                 .description("Turns of the core thread, with their syncs")
@@ -52,6 +53,11 @@ public final class CoreLoop {
                 .description("Transactions of the journal")
                 .register(metrics);
         metrics.gauge("quorate.core.waiting", inbox, Inbox::size);
+    }
+
+    /** The core's clock. */
+    public static long nowMillis() {
+        return NANOSECONDS.toMillis(System.nanoTime() - ORIGIN_NANOS);
     }
 
     /** Returns after {@link #stop}. If it throws, the core knows more than the disk, and the process must end. */
@@ -75,7 +81,7 @@ public final class CoreLoop {
 
     /** Queues an event behind the earlier ones of its source, which holds back the next until the result completes. */
     public CompletableFuture<Void> post(Event event) {
-        Runnable work = () -> core.handle(event, clock.nowMillis());
+        Runnable work = () -> core.handle(event, nowMillis());
         if (event instanceof Event.FromPeer peer) {
             return inbox.add("peer " + peer.from(), peer.message().getSerializedSize(), work);
         }
@@ -93,7 +99,7 @@ public final class CoreLoop {
     public CompletableFuture<Void> postAndPerform(Event event) {
         CompletableFuture<Void> performed = new CompletableFuture<>();
         var unused = inbox.add("engine", 0, () -> {
-            core.handle(event, clock.nowMillis());
+            core.handle(event, nowMillis());
             answerAfterSync(performed, null);
         });
         return performed;
@@ -116,9 +122,7 @@ public final class CoreLoop {
     public CompletableFuture<SiteCore.Answer> offer(Proposal proposal) {
         CompletableFuture<SiteCore.Answer> answer = new CompletableFuture<>();
         enqueueIfCaughtUp(
-                answer,
-                proposal.getSerializedSize(),
-                () -> answerAfterSync(answer, core.offer(proposal, clock.nowMillis())));
+                answer, proposal.getSerializedSize(), () -> answerAfterSync(answer, core.offer(proposal, nowMillis())));
         return answer;
     }
 
@@ -164,7 +168,7 @@ public final class CoreLoop {
     }
 
     private void finishTurn(Shell shell) throws IOException {
-        Effects effects = core.advance(clock.nowMillis());
+        Effects effects = core.advance(nowMillis());
         if (!effects.journal().isEmpty()) {
             long startNanos = System.nanoTime();
             shell.save(effects.journal());

@@ -139,8 +139,8 @@ public final class Journal implements AutoCloseable {
             try (ResultSet row = statement.executeQuery("SELECT name FROM owner")) {
                 String found = row.next() ? row.getString(1) : "nobody";
                 if (!found.equals(owner)) {
-                    throw new IOException(
-                            file + " belongs to " + found + ", not to " + owner + "; give each site its own state folder");
+                    throw new IOException(file + " belongs to " + found + ", not to " + owner
+                            + "; give each site its own state folder");
                 }
             }
         }

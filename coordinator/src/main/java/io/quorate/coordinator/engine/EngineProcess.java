@@ -39,7 +39,9 @@ final class EngineProcess {
         if (running.isPresent()) {
             Path file = propertiesFile(settings);
             if (Files.exists(file) && Files.readString(file).equals(propertiesText(settings))) {
-                LOG.info("found the engine running as process {}", running.get().handle.pid());
+                LOG.info(
+                        "found the engine running as process {}",
+                        running.get().handle.pid());
                 return running.get();
             }
             LOG.info("replacing the running engine, whose settings have changed or whose folder is gone");
@@ -97,7 +99,8 @@ final class EngineProcess {
                 .directory(settings.folder().toFile())
                 .redirectInput(new File("/dev/null"))
                 .redirectErrorStream(true)
-                .redirectOutput(ProcessBuilder.Redirect.appendTo(logFile(settings).toFile()));
+                .redirectOutput(
+                        ProcessBuilder.Redirect.appendTo(logFile(settings).toFile()));
         builder.environment().putAll(settings.environment());
         Process process = builder.start();
         LOG.info("started the engine as process {}", process.pid());

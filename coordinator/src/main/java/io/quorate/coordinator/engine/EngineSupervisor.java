@@ -2,7 +2,6 @@ package io.quorate.coordinator.engine;
 
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
-import io.quorate.coordinator.core.AwakeClock;
 import io.quorate.protocol.site.Event;
 import io.quorate.protocol.wire.EngineCommand;
 import java.io.IOException;

@@ -167,7 +167,7 @@ final class PeerLink {
         if (!loggedUp) {
             LOG.info("the link to {} is up", peer);
             loggedUp = true;
- loggedDown = false;
+            loggedDown = false;
         }
         flush();
     }
@@ -203,7 +203,7 @@ final class PeerLink {
         if (!loggedDown) {
             LOG.warn("the link to {} is down, and is being dialled: {}", peer, trouble);
             loggedDown = true;
- loggedUp = false;
+            loggedUp = false;
         }
     }
 

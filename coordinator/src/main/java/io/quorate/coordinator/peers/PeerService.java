@@ -41,7 +41,9 @@ final class PeerService extends PeerServiceGrpc.PeerServiceImplBase {
     public StreamObserver<PeerMessage> deliver(StreamObserver<Nothing> pulses) {
         String peer = Caller.current().name();
         if (!links.containsKey(peer)) {
-            throw Status.PERMISSION_DENIED.withDescription("a site is not its own peer").asRuntimeException();
+            throw Status.PERMISSION_DENIED
+                    .withDescription("a site is not its own peer")
+                    .asRuntimeException();
         }
         Incoming stream = new Incoming(peer, (ServerCallStreamObserver<Nothing>) pulses);
         stream.call.disableAutoRequest();

@@ -31,7 +31,10 @@ public final class Peers implements AutoCloseable {
 
     /** @param core takes an event, and says when it has room for the sender's next */
     public Peers(
-            Identity self, List<SiteEntry> peers, Function<Event, CompletableFuture<Void>> core, MeterRegistry metrics) {
+            Identity self,
+            List<SiteEntry> peers,
+            Function<Event, CompletableFuture<Void>> core,
+            MeterRegistry metrics) {
         PeerTraffic traffic = new PeerTraffic(metrics);
         for (SiteEntry peer : peers) {
             PeerLink link = new PeerLink(peer.name(), () -> Channels.toSite(self, peer), traffic);

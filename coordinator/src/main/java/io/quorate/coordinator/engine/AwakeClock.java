@@ -1,4 +1,4 @@
-package io.quorate.coordinator.core;
+package io.quorate.coordinator.engine;
 
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
@@ -7,10 +7,10 @@ import java.util.function.LongSupplier;
 
 /**
  * Counts only the time in which its reader was running. A coordinator that was itself frozen has
- * heard nobody meanwhile, and must not wake to find every peer silent and its engine hung.
+ * heard nothing meanwhile, and must not wake to find its engine hung.
  * For one thread, which reads it several times a second.
  */
-public final class AwakeClock {
+final class AwakeClock {
     // Well above any tick, and well below any time-out.
     private static final long LONGEST_STEP_NANOS = SECONDS.toNanos(1);
 
@@ -18,12 +18,12 @@ public final class AwakeClock {
     private long lastNanos;
     private long awakeNanos;
 
-    public AwakeClock(LongSupplier nanoClock) {
+    AwakeClock(LongSupplier nanoClock) {
         this.nanoClock = nanoClock;
         lastNanos = nanoClock.getAsLong();
     }
 
-    public long nowMillis() {
+    long nowMillis() {
         long nanos = nanoClock.getAsLong();
         awakeNanos += Math.min(nanos - lastNanos, LONGEST_STEP_NANOS);
         lastNanos = nanos;

@@ -1,0 +1,97 @@
+package io.quorate.coordinator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.common.net.HostAndPort;
+import io.quorate.transport.ConfigurationException;
+import io.quorate.transport.FederationFile;
+import io.quorate.transport.Identity;
+import io.quorate.transport.SiteEntry;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class SiteConfigurationTest {
+    private static final String SITE = """
+            name = "a"
+            federation = "federation.toml"
+            identity = "keys-a"
+            state = "state"
+            listen = "0.0.0.0:7400"
+            console = "127.0.0.1:7401"
+            [peers]
+            b = "relay:7402"
+            [store]
+            uri = "hdfs://names:8020/quorate"
+            [store.hadoop]
+            dfs.replication = 2
+            [engine]
+            classpath = ["engine.jar", "lib/*"]
+            heap = "2G"
+            cores = 4
+            [engine.spark]
+            "spark.driver.host" = "a0"
+            [timing]
+            silence = "10s"
+            """;
+
+    @TempDir
+    Path folder;
+
+    @BeforeEach
+    void writeFederation() {
+        List<SiteEntry> sites = Stream.of("a", "b", "c")
+                .map(name -> new SiteEntry(
+                        Identity.create(folder.resolve("keys-" + name), name).member(),
+                        HostAndPort.fromParts(name, 7400)))
+                .toList();
+        FederationFile.create(0, sites, List.of()).write(folder.resolve(FederationFile.NAME));
+    }
+
+    @Test
+    void settingsReachThePartsTheyAreFor() throws IOException {
+        SiteConfiguration site = read(SITE);
+
+        assertThat(site.peers()).map(peer -> peer.address().toString()).containsExactly("relay:7402", "c:7400");
+        assertThat(site.timing().silenceMillis()).isEqualTo(10_000);
+        assertThat(site.engine().javaArguments()).contains("-Xmx2g", folder + "/engine.jar:" + folder + "/lib/*");
+        assertThat(site.engine().properties())
+                .containsEntry("cores", "4")
+                .containsEntry("hadoop.dfs.replication", "2")
+                .containsEntry("spark.driver.host", "a0");
+        assertThat(site.engine().toString()).doesNotContain("keys-a");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            cores = 4      | coers = 4      | engine.coers is not a setting
+            cores = 4      | cores = 0      | engine.cores must be from 1
+            2G             | lots           | engine.heap is wrong
+            classpath      | jvm_options    | engine.classpath is missing
+            spark.driver   | driver         | engine.spark.driver.host must start with
+            b = "relay     | e = "relay     | peers.e is not a setting
+            10s            | 10             | timing.silence is wrong
+            10s            | 600ms          | timing.silence must be at least two heartbeats
+            127.0.0.1      | 0.0.0.0        | console is wrong
+            hdfs://names:8020 | ''          | store.uri is wrong
+            keys-a         | keys-b         | identity does not hold the keys
+            name = "a"     | name = "e"     | name must be one of
+            """)
+    void aMistakeIsRefusedByName(String good, String bad, String message) {
+        assertThatThrownBy(() -> read(SITE.replace(good, bad)))
+                .isInstanceOf(ConfigurationException.class)
+                .hasMessageContaining("site.toml: " + message);
+    }
+
+    private SiteConfiguration read(String text) throws IOException {
+        return SiteConfiguration.read(Files.writeString(folder.resolve("site.toml"), text));
+    }
+}

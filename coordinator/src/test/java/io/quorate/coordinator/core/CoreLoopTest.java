@@ -1,0 +1,150 @@
+package io.quorate.coordinator.core;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.protobuf.ByteString;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import io.quorate.protocol.core.Effects;
+import io.quorate.protocol.core.Outbox;
+import io.quorate.protocol.site.Event;
+import io.quorate.protocol.site.SiteCore;
+import io.quorate.protocol.wire.Decision;
+import io.quorate.protocol.wire.JobView;
+import io.quorate.protocol.wire.PeerMessage;
+import io.quorate.protocol.wire.Proposal;
+import io.quorate.protocol.wire.SiteView;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+class CoreLoopTest {
+    private static final Event DECIDING = new Event.FromPeer("b", PeerMessage.getDefaultInstance());
+
+    private final DecidingCore core = new DecidingCore();
+    private final CoreLoop loop = new CoreLoop(core, Runnable::run, new SimpleMeterRegistry());
+    private final List<String> happened = new ArrayList<>();
+
+    @Test
+    void nothingLeavesBeforeItIsSynced() throws Exception {
+        var answered = loop.awaitDecision("job/x", 60_000).thenRun(() -> {
+            happened.add("answered");
+            loop.stop();
+        });
+        var unused = loop.post(DECIDING);
+        loop.run(shell(false));
+
+        assertThat(answered).isCompleted();
+        assertThat(happened).containsExactly("synced", "sent", "answered");
+    }
+
+    @Test
+    void aFailedSyncEndsTheLoopAndLetsNothingOut() {
+        CompletableFuture<Optional<Decision>> waiter = loop.awaitDecision("job/x", 60_000);
+        CompletableFuture<SiteCore.Answer> offer = loop.offer(Proposal.getDefaultInstance());
+
+        assertThatThrownBy(() -> loop.run(shell(true))).hasMessage("no space left");
+        assertThat(happened).isEmpty();
+        assertThat(waiter).isNotDone();
+        assertThat(offer).isNotDone();
+    }
+
+    @Test
+    void aSiteThatIsCatchingUpTakesNoOfferAndDeniesNoName() throws Exception {
+        core.caughtUp = false;
+        CompletableFuture<?> lookup = loop.awaitDecision("job/x", 0);
+        CompletableFuture<?> offer = loop.offer(Proposal.getDefaultInstance());
+        var unused = loop.call(SiteCore::view).thenRun(loop::stop);
+        loop.run(shell(false));
+
+        assertThatThrownBy(() -> lookup.getNow(null)).hasMessageContaining("UNAVAILABLE: the site is catching up");
+        assertThatThrownBy(() -> offer.getNow(null)).hasMessageContaining("UNAVAILABLE: the site is catching up");
+        assertThat(happened).isEmpty();
+    }
+
+    @Test
+    void aWaitForAnUnboundNameEndsEmpty() throws Exception {
+        var answer = loop.awaitDecision("job/x", 1).whenComplete((decision, failure) -> loop.stop());
+        loop.run(shell(false));
+
+        assertThat(answer.join()).isEmpty();
+    }
+
+    private Shell shell(boolean diskFull) {
+        return new Shell() {
+            @Override
+            public void save(List<Effects.JournalChange> changes) throws IOException {
+                if (diskFull) {
+                    throw new IOException("no space left");
+                }
+                happened.add("synced");
+            }
+
+            @Override
+            public void perform(Effects effects) {
+                effects.messages().forEach(message -> happened.add("sent"));
+            }
+        };
+    }
+
+    /** Binds every name on any event or offer, saves that, and tells a peer. */
+    private static final class DecidingCore implements SiteCore {
+        private final Outbox outbox = new Outbox();
+        private Optional<Decision> decision = Optional.empty();
+        private boolean caughtUp = true;
+
+        @Override
+        public void handle(Event event, long nowMillis) {
+            decision = Optional.of(Decision.getDefaultInstance());
+            outbox.save("decision", decision.get());
+            outbox.send("b", PeerMessage.getDefaultInstance());
+        }
+
+        @Override
+        public Effects advance(long nowMillis) {
+            return outbox.take();
+        }
+
+        @Override
+        public boolean isCaughtUp() {
+            return caughtUp;
+        }
+
+        @Override
+        public Answer offer(Proposal proposal, long nowMillis) {
+            handle(DECIDING, nowMillis);
+            return new Taken();
+        }
+
+        @Override
+        public Optional<Decision> decision(String name) {
+            return decision;
+        }
+
+        @Override
+        public List<Decision> decisions(String namePrefix) {
+            return decision.stream().toList();
+        }
+
+        @Override
+        public Optional<JobView> jobView(String jobId, boolean withIncidents) {
+            return Optional.empty();
+        }
+
+        @Override
+        public SiteView view() {
+            return SiteView.getDefaultInstance();
+        }
+
+        @Override
+        public boolean release(String machine) {
+            return false;
+        }
+
+        @Override
+        public void blobStored(ByteString digest) {}
+    }
+}
