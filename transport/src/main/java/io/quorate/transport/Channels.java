@@ -2,7 +2,6 @@ package io.quorate.transport;
 
 import io.grpc.ChannelCredentials;
 import io.grpc.ManagedChannel;
-import io.grpc.ManagedChannelBuilder;
 import io.grpc.TlsChannelCredentials;
 import io.grpc.netty.shaded.io.grpc.netty.NettyChannelBuilder;
 import java.util.Set;
@@ -12,10 +11,6 @@ public final class Channels {
     private Channels() {}
 
     public static ManagedChannel toSite(Identity self, SiteEntry site) {
-        return builder(self, site).build();
-    }
-
-    public static ManagedChannelBuilder<?> builder(Identity self, SiteEntry site) {
         ChannelCredentials credentials = TlsChannelCredentials.newBuilder()
                 .keyManager(Transport.keyManager(self))
                 .trustManager(new PinnedTrust(Set.of(site.member().certificate()), "site " + site.name()))
@@ -25,6 +20,7 @@ public final class Channels {
                 .flowControlWindow(Transport.WINDOW_BYTES)
                 .maxInboundMessageSize(Transport.MAX_MESSAGE_BYTES)
                 // Callers know what is safe to repeat; gRPC would keep a copy of every stream in case.
-                .disableRetry();
+                .disableRetry()
+                .build();
     }
 }
