@@ -1,5 +1,6 @@
 package io.quorate.protocol.evidence;
 
+import com.google.common.base.Strings;
 import java.util.Optional;
 
 /** Ends a check at the first broken rule. It never leaves this package: callers get a value. */
@@ -12,7 +13,7 @@ final class Flaw extends Exception {
 
     static void require(boolean holds, String reason, Object... arguments) throws Flaw {
         if (!holds) {
-            throw new Flaw(com.google.common.base.Strings.lenientFormat(reason, arguments));
+            throw new Flaw(Strings.lenientFormat(reason, arguments));
         }
     }
 

@@ -1,0 +1,145 @@
+package io.quorate.cli;
+
+import com.google.gson.JsonArray;
+import com.google.gson.JsonObject;
+import io.quorate.client.Client;
+import io.quorate.client.Dataset;
+import io.quorate.client.Holding;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+        name = "dataset",
+        description = "Puts, adopts, lists, shows and removes datasets.",
+        subcommands = {
+            DatasetCommand.Put.class,
+            DatasetCommand.Adopt.class,
+            DatasetCommand.ListAll.class,
+            DatasetCommand.Show.class,
+            DatasetCommand.Remove.class
+        })
+final class DatasetCommand {
+
+    /** What put and adopt share. */
+    abstract static class Bind extends Subcommand {
+        @Parameters(index = "0", paramLabel = "NAME")
+        String name;
+
+        // One link carries 2 TB in a day. Sites that are dark end the wait within seconds, whatever this is.
+        @Option(names = "--timeout", paramLabel = "TIME", converter = Units.Time.class, description = "Default: 24h.")
+        Duration timeout = Duration.ofDays(1);
+
+        abstract Holding bind(Client client);
+
+        @Override
+        int run(Client client, Terminal terminal) {
+            Holding holding = bind(client);
+            holding.others()
+                    .forEach((site, why) -> terminal.warn("site " + site + " is not among the holders: " + why));
+            JsonObject document = document(holding.dataset(), holding.holders());
+            document.add("others", Json.of(holding.others()));
+            terminal.result(
+                    document,
+                    List.of("dataset " + name + ": "
+                            + Units.count(holding.dataset().files(), "file") + ", "
+                            + Units.bytes(holding.dataset().totalBytes()) + ", held by "
+                            + String.join(", ", holding.holders())));
+            return DONE;
+        }
+    }
+
+    @Command(name = "put", description = "Uploads the files under DIR. Repeating it refills a site that lost them.")
+    static final class Put extends Bind {
+        @Parameters(index = "1", paramLabel = "DIR")
+        Path folder;
+
+        @Override
+        Holding bind(Client client) {
+            return client.put(name, folder, timeout);
+        }
+    }
+
+    @Command(name = "adopt", description = "Takes files already delivered under PATH in each site's store.")
+    static final class Adopt extends Bind {
+        @Parameters(index = "1", paramLabel = "PATH", description = "Relative to the top of each store.")
+        String root;
+
+        @Override
+        Holding bind(Client client) {
+            return client.adopt(name, root, timeout);
+        }
+    }
+
+    @Command(name = "list", description = "Lists the datasets.")
+    static final class ListAll extends Subcommand {
+        @Override
+        int run(Client client, Terminal terminal) {
+            Table table = new Table().row("NAME", "FILES", "SIZE");
+            JsonArray documents = new JsonArray();
+            for (Dataset dataset : client.datasets()) {
+                table.row(dataset.name(), dataset.files(), Units.bytes(dataset.totalBytes()));
+                documents.add(document(dataset));
+            }
+            terminal.result(Json.object("datasets", documents), table.lines());
+            return DONE;
+        }
+    }
+
+    @Command(name = "show", description = "Describes a dataset, and says which sites hold it now.")
+    static final class Show extends Subcommand {
+        @Parameters(paramLabel = "NAME")
+        String name;
+
+        @Override
+        int run(Client client, Terminal terminal) {
+            Dataset dataset = client.dataset(name);
+            Holding holding = client.sites().holding(dataset);
+            Table table = new Table()
+                    .row("dataset", name)
+                    .row("files", dataset.files())
+                    .row("size", Units.bytes(dataset.totalBytes()) + " (" + dataset.totalBytes() + " bytes)")
+                    .row("root", dataset.root())
+                    .row("manifest", dataset.manifestDigest())
+                    .row("held by", String.join(", ", holding.holders()));
+            holding.others().forEach((site, why) -> table.row("site " + site, why));
+            JsonObject document = document(dataset, holding.holders());
+            document.add("others", Json.of(holding.others()));
+            terminal.result(document, table.lines());
+            return DONE;
+        }
+    }
+
+    @Command(
+            name = "rm",
+            description = "Removes a dataset. Its name stays taken; its files stay while a job needs them.")
+    static final class Remove extends Subcommand {
+        @Parameters(paramLabel = "NAME")
+        String name;
+
+        @Override
+        int run(Client client, Terminal terminal) {
+            client.remove(name);
+            terminal.result(Json.object("name", name, "removed", true), List.of("dataset " + name + " is removed"));
+            return DONE;
+        }
+    }
+
+    private static JsonObject document(Dataset dataset, List<String> holders) {
+        JsonObject document = document(dataset);
+        document.add("holders", Json.of(holders));
+        return document;
+    }
+
+    private static JsonObject document(Dataset dataset) {
+        return Json.object(
+                "name", dataset.name(),
+                "files", dataset.files(),
+                "bytes", dataset.totalBytes(),
+                "root", dataset.root(),
+                "manifestDigest", dataset.manifestDigest());
+    }
+}

@@ -1,0 +1,51 @@
+package io.quorate.cli;
+
+import io.quorate.client.Happening;
+import io.quorate.client.JobStatus;
+import java.util.ArrayList;
+import java.util.List;
+import picocli.CommandLine.Command;
+
+@Command(
+        name = "explain",
+        description = "Tells in plain words what went wrong in a job, where, and what was run again.")
+final class ExplainCommand extends LogsCommand {
+
+    @Override
+    List<String> lines(JobStatus status, List<Happening> incidents) {
+        List<String> lines = new ArrayList<>(List.of(verdict(status), work(status)));
+        if (!incidents.isEmpty()) {
+            lines.add("What happened, in the words of the sites in brackets:");
+            timeline(incidents).forEach(line -> lines.add("  " + line));
+        } else if (status.disputes() == 0 && status.reason().isEmpty()) {
+            lines.add("No site that answered saw anything go wrong.");
+        }
+        lines.addAll(StatusReport.failureLines(status));
+        status.warnings().forEach(warning -> lines.add("Warning: " + warning));
+        return lines;
+    }
+
+    private String verdict(JobStatus status) {
+        String reason = status.reason().orElse("");
+        return "Job " + id
+                + switch (status.state()) {
+                    case RUNNING ->
+                        " is running: " + StatusReport.fraction(status.maps()) + " maps and "
+                                + StatusReport.fraction(status.reduces()) + " reduces are agreed.";
+                    case STALLED -> " is stalled, and has published nothing: " + reason + ".";
+                    case COMMITTED ->
+                        " is committed. Its receipt verifies, with statements from "
+                                + String.join(
+                                        ", ", status.outcome().orElseThrow().witnesses()) + ".";
+                    case FAILED -> " failed: " + reason + ".";
+                    case CANCELLED -> " was " + reason + ".";
+                };
+    }
+
+    private static String work(JobStatus status) {
+        return "It has "
+                + Units.count((long) status.maps().total() + status.reduces().total(), "task") + ", "
+                + status.disputes() + " of them disputed. Attempts at each site: "
+                + StatusReport.pairs(status.attempts()) + ".";
+    }
+}

@@ -1,0 +1,21 @@
+package io.quorate.cli;
+
+import io.quorate.client.Client;
+import java.nio.file.Path;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Parameters;
+
+@Command(name = "get", description = "Downloads a job's result, checking every byte: parts, _RECEIPT, then _SUCCESS.")
+final class GetCommand extends Subcommand {
+    @Parameters(index = "0", paramLabel = "ID")
+    String id;
+
+    @Parameters(index = "1", paramLabel = "DIR", description = "New, empty, or from an earlier get of this job.")
+    Path folder;
+
+    @Override
+    int run(Client client, Terminal terminal) {
+        VerifyCommand.print(terminal, folder, client.get(id, folder));
+        return DONE;
+    }
+}

@@ -1,0 +1,48 @@
+package io.quorate.cli;
+
+import com.google.gson.JsonObject;
+import io.quorate.client.Client;
+import io.quorate.client.Happening;
+import io.quorate.client.JobStatus;
+import java.util.ArrayList;
+import java.util.List;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Parameters;
+
+@Command(
+        name = "logs",
+        description = "Prints what the sites noted of a job, and the failing task's input and stack trace.")
+class LogsCommand extends Subcommand {
+    @Parameters(paramLabel = "ID")
+    String id;
+
+    @Override
+    final int run(Client client, Terminal terminal) {
+        JobStatus status = client.status(id);
+        List<Happening> incidents = client.incidents(id);
+        JsonObject document = StatusReport.document(status);
+        document.add(
+                "incidents",
+                Json.of(incidents.stream()
+                        .map(each -> Json.object(
+                                "afterMillis", each.after().toMillis(), "sites", each.sites(), "text", each.text()))
+                        .toList()));
+        terminal.result(document, lines(status, incidents));
+        return DONE;
+    }
+
+    List<String> lines(JobStatus status, List<Happening> incidents) {
+        List<String> lines = new ArrayList<>(timeline(incidents));
+        lines.add("job " + id + ": " + status.state()
+                + status.reason().map(reason -> ": " + reason).orElse(""));
+        lines.addAll(StatusReport.failureLines(status));
+        return lines;
+    }
+
+    static List<String> timeline(List<Happening> incidents) {
+        Table table = new Table();
+        incidents.forEach(each ->
+                table.row(Units.seconds(each.after()), "[" + String.join(",", each.sites()) + "]", each.text()));
+        return table.lines();
+    }
+}

@@ -1,0 +1,120 @@
+package io.quorate.cli;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.quorate.client.QuorateException;
+import io.quorate.client.Untrusted;
+import java.io.PrintStream;
+import java.io.PrintWriter;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Objects;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.ScopeType;
+
+/** The {@code quorate} command. docs/cli.md describes it; scripts rely on its names, fields and exit codes. */
+@Command(
+        name = "quorate",
+        description = "Runs map-reduce jobs at several providers, and returns only what f+1 of them computed alike.",
+        synopsisSubcommandLabel = "COMMAND",
+        footer = {
+            "  lab      Runs several providers on this host, and breaks them: see `quorate lab --help`.",
+            "  demo     Starts a lab, runs a job through a corruption and an outage, and verifies it.",
+            "",
+            "Exit codes: 0 done, 1 the job failed or was cancelled, 2 bad usage or unknown name,",
+            "3 the name is bound to something else, 4 no answer in time, 5 verification failed."
+        },
+        usageHelpWidth = 110,
+        subcommands = {
+            DatasetCommand.class,
+            SubmitCommand.class,
+            WaitCommand.class,
+            StatusCommand.class,
+            JobsCommand.class,
+            SitesCommand.class,
+            CancelCommand.class,
+            LogsCommand.class,
+            ExplainCommand.class,
+            GetCommand.class,
+            VerifyCommand.class
+        })
+public final class Main {
+    /** Not among the documented codes, so that no script takes a bug of ours for a failed job. */
+    private static final int INTERNAL_ERROR = 70;
+
+    @Option(
+            names = "--home",
+            scope = ScopeType.INHERIT,
+            paramLabel = "DIR",
+            description =
+                    "Holds the federation's file and this client's identity. Default: QUORATE_HOME, or ./.quorate")
+    private Path home = Path.of(Objects.toString(System.getenv("QUORATE_HOME"), ".quorate"));
+
+    @Option(names = "--json", scope = ScopeType.INHERIT, description = "Prints one JSON document, and no progress.")
+    private boolean json;
+
+    @Option(
+            names = {"-h", "--help"},
+            scope = ScopeType.INHERIT,
+            usageHelp = true,
+            description = "Shows this help.")
+    boolean help;
+
+    private final PrintStream out;
+    private final PrintStream err;
+
+    Main(PrintStream out, PrintStream err) {
+        this.out = out;
+        this.err = err;
+    }
+
+    public static void main(String[] arguments) {
+        Main main = new Main(System.out, System.err);
+        // A job's own code runs here when it is submitted, and must not print into the results.
+        System.setOut(System.err);
+        System.exit(main.run(arguments));
+    }
+
+    int run(String... arguments) {
+        return new CommandLine(this)
+                .setOut(new PrintWriter(out, true, UTF_8))
+                .setErr(new PrintWriter(err, true, UTF_8))
+                .setExpandAtFiles(false)
+                .setParameterExceptionHandler((problem, unused) -> badUsage(problem, arguments))
+                .setExecutionExceptionHandler((problem, unusedCommand, unusedResult) -> failed(problem))
+                .execute(arguments);
+    }
+
+    Path home() {
+        return home;
+    }
+
+    Terminal terminal() {
+        return new Terminal(out, err, json);
+    }
+
+    private int badUsage(ParameterException problem, String... arguments) {
+        if (arguments.length == 0) {
+            problem.getCommandLine().usage(err);
+            return QuorateException.Kind.REFUSED.exitCode();
+        }
+        json = List.of(arguments).contains("--json");
+        String command = problem.getCommandLine().getCommandSpec().qualifiedName();
+        return failed(new QuorateException(
+                QuorateException.Kind.REFUSED,
+                Untrusted.line(problem.getMessage()) + "; see `" + command + " --help`"));
+    }
+
+    private int failed(Exception problem) {
+        if (problem instanceof QuorateException known) {
+            terminal().error(known.getMessage(), known.kind().exitCode());
+            return known.kind().exitCode();
+        }
+        terminal().error("internal error; please report it: " + problem, INTERNAL_ERROR);
+        problem.printStackTrace(err);
+        return INTERNAL_ERROR;
+    }
+}

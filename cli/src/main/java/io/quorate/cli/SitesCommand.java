@@ -1,0 +1,181 @@
+package io.quorate.cli;
+
+import com.google.common.collect.Lists;
+import com.google.gson.JsonArray;
+import com.google.gson.JsonObject;
+import io.quorate.client.Client;
+import io.quorate.client.QuorateException;
+import io.quorate.client.SitesReport;
+import io.quorate.client.Untrusted;
+import io.quorate.protocol.wire.DatasetCustody;
+import io.quorate.protocol.wire.MachineView;
+import io.quorate.protocol.wire.OutputCustody;
+import io.quorate.protocol.wire.PeerView;
+import io.quorate.protocol.wire.SiteView;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+        name = "sites",
+        description = "Shows each site's health, machines and losses.",
+        subcommands = SitesCommand.Release.class)
+final class SitesCommand extends Subcommand {
+    /** Four times the machines of the largest site planned for, and a bound on what a liar can make us print. */
+    private static final int MAX_ITEMS = 1_000;
+
+    @Override
+    int run(Client client, Terminal terminal) {
+        SitesReport report = client.sites();
+        Table table = new Table().row("SITE", "STATE", "MACHINES", "JAVA");
+        List<String> notes = new ArrayList<>();
+        JsonArray documents = new JsonArray();
+        for (String site : report.federation().sites()) {
+            boolean answered = report.views().containsKey(site);
+            SiteView view = report.views().getOrDefault(site, SiteView.getDefaultInstance());
+            String state = !answered ? "unreachable" : !view.getCaughtUp() ? "catching up" : "ready";
+            List<String> remarks =
+                    answered ? remarks(view) : List.of(report.unreachable().get(site));
+            long alive = view.getMachinesList().stream()
+                    .filter(MachineView::getAlive)
+                    .count();
+            table.row(
+                    site,
+                    state,
+                    answered ? alive + "/" + view.getMachinesCount() : "",
+                    Untrusted.line(view.getJavaVersion()));
+            remarks.forEach(remark -> notes.add(site + ": " + remark));
+            documents.add(document(site, state, view, remarks));
+        }
+        List<String> warnings = warnings(report);
+        List<String> lines = new ArrayList<>(table.lines());
+        lines.addAll(notes);
+        warnings.forEach(warning -> lines.add("warning: " + warning));
+        terminal.result(
+                Json.object("faults", report.federation().faults(), "sites", documents, "warnings", warnings), lines);
+        return report.views().isEmpty() ? QuorateException.Kind.NO_ANSWER.exitCode() : DONE;
+    }
+
+    private static List<String> warnings(SitesReport report) {
+        List<String> warnings = new ArrayList<>();
+        if (report.ready().size() < report.federation().quorum()) {
+            warnings.add("only " + report.ready().size() + " of "
+                    + report.federation().size() + " sites are ready; accepting or finishing a job takes "
+                    + report.federation().quorum());
+        }
+        report.javaWarning().ifPresent(warnings::add);
+        return warnings;
+    }
+
+    /** All that is amiss, by the site's own account. */
+    private static List<String> remarks(SiteView view) {
+        List<String> remarks = new ArrayList<>();
+        if (!view.getImpediment().isEmpty()) {
+            remarks.add("cannot compute: " + view.getImpediment());
+        }
+        for (MachineView machine : first(view.getMachinesList())) {
+            if (!machine.getQuarantineReason().isEmpty()) {
+                remarks.add("machine " + machine.getName() + " is quarantined: " + machine.getQuarantineReason());
+            }
+        }
+        for (PeerView peer : first(view.getPeersList())) {
+            if (peer.getSilent()) {
+                remarks.add("hears nothing from " + peer.getName());
+            }
+            if (peer.getDemerits() != 0) {
+                remarks.add("trusts " + peer.getName() + " less: " + peer.getLastDemerit());
+            }
+        }
+        for (DatasetCustody dataset : first(view.getCustody().getDatasetsList())) {
+            if (!dataset.getProblem().isEmpty()) {
+                remarks.add("does not hold dataset " + dataset.getName() + ": " + dataset.getProblem());
+            }
+        }
+        for (OutputCustody output : first(view.getCustody().getShortOutputsList())) {
+            remarks.add("job " + output.getJobId() + " has " + Units.count(output.getShortParts(), "part")
+                    + " with too few copies" + (output.getRestoring() ? "; restoring them" : ""));
+        }
+        return Lists.transform(remarks, Untrusted::line);
+    }
+
+    private static JsonObject document(String site, String state, SiteView view, List<String> remarks) {
+        return Json.object(
+                "name",
+                site,
+                "state",
+                state,
+                "javaVersion",
+                Untrusted.line(view.getJavaVersion()),
+                "machines",
+                Lists.transform(
+                        first(view.getMachinesList()),
+                        machine -> Json.object(
+                                "name", Untrusted.line(machine.getName()),
+                                "alive", machine.getAlive(),
+                                "quarantined", !machine.getQuarantineReason().isEmpty(),
+                                "reason",
+                                        Optional.of(Untrusted.line(machine.getQuarantineReason()))
+                                                .filter(text -> !text.isEmpty()))),
+                "peers",
+                Lists.transform(
+                        first(view.getPeersList()),
+                        peer -> Json.object(
+                                "name", Untrusted.line(peer.getName()),
+                                "silent", peer.getSilent(),
+                                "demerits", peer.getDemerits())),
+                "remarks",
+                remarks);
+    }
+
+    private static <T> List<T> first(List<T> items) {
+        return items.subList(0, Math.min(MAX_ITEMS, items.size()));
+    }
+
+    @Command(name = "release", description = "Ends a machine's quarantine.")
+    static final class Release extends Subcommand {
+        @Parameters(paramLabel = "MACHINE")
+        String machine;
+
+        @Option(
+                names = "--site",
+                paramLabel = "SITE",
+                description = "Needed if several sites have a machine of this name.")
+        Optional<String> site = Optional.empty();
+
+        @Override
+        int run(Client client, Terminal terminal) {
+            String owner = site.orElseGet(() -> owner(client.sites()));
+            client.release(owner, machine);
+            terminal.result(
+                    Json.object("site", owner, "machine", machine, "released", true),
+                    List.of("site " + owner + " has released machine " + machine));
+            return DONE;
+        }
+
+        private String owner(SitesReport report) {
+            List<String> owners = report.views().keySet().stream()
+                    .filter(name -> report.views().get(name).getMachinesList().stream()
+                            .anyMatch(each -> each.getName().equals(machine)
+                                    && !each.getQuarantineReason().isEmpty()))
+                    .toList();
+            if (owners.size() == 1) {
+                return owners.get(0);
+            }
+            if (owners.isEmpty() && !report.unreachable().isEmpty()) {
+                throw new QuorateException(
+                        QuorateException.Kind.NO_ANSWER,
+                        "no site that answers has " + machine + " in quarantine, and these do not answer: "
+                                + String.join(", ", report.unreachable().keySet()));
+            }
+            throw new QuorateException(
+                    QuorateException.Kind.REFUSED,
+                    owners.isEmpty()
+                            ? "no site has " + machine + " in quarantine; `quorate sites` shows the machines that are"
+                            : "sites " + String.join(", ", owners) + " each have " + machine
+                                    + " in quarantine; add --site");
+        }
+    }
+}

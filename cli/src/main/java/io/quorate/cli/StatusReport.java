@@ -1,0 +1,91 @@
+package io.quorate.cli;
+
+import com.google.gson.JsonElement;
+import com.google.gson.JsonObject;
+import io.quorate.client.Failure;
+import io.quorate.client.JobStatus;
+import io.quorate.client.Outcome;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Collectors;
+
+/** A job's status, as submit, wait and status print it. */
+final class StatusReport {
+    private StatusReport() {}
+
+    static void print(Terminal terminal, JobStatus status) {
+        terminal.result(document(status), lines(status));
+    }
+
+    static JsonObject document(JobStatus status) {
+        return Json.object(
+                "id", status.id(),
+                "state", status.state(),
+                "reason", status.reason(),
+                "resultDigest", status.resultDigest(),
+                "activeSites", status.activeSites(),
+                "maps", document(status.maps()),
+                "reduces", document(status.reduces()),
+                "attempts", status.attempts(),
+                "disputes", status.disputes(),
+                "intermediateBytes", status.intermediateBytes(),
+                "crossSiteBytes", status.crossSiteBytes(),
+                "counters", status.counters(),
+                "warnings", status.warnings(),
+                "failure", failureOf(status).map(StatusReport::document));
+    }
+
+    static List<String> lines(JobStatus status) {
+        Table table = new Table().row("job", status.id()).row("state", status.state());
+        status.reason().ifPresent(reason -> table.row("reason", reason));
+        status.resultDigest().ifPresent(digest -> table.row("result", digest));
+        table.row("agreed", fraction(status.maps()) + " maps, " + fraction(status.reduces()) + " reduces")
+                .row("active", String.join(", ", status.activeSites()))
+                .row("attempts", pairs(status.attempts()))
+                .row("disputes", status.disputes())
+                .row(
+                        "traffic",
+                        Units.bytes(status.crossSiteBytes()) + " between sites, for "
+                                + Units.bytes(status.intermediateBytes()) + " of intermediate data");
+        status.counters().forEach((name, value) -> table.row("counter", name + " = " + value));
+        status.warnings().forEach(warning -> table.row("warning", warning));
+        return table.lines();
+    }
+
+    /** The failing task's input and stack trace. Indented, so that a site's words cannot pass for ours. */
+    static List<String> failureLines(JobStatus status) {
+        List<String> lines = new ArrayList<>();
+        for (Failure.Account account : failureOf(status).map(Failure::accounts).orElse(List.of())) {
+            lines.add("as seen at " + String.join(", ", account.sites()) + ":");
+            lines.add("  input: " + account.input());
+            account.detail().lines().forEach(line -> lines.add("  " + line));
+        }
+        return lines;
+    }
+
+    static String fraction(JobStatus.Progress progress) {
+        return progress.agreed() + "/" + progress.total();
+    }
+
+    static String pairs(Map<String, Long> figures) {
+        return figures.entrySet().stream()
+                .map(each -> each.getKey() + " " + each.getValue())
+                .collect(Collectors.joining(", "));
+    }
+
+    private static Optional<Failure> failureOf(JobStatus status) {
+        return status.outcome().flatMap(Outcome::failure);
+    }
+
+    private static JsonObject document(JobStatus.Progress progress) {
+        return Json.object("total", progress.total(), "agreed", progress.agreed());
+    }
+
+    private static JsonElement document(Failure failure) {
+        return Json.of(failure.accounts().stream()
+                .map(each -> Json.object("sites", each.sites(), "input", each.input(), "detail", each.detail()))
+                .toList());
+    }
+}

@@ -1,0 +1,133 @@
+package io.quorate.cli;
+
+import com.google.common.collect.Comparators;
+import io.quorate.client.Accepted;
+import io.quorate.client.Client;
+import io.quorate.client.JobCode;
+import io.quorate.client.JobRequest;
+import io.quorate.client.JobStatus;
+import io.quorate.client.QuorateException;
+import io.quorate.protocol.model.TaskLayout;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+        name = "submit",
+        description = "Submits a job and waits for its verified result. Safe to repeat.",
+        sortOptions = false)
+final class SubmitCommand extends Subcommand {
+    /** For binding the ID when no timeout is given: long enough for sites to restart. */
+    private static final Duration BINDING_PATIENCE = Duration.ofSeconds(30);
+
+    /** Connecting alone can take a second, and "still running" is a better answer than none. */
+    private static final Duration LEAST_BINDING_PATIENCE = Duration.ofSeconds(5);
+
+    @Parameters(paramLabel = "ID", description = "Bound to this job for ever.")
+    String id;
+
+    @Option(names = "--input", required = true, paramLabel = "NAME", description = "The dataset.")
+    String dataset;
+
+    @Option(names = "--job", paramLabel = "NAME", description = "A built-in job: settlement, wordcount or sort.")
+    Optional<String> builtIn = Optional.empty();
+
+    @Option(names = "--jar", paramLabel = "FILE", description = "Your own job's jar, with --class.")
+    Optional<Path> jar = Optional.empty();
+
+    @Option(names = "--class", paramLabel = "NAME", description = "The class in it that implements Job.")
+    Optional<String> className = Optional.empty();
+
+    @Option(names = "--partitions", paramLabel = "N", description = "Sizes the first reduce round.")
+    Optional<Integer> partitions = Optional.empty();
+
+    @Option(
+            names = "--split-size",
+            paramLabel = "SIZE",
+            converter = Units.Size.class,
+            description = "Input for each map.")
+    Optional<Long> splitBytes = Optional.empty();
+
+    @Option(names = "-D", paramLabel = "KEY=VALUE", description = "A parameter for the job.")
+    Map<String, String> parameters = new LinkedHashMap<>();
+
+    @Option(names = "--file", paramLabel = "FILE", description = "A file to ship to every task.")
+    List<Path> files = new ArrayList<>();
+
+    @Option(names = "--prefer", split = ",", paramLabel = "SITE", description = "The sites to make active.")
+    List<String> preferred = new ArrayList<>();
+
+    @Option(names = "--replicas", paramLabel = "N", description = "Sites that run it from the start. Default: f+1.")
+    Optional<Integer> replicas = Optional.empty();
+
+    @Option(
+            names = "--deadline",
+            paramLabel = "TIME",
+            converter = Units.Time.class,
+            description = "Starts a standby at the last moment that still meets this time.")
+    Optional<Duration> deadline = Optional.empty();
+
+    @Option(names = "--via", paramLabel = "SITE", description = "Sends the signed request through this site only.")
+    Optional<String> via = Optional.empty();
+
+    @Option(names = "--detach", description = "Returns once the ID is bound.")
+    boolean detach;
+
+    @Option(
+            names = "--timeout",
+            paramLabel = "TIME",
+            converter = Units.Time.class,
+            description = "Stops waiting, not the job. Default: never.")
+    Optional<Duration> timeout = Optional.empty();
+
+    @Override
+    int run(Client client, Terminal terminal) {
+        long startNanos = System.nanoTime();
+        Accepted accepted = client.submit(
+                request(),
+                timeout.map(time -> Comparators.max(time, LEAST_BINDING_PATIENCE))
+                        .orElse(BINDING_PATIENCE));
+        accepted.warnings().forEach(terminal::warn);
+        TaskLayout layout = new TaskLayout(accepted.job().getSpecification());
+        terminal.note("job " + id + (accepted.repeated() ? " was submitted before: " : " is accepted: ")
+                + Units.count(layout.maps(), "map") + ", " + Units.count(layout.reduces(), "reduce"));
+        if (!detach) {
+            Duration spent = Duration.ofNanos(System.nanoTime() - startNanos);
+            return WaitCommand.await(
+                    client, terminal, id, timeout.map(time -> time.minus(spent)).orElse(Client.FOREVER));
+        }
+        JobStatus status = client.status(id);
+        StatusReport.print(terminal, status);
+        return status.state().hasEnded() ? WaitCommand.explainEnd(terminal, status) : DONE;
+    }
+
+    private JobRequest request() {
+        JobRequest request = JobRequest.of(id, dataset, code()).prefer(preferred);
+        partitions.ifPresent(request::partitions);
+        splitBytes.ifPresent(request::splitBytes);
+        parameters.forEach(request::parameter);
+        files.forEach(request::file);
+        replicas.ifPresent(request::replicas);
+        deadline.ifPresent(request::deadline);
+        via.ifPresent(request::via);
+        return request;
+    }
+
+    private JobCode code() {
+        if (builtIn.isPresent() && jar.isEmpty() && className.isEmpty()) {
+            return JobCode.builtIn(builtIn.get());
+        }
+        if (builtIn.isEmpty() && jar.isPresent() && className.isPresent()) {
+            return new JobCode(jar.get(), className.get());
+        }
+        throw new QuorateException(
+                QuorateException.Kind.REFUSED, "say what to run: either --job NAME, or --jar FILE with --class NAME");
+    }
+}

@@ -1,0 +1,12 @@
+package io.quorate.client;
+
+import io.quorate.protocol.wire.SubmitJob;
+import java.util.List;
+
+/**
+ * The job's ID is bound to the submitted specification.
+ *
+ * @param job the bound request; its options are those of whichever submission came first
+ * @param repeated the ID was seen to be bound already, so nothing was sent
+ */
+public record Accepted(SubmitJob job, boolean repeated, List<String> warnings) {}

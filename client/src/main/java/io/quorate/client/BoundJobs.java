@@ -1,0 +1,174 @@
+package io.quorate.client;
+
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.grpc.Deadline;
+import io.quorate.protocol.evidence.Receipts;
+import io.quorate.protocol.evidence.Requests;
+import io.quorate.protocol.model.Digests;
+import io.quorate.protocol.model.Names;
+import io.quorate.protocol.model.Signer;
+import io.quorate.protocol.wire.CancelJob;
+import io.quorate.protocol.wire.Decision;
+import io.quorate.protocol.wire.JobView;
+import io.quorate.protocol.wire.Proposal;
+import io.quorate.protocol.wire.Request;
+import io.quorate.protocol.wire.SubmitJob;
+import io.quorate.transport.wire.DescribeJobRequest;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.SortedMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+
+/** All that can be done with a job once its ID is bound. */
+final class BoundJobs {
+    private static final Duration BETWEEN_PROGRESS_REPORTS = Duration.ofMillis(500);
+
+    private final Sites sites;
+    private final Register register;
+
+    BoundJobs(Sites sites, Register register) {
+        this.sites = sites;
+        this.register = register;
+    }
+
+    Optional<Outcome> await(Register.Proof binding, Deadline deadline) {
+        return register.await(Names.OUTCOME + Names.subjectOf(binding.value().getName()), deadline)
+                .map(outcome -> Outcome.of(sites.notary(), binding, outcome));
+    }
+
+    /** The outcome is awaited on a thread of its own, so that gathering progress never delays it. */
+    Optional<Outcome> await(Register.Proof binding, Deadline deadline, Consumer<JobStatus> progress) {
+        String id = Names.subjectOf(binding.value().getName());
+        CompletableFuture<Optional<Outcome>> outcome = sites.meanwhile(() -> await(binding, deadline));
+        while (!outcome.isDone()) {
+            awaitAny(
+                    outcome,
+                    new CompletableFuture<>()
+                            .completeOnTimeout(id, BETWEEN_PROGRESS_REPORTS.toMillis(), TimeUnit.MILLISECONDS));
+            if (!outcome.isDone()) {
+                CompletableFuture<Replies<JobView>> views = sites.meanwhile(() -> views(id, false));
+                awaitAny(outcome, views);
+                if (!outcome.isDone()) {
+                    progress.accept(
+                            new ViewMerger(sites.federation(), binding.value().getJob(), Sites.join(views))
+                                    .merge(Optional.empty()));
+                }
+            }
+        }
+        return Sites.join(outcome);
+    }
+
+    JobStatus status(String id) {
+        Register.Proof binding = find(id, Patience.after(sites.patience().answer()));
+        Future<Replies<JobView>> views = sites.meanwhile(() -> views(id, false));
+        Optional<Register.Proof> outcome = register.survey(
+                Names.OUTCOME + id, Patience.after(sites.patience().report()));
+        return new ViewMerger(sites.federation(), binding.value().getJob(), Sites.join(views))
+                .merge(outcome.map(proof -> Outcome.of(sites.notary(), binding, proof)));
+    }
+
+    List<Happening> incidents(String id) {
+        find(id, Patience.after(sites.patience().answer()));
+        return Happening.merge(views(id, true).answers());
+    }
+
+    List<JobSummary> list(Deadline deadline) {
+        Future<SortedMap<String, Proposal>> outcomes = sites.meanwhile(() -> register.list(Names.OUTCOME, deadline));
+        List<Future<JobSummary>> summaries = new ArrayList<>();
+        for (Proposal binding : register.list(Names.JOB, deadline).values()) {
+            SubmitJob job = Requests.submitOf(binding.getJob());
+            Proposal outcome = Sites.join(outcomes).get(Names.OUTCOME + job.getId());
+            summaries.add(
+                    outcome == null
+                            ? sites.meanwhile(() -> summaryOf(job, status(job.getId())))
+                            : CompletableFuture.completedFuture(summaryOf(job, outcome)));
+        }
+        return summaries.stream().map(Sites::join).toList();
+    }
+
+    /** The job's outcome, which is a cancellation unless the job had ended first. */
+    Outcome cancel(String id, Signer signer, Deadline deadline) {
+        Register.Proof binding = find(id, deadline);
+        CancelJob.Builder cancel = CancelJob.newBuilder()
+                .setId(id)
+                .setSpecificationDigest(
+                        Digests.of(Requests.submitOf(binding.value().getJob()).getSpecification()));
+        Proposal proposal = Proposal.newBuilder()
+                .setName(Names.OUTCOME + id)
+                .setCancelled(
+                        signer.sign(Request.newBuilder().setCancelJob(cancel).build()))
+                .build();
+        return Outcome.of(
+                sites.notary(),
+                binding,
+                register.offer(proposal, sites.federation().sites(), "the cancellation of job " + id, deadline));
+    }
+
+    Outcome get(String id, Path folder) {
+        Deadline deadline = Patience.after(sites.patience().answer());
+        Future<Optional<Register.Proof>> ended = sites.meanwhile(() -> register.lookup(Names.OUTCOME + id, deadline));
+        Register.Proof binding = find(id, deadline);
+        Register.Proof proof = Sites.join(ended)
+                .orElseThrow(() -> QuorateException.noAnswer(
+                        "job " + id + " has no result yet; `quorate wait " + id + "` waits for it"));
+        Outcome outcome = Outcome.of(sites.notary(), binding, proof);
+        if (outcome.state() != JobState.COMMITTED) {
+            throw new QuorateException(
+                    QuorateException.Kind.NO_RESULT,
+                    "job " + id + " has no result: " + outcome.reason().orElseThrow());
+        }
+        Future<Decision> stableBinding = sites.meanwhile(() -> register.stableCopy(binding));
+        Future<Decision> stableOutcome = sites.meanwhile(() -> register.stableCopy(proof));
+        try {
+            ResultFolder.prepare(sites.notary(), folder, outcome);
+            new PartFetcher(sites, outcome, folder).fetchAll();
+            ResultFolder.complete(folder, Receipts.of(Sites.join(stableBinding), Sites.join(stableOutcome)));
+        } catch (IOException e) {
+            throw QuorateException.refused("write to " + folder, e);
+        }
+        return outcome;
+    }
+
+    @CanIgnoreReturnValue
+    Register.Proof find(String id, Deadline deadline) {
+        return register.lookup(Names.JOB + id, deadline)
+                .orElseThrow(() -> QuorateException.refused("there is no job " + id + "; `quorate jobs` lists them"));
+    }
+
+    private Replies<JobView> views(String id, boolean withIncidents) {
+        DescribeJobRequest request = DescribeJobRequest.newBuilder()
+                .setJobId(id)
+                .setWithIncidents(withIncidents)
+                .build();
+        Deadline deadline = Patience.after(sites.patience().report());
+        try (Canvass<JobView> canvass = sites.canvass(site -> site.ask().describeJob(request))) {
+            canvass.await(
+                    so -> so.allHeard() || so.answers().size() + so.refusals().size() >= sites.allButFaulty(),
+                    deadline);
+            return canvass.await(Replies::allHeard, canvass.grace().minimum(deadline));
+        }
+    }
+
+    private static JobSummary summaryOf(SubmitJob job, JobStatus status) {
+        return new JobSummary(job, status.state(), status.resultDigest());
+    }
+
+    private static JobSummary summaryOf(SubmitJob job, Proposal outcome) {
+        Optional<String> digest = Optional.of(outcome)
+                .filter(Proposal::hasCommitted)
+                .map(value -> Digests.hex(
+                        Digests.ofParts(value.getCommitted().getResult().getPartsList())));
+        return new JobSummary(job, Outcome.stateOf(outcome), digest);
+    }
+
+    private static void awaitAny(CompletableFuture<?> one, CompletableFuture<?> other) {
+        Sites.join(CompletableFuture.anyOf(one, other));
+    }
+}

@@ -1,0 +1,162 @@
+package io.quorate.client;
+
+import com.google.common.base.Throwables;
+import com.google.common.collect.Comparators;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.grpc.Context;
+import io.grpc.Deadline;
+import io.grpc.Status;
+import io.grpc.StatusRuntimeException;
+import java.net.ConnectException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
+
+/**
+ * One errand, run at several sites at once. Each site is asked again until it answers or refuses.
+ * The caller waits for the replies that it needs, never for a certain site, and closing cancels the rest.
+ */
+final class Canvass<T> implements AutoCloseable {
+    private static final long FIRST_PAUSE_MILLIS = 50;
+    private static final long LONGEST_PAUSE_MILLIS = 1_000;
+
+    /** A busy host makes every site's answer late, so the grace grows with the wait so far, up to this. */
+    private static final Duration LONGEST_GRACE = Duration.ofSeconds(2);
+
+    private final Context.CancellableContext calls = Context.ROOT.withCancellation();
+    private final CountDownLatch closed = new CountDownLatch(1);
+    private final long startNanos = System.nanoTime();
+    private final Patience patience;
+    private Replies<T> replies;
+    private RuntimeException ownFailure;
+
+    private Canvass(List<String> asked, Patience patience) {
+        this.patience = patience;
+        this.replies = Replies.awaitedFrom(asked);
+    }
+
+    /** The errand reports a site's trouble or refusal as gRPC does. Any other exception reaches the caller. */
+    static <T> Canvass<T> start(List<Site> sites, Function<Site, T> errand, Executor threads, Patience patience) {
+        Canvass<T> canvass = new Canvass<>(sites.stream().map(Site::name).toList(), patience);
+        sites.forEach(site -> threads.execute(canvass.calls.wrap(() -> canvass.pursue(site, errand))));
+        return canvass;
+    }
+
+    synchronized Replies<T> replies() {
+        return replies;
+    }
+
+    /** Returns when the replies are enough, when no more can come, or at the deadline. */
+    @CanIgnoreReturnValue
+    synchronized Replies<T> await(Predicate<Replies<T>> enough, Deadline deadline) {
+        try {
+            while (ownFailure == null && !enough.test(replies) && !replies.isFinal() && !deadline.isExpired()) {
+                TimeUnit.NANOSECONDS.timedWait(this, deadline.timeRemaining(TimeUnit.NANOSECONDS));
+            }
+        } catch (InterruptedException e) {
+            throw QuorateException.interrupted();
+        }
+        if (ownFailure != null) {
+            throw ownFailure;
+        }
+        return replies;
+    }
+
+    /** Waits for so many answers, then gives the other sites a grace. */
+    Replies<T> gather(int answers, Deadline deadline) {
+        return gather(answers, answer -> false, deadline);
+    }
+
+    /** The same, but one conclusive answer ends the wait. */
+    Replies<T> gather(int answers, Predicate<T> conclusive, Deadline deadline) {
+        Predicate<Replies<T>> concluded = so -> so.answers().values().stream().anyMatch(conclusive);
+        await(concluded.or(so -> so.answers().size() >= answers), deadline);
+        return await(concluded.or(Replies::allHeard), grace().minimum(deadline));
+    }
+
+    Deadline grace() {
+        return Patience.after(Comparators.max(patience.grace(), Comparators.min(elapsed(), LONGEST_GRACE)));
+    }
+
+    Duration elapsed() {
+        return Duration.ofNanos(System.nanoTime() - startNanos);
+    }
+
+    @Override
+    public void close() {
+        closed.countDown();
+        calls.close();
+    }
+
+    private void pursue(Site site, Function<Site, T> errand) {
+        long pauseMillis = FIRST_PAUSE_MILLIS;
+        try {
+            while (true) {
+                // Counted from the call's start, so that a long poll is renewed at once, yet a liar cannot make us
+                // spin.
+                Deadline next = Deadline.after(pauseMillis, TimeUnit.MILLISECONDS);
+                if (attempt(site, errand)
+                        || closed.await(next.timeRemaining(TimeUnit.NANOSECONDS), TimeUnit.NANOSECONDS)) {
+                    return;
+                }
+                site.channel().resetConnectBackoff();
+                pauseMillis = Math.min(2 * pauseMillis, LONGEST_PAUSE_MILLIS);
+            }
+        } catch (InterruptedException clientClosed) {
+            fail(QuorateException.interrupted());
+        } catch (RuntimeException e) {
+            fail(e);
+        }
+    }
+
+    /** Whether the site has had its last word. */
+    private boolean attempt(Site site, Function<Site, T> errand) {
+        try {
+            T answer = errand.apply(site);
+            update(so -> so.withAnswer(site.name(), answer));
+            return true;
+        } catch (StatusRuntimeException e) {
+            boolean refused = isRefusal(e.getStatus());
+            String words = describe(e.getStatus());
+            update(so -> refused ? so.withRefusal(site.name(), words) : so.withTrouble(site.name(), words));
+            return refused;
+        }
+    }
+
+    private synchronized void update(UnaryOperator<Replies<T>> change) {
+        replies = change.apply(replies);
+        notifyAll();
+    }
+
+    private synchronized void fail(RuntimeException failure) {
+        ownFailure = failure;
+        notifyAll();
+    }
+
+    private static boolean isRefusal(Status status) {
+        return switch (status.getCode()) {
+            case INVALID_ARGUMENT, NOT_FOUND, PERMISSION_DENIED, UNAUTHENTICATED -> true;
+            default -> false;
+        };
+    }
+
+    static String describe(Status status) {
+        if (status.getCode() == Status.Code.DEADLINE_EXCEEDED) {
+            return Replies.SILENT;
+        }
+        if (status.getCause() != null) {
+            Throwable cause = Throwables.getRootCause(status.getCause());
+            return cause instanceof ConnectException
+                    ? "cannot be connected to"
+                    : Untrusted.line("the connection failed: " + Objects.toString(cause.getMessage(), "it was closed"));
+        }
+        return Untrusted.line(
+                Objects.toString(status.getDescription(), status.getCode().name()));
+    }
+}

@@ -1,0 +1,211 @@
+package io.quorate.client;
+
+import com.google.common.collect.Comparators;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.grpc.Deadline;
+import io.quorate.protocol.model.Names;
+import io.quorate.protocol.model.Notary;
+import io.quorate.protocol.model.Signer;
+import io.quorate.protocol.wire.SiteView;
+import io.quorate.transport.Channels;
+import io.quorate.transport.ConfigurationException;
+import io.quorate.transport.FederationFile;
+import io.quorate.transport.Identity;
+import io.quorate.transport.wire.Nothing;
+import io.quorate.transport.wire.ReleaseRequest;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+
+/**
+ * A federation, seen from outside. The client asks all sites at once, never waits for a dark one, and
+ * checks every answer itself. Thread-safe; keep one open, since connecting costs two round trips.
+ *
+ * <p>Every method blocks, throws {@link QuorateException}, and is safe to repeat.
+ */
+public final class Client implements AutoCloseable {
+    /** A timeout that never ends. */
+    public static final Duration FOREVER = Duration.ofDays(36_500);
+
+    private final Sites sites;
+    private final Signer signer;
+    private final Register register;
+    private final Datasets datasets;
+    private final BoundJobs jobs;
+
+    Client(Sites sites, Signer signer) {
+        this.sites = sites;
+        this.signer = signer;
+        this.register = new Register(sites);
+        this.datasets = new Datasets(sites, register, signer);
+        this.jobs = new BoundJobs(sites, register);
+    }
+
+    /** Uses the federation's file and the client's identity in this folder. */
+    public static Client open(Path home) {
+        try {
+            return open(readFederation(home), Identity.load(home.resolve(Identity.CLIENT_FOLDER)));
+        } catch (ConfigurationException e) {
+            throw QuorateException.refused(e.getMessage());
+        }
+    }
+
+    public static Client open(FederationFile file, Identity identity) {
+        try {
+            file.requireListed(identity);
+        } catch (ConfigurationException e) {
+            throw QuorateException.refused(e.getMessage());
+        }
+        Sites sites = new Sites(file.notary(), Patience.DEFAULT, name -> Channels.toSite(identity, file.site(name)));
+        return new Client(sites, identity.signer(file.notary()));
+    }
+
+    /** The federation's file in this folder, which is all that {@link ResultFolder#verify} needs. */
+    public static FederationFile readFederation(Path home) {
+        Path file = home.resolve(FederationFile.NAME);
+        if (!Files.exists(file)) {
+            throw QuorateException.refused("there is no " + FederationFile.NAME + " in " + home
+                    + "; start a lab with `quorate lab up`, or point --home or QUORATE_HOME at a federation");
+        }
+        try {
+            return FederationFile.read(file);
+        } catch (ConfigurationException e) {
+            throw QuorateException.refused(e.getMessage());
+        }
+    }
+
+    public Notary notary() {
+        return sites.notary();
+    }
+
+    /** Uploads the files under the folder to every site. Repeating it refills a site that lost them. */
+    @CanIgnoreReturnValue
+    public Holding put(String name, Path folder, Duration timeout) {
+        return datasets.put(datasetName(name), folder, Patience.after(timeout));
+    }
+
+    /** Binds the files that were delivered under this path, relative to each site's store. */
+    @CanIgnoreReturnValue
+    public Holding adopt(String name, String root, Duration timeout) {
+        return datasets.adopt(datasetName(name), root, Patience.after(timeout));
+    }
+
+    /** In order of name, without the removed ones. */
+    public List<Dataset> datasets() {
+        return datasets.list(soon());
+    }
+
+    public Dataset dataset(String name) {
+        return datasets.show(datasetName(name), soon());
+    }
+
+    /** The name stays taken, and the files stay while a job needs them. */
+    public void remove(String name) {
+        datasets.remove(datasetName(name), soon());
+    }
+
+    /** Returns once the ID is proven to be bound to this job, now or earlier. */
+    @CanIgnoreReturnValue
+    public Accepted submit(JobRequest request, Duration timeout) {
+        jobId(request.id);
+        datasetName(request.dataset);
+        return new Submission(sites, register, datasets, request, Patience.after(timeout)).run(signer);
+    }
+
+    /** The job's verified outcome, or empty if it has none in time. */
+    public Optional<Outcome> await(String id, Duration timeout) {
+        Deadline deadline = Patience.after(timeout);
+        return jobs.await(awaited(id, timeout), deadline);
+    }
+
+    /** The same, with a report of progress about twice a second, on the caller's thread. */
+    public Optional<Outcome> await(String id, Duration timeout, Consumer<JobStatus> progress) {
+        Deadline deadline = Patience.after(timeout);
+        return jobs.await(awaited(id, timeout), deadline, progress);
+    }
+
+    public JobStatus status(String id) {
+        return jobs.status(jobId(id));
+    }
+
+    /** What went wrong during the job, and what was done about it, oldest first. */
+    public List<Happening> incidents(String id) {
+        return jobs.incidents(jobId(id));
+    }
+
+    /** In order of ID. */
+    public List<JobSummary> jobs() {
+        return jobs.list(soon());
+    }
+
+    /** The job's outcome, which is a cancellation unless the job had ended first. */
+    @CanIgnoreReturnValue
+    public Outcome cancel(String id) {
+        return jobs.cancel(jobId(id), signer, soon());
+    }
+
+    /** Writes a {@link ResultFolder}, having checked every byte. */
+    @CanIgnoreReturnValue
+    public Outcome get(String id, Path folder) {
+        return jobs.get(jobId(id), folder);
+    }
+
+    public SitesReport sites() {
+        try (Canvass<SiteView> canvass = sites.canvass(site -> site.ask().describeSite(Nothing.getDefaultInstance()))) {
+            Deadline deadline = Patience.after(sites.patience().report());
+            canvass.await(so -> so.allHeard() || so.answers().size() >= sites.allButFaulty(), deadline);
+            return SitesReport.of(sites.federation(), canvass.await(Replies::allHeard, canvass.grace()));
+        }
+    }
+
+    /** Ends a machine's quarantine. That is one site's own affair, so its word is taken. */
+    public void release(String site, String machine) {
+        ReleaseRequest request = ReleaseRequest.newBuilder().setMachine(machine).build();
+        try (Canvass<Nothing> canvass =
+                sites.canvass(List.of(site), each -> each.ask().release(request))) {
+            Replies<Nothing> replies = canvass.await(Replies::isFinal, soon());
+            if (replies.answers().isEmpty()) {
+                throw new QuorateException(
+                        replies.isFinal() ? QuorateException.Kind.REFUSED : QuorateException.Kind.NO_ANSWER,
+                        Claims.attributed(replies.missing()));
+            }
+        }
+    }
+
+    @Override
+    public void close() {
+        sites.close();
+    }
+
+    /** Nobody waits for ever on a job that may not exist, and even the shortest timeout allows for connecting. */
+    private Register.Proof awaited(String id, Duration timeout) {
+        Duration patience = timeout.equals(FOREVER) ? sites.patience().answer() : timeout;
+        return jobs.find(
+                jobId(id),
+                Patience.after(Comparators.max(patience, sites.patience().report())));
+    }
+
+    private Deadline soon() {
+        return Patience.after(sites.patience().answer());
+    }
+
+    @CanIgnoreReturnValue
+    private static String jobId(String id) {
+        return valid("a job's ID", id);
+    }
+
+    @CanIgnoreReturnValue
+    private static String datasetName(String name) {
+        return valid("a dataset's name", name);
+    }
+
+    private static String valid(String what, String name) {
+        if (!Names.isValid(name)) {
+            throw QuorateException.refused("'" + Untrusted.line(name) + "' cannot be " + what + ": use " + Names.RULE);
+        }
+        return name;
+    }
+}

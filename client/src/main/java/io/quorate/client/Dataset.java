@@ -1,0 +1,33 @@
+package io.quorate.client;
+
+import io.quorate.protocol.evidence.Requests;
+import io.quorate.protocol.model.Digests;
+import io.quorate.protocol.wire.BindDataset;
+import io.quorate.protocol.wire.Proposal;
+import io.quorate.protocol.wire.Signed;
+import java.util.List;
+
+/**
+ * A bound dataset.
+ *
+ * @param root the folder that holds its files, in each site's store
+ * @param manifestDigest in hex
+ * @param witnesses the sites whose statements bound it; others may hold it too
+ */
+public record Dataset(
+        String name, String root, String manifestDigest, long files, long totalBytes, List<String> witnesses) {
+
+    static Dataset of(Proposal binding) {
+        BindDataset request = Requests.datasetOf(binding.getDataset());
+        return new Dataset(
+                request.getName(),
+                request.getRoot(),
+                Digests.hex(request.getManifestDigest()),
+                request.getFiles(),
+                request.getTotalBytes(),
+                binding.getDataset().getStatementsList().stream()
+                        .map(Signed::getSigner)
+                        .sorted()
+                        .toList());
+    }
+}

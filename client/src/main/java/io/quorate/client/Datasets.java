@@ -1,0 +1,206 @@
+package io.quorate.client;
+
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import com.google.protobuf.ByteString;
+import io.grpc.Deadline;
+import io.grpc.StatusRuntimeException;
+import io.quorate.protocol.evidence.RequestRules;
+import io.quorate.protocol.model.Digests;
+import io.quorate.protocol.model.Names;
+import io.quorate.protocol.model.Signer;
+import io.quorate.protocol.wire.BindDataset;
+import io.quorate.protocol.wire.DatasetBinding;
+import io.quorate.protocol.wire.Manifest;
+import io.quorate.protocol.wire.Proposal;
+import io.quorate.protocol.wire.RemoveDataset;
+import io.quorate.protocol.wire.Request;
+import io.quorate.transport.wire.DownloadRequest;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+
+/** Binds, finds and removes datasets. */
+final class Datasets {
+    /** A path of 4 KiB, a digest and a length. */
+    private static final long MAX_MANIFEST_BYTES_PER_FILE = 4_200;
+
+    /** Up to some 100 KB, a manifest is asked of all sites at once, so that a dark one costs nothing. */
+    private static final long FILES_OF_A_SMALL_MANIFEST = 2_000;
+
+    private final Sites sites;
+    private final Register register;
+    private final Signer signer;
+
+    Datasets(Sites sites, Register register, Signer signer) {
+        this.sites = sites;
+        this.register = register;
+        this.signer = signer;
+    }
+
+    Holding put(String name, Path folder, Deadline deadline) {
+        CompletableFuture<Optional<Dataset>> earlier = sites.meanwhile(() -> earlier(name, deadline));
+        LocalDataset local = LocalDataset.read(folder);
+        Optional<Dataset> bound = Sites.join(earlier);
+        if (bound.isPresent()) {
+            requireSame(bound.get(), local.manifestDigest());
+            if (!bound.get().root().equals(local.root())) {
+                return adopt(name, bound.get().root(), deadline);
+            }
+        }
+        Surveys surveys = new Surveys(sites, local.root());
+        Function<Site, Surveys.Survey> errand = site -> {
+            Optional<Surveys.Survey> intact = bound.flatMap(unused -> intactCopy(surveys, site, local));
+            return intact.orElseGet(() -> {
+                local.uploadTo(site);
+                return surveys.ask(site);
+            });
+        };
+        Surveys.Agreement agreement = surveys.collect(errand, "dataset " + name, deadline);
+        if (!agreement.manifestDigest().equals(local.manifestDigest())) {
+            throw QuorateException.refused(
+                    "the sites see other files than those in " + folder + "; did they change? Repeat this");
+        }
+        return bind(name, local.root(), agreement, deadline);
+    }
+
+    Holding adopt(String name, String path, Deadline deadline) {
+        String root = path.replaceFirst("/+$", "");
+        if (!RequestRules.isSaneRoot(root)) {
+            throw QuorateException.refused(
+                    "'" + path + "' is not a path inside the stores; write it from their top, like inbox/night-0104");
+        }
+        earlier(name, deadline);
+        Surveys surveys = new Surveys(sites, root);
+        return bind(name, root, surveys.collect(surveys::ask, "dataset " + name, deadline), deadline);
+    }
+
+    List<Dataset> list(Deadline deadline) {
+        CompletableFuture<SortedMap<String, Proposal>> removals =
+                sites.meanwhile(() -> register.list(Names.REMOVAL, deadline));
+        List<Dataset> bound = register.list(Names.DATASET, deadline).values().stream()
+                .map(Dataset::of)
+                .toList();
+        Set<String> removed = Sites.join(removals).keySet();
+        return bound.stream()
+                .filter(dataset -> !removed.contains(Names.REMOVAL + dataset.name()))
+                .toList();
+    }
+
+    Dataset show(String name, Deadline deadline) {
+        CompletableFuture<Optional<Register.Proof>> removal =
+                sites.meanwhile(() -> register.survey(Names.REMOVAL + name, deadline));
+        Proposal binding = find(name, deadline);
+        if (Sites.join(removal).isPresent()) {
+            throw removed(name);
+        }
+        return Dataset.of(binding);
+    }
+
+    void remove(String name, Deadline deadline) {
+        find(name, deadline);
+        Request request = Request.newBuilder()
+                .setRemoveDataset(RemoveDataset.newBuilder().setName(name))
+                .build();
+        Proposal removal = Proposal.newBuilder()
+                .setName(Names.REMOVAL + name)
+                .setRemoval(signer.sign(request))
+                .build();
+        register.offer(removal, sites.federation().sites(), "the removal of dataset " + name, deadline);
+    }
+
+    /** The binding, which outlives the dataset's removal. */
+    @CanIgnoreReturnValue
+    Proposal find(String name, Deadline deadline) {
+        return register.lookup(Names.DATASET + name, deadline)
+                .orElseThrow(() -> QuorateException.refused(
+                        "there is no dataset " + name + "; `quorate dataset list` shows those that exist"))
+                .value();
+    }
+
+    Manifest manifest(BindDataset dataset) {
+        ByteString digest = dataset.getManifestDigest();
+        Transfer.Wanted wanted = new Transfer.Wanted(
+                DownloadRequest.newBuilder().setBlob(digest).build(),
+                digest,
+                dataset.getFiles() * MAX_MANIFEST_BYTES_PER_FILE);
+        List<String> order = sites.federation().sites();
+        int atOnce = dataset.getFiles() <= FILES_OF_A_SMALL_MANIFEST ? order.size() : 1;
+        try {
+            Path file = Files.createTempFile("quorate-manifest", "");
+            try (Download download = new Download(sites, wanted, file, passedOver -> {})) {
+                download.run(order, atOnce, "the manifest of dataset " + dataset.getName());
+                return Manifest.parseFrom(Files.readAllBytes(file));
+            } finally {
+                Files.delete(file);
+            }
+        } catch (IOException e) {
+            throw QuorateException.refused("keep the dataset's manifest in a temporary file", e);
+        }
+    }
+
+    static QuorateException removed(String name) {
+        return QuorateException.refused("dataset " + name + " was removed; put its files under a new name");
+    }
+
+    /** Spares an upload that is bound to fail. Should it miss a binding, the register still shows it later. */
+    @CanIgnoreReturnValue
+    private Optional<Dataset> earlier(String name, Deadline deadline) {
+        Deadline soon = Patience.after(sites.patience().report()).minimum(deadline);
+        CompletableFuture<Optional<Register.Proof>> removal =
+                sites.meanwhile(() -> register.peek(Names.REMOVAL + name, soon));
+        Optional<Register.Proof> binding = register.peek(Names.DATASET + name, soon);
+        if (Sites.join(removal).isPresent()) {
+            throw new QuorateException(
+                    QuorateException.Kind.CONFLICT,
+                    "dataset " + name + " was removed, and a name is bound only once; choose another");
+        }
+        return binding.map(proof -> Dataset.of(proof.value()));
+    }
+
+    private static Optional<Surveys.Survey> intactCopy(Surveys surveys, Site site, LocalDataset local) {
+        try {
+            return Optional.of(surveys.ask(site))
+                    .filter(found -> found.manifestDigest().equals(local.manifestDigest()));
+        } catch (StatusRuntimeException hasNone) {
+            return Optional.empty();
+        }
+    }
+
+    private Holding bind(String name, String root, Surveys.Agreement agreement, Deadline deadline) {
+        BindDataset.Builder request = BindDataset.newBuilder()
+                .setName(name)
+                .setRoot(root)
+                .setManifestDigest(agreement.manifestDigest())
+                .setFiles(agreement.files())
+                .setTotalBytes(agreement.totalBytes());
+        Proposal proposal = Proposal.newBuilder()
+                .setName(Names.DATASET + name)
+                .setDataset(DatasetBinding.newBuilder()
+                        .setRequest(signer.sign(
+                                Request.newBuilder().setBindDataset(request).build()))
+                        .addAllStatements(agreement.statements().values()))
+                .build();
+        Deadline soon =
+                Patience.after(sites.patience().answer().multipliedBy(2)).minimum(deadline);
+        Dataset dataset = Dataset.of(register.offer(proposal, sites.federation().sites(), "dataset " + name, soon)
+                .value());
+        requireSame(dataset, agreement.manifestDigest());
+        return new Holding(dataset, List.copyOf(agreement.statements().keySet()), agreement.others());
+    }
+
+    private static void requireSame(Dataset bound, ByteString manifestDigest) {
+        if (!bound.manifestDigest().equals(Digests.hex(manifestDigest))) {
+            throw new QuorateException(
+                    QuorateException.Kind.CONFLICT,
+                    "dataset " + bound.name() + " is bound to other files (" + bound.files() + " of "
+                            + bound.totalBytes() + " bytes in all); `quorate dataset show " + bound.name()
+                            + "` describes them. Choose another name");
+        }
+    }
+}

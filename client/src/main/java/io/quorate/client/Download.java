@@ -1,0 +1,135 @@
+package io.quorate.client;
+
+import io.grpc.Deadline;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+
+/**
+ * Fetches one file from whichever site serves the right bytes. When the sites at work all fail, stall
+ * or trickle, the next one is started beside them: a slow link is never mistaken for a fault and cut off.
+ */
+final class Download implements AutoCloseable {
+    private static final long LOOK_MILLIS = 50;
+    private static final Duration RETRY = Duration.ofSeconds(1);
+
+    private final Sites sites;
+    private final Transfer.Wanted wanted;
+    private final Path target;
+    private final Consumer<String> passedOver;
+    private final SortedMap<String, Transfer> running = new TreeMap<>();
+    private final SortedMap<String, String> complaints = new TreeMap<>();
+    private final Set<String> wrong = new TreeSet<>();
+    private final Map<String, Deadline> retries = new HashMap<>();
+    private final Semaphore ended = new Semaphore(0);
+
+    /** {@code passedOver} hears of each site that was asked and did not deliver. */
+    Download(Sites sites, Transfer.Wanted wanted, Path target, Consumer<String> passedOver) {
+        this.sites = sites;
+        this.wanted = wanted;
+        this.target = target;
+        this.passedOver = passedOver;
+    }
+
+    /** Puts the verified file at the target. The first {@code atOnce} sites race from the start. */
+    void run(List<String> order, int atOnce, String subject) throws IOException {
+        Duration slack = sites.patience().grace().multipliedBy(3);
+        Deadline lastStart = Patience.after(sites.patience().answer());
+        for (String site : order.subList(0, atOnce)) {
+            start(site);
+        }
+        while (!collect()) {
+            // Every site gets one try however long the others took. Second tries end with our patience.
+            Optional<String> next = order.stream()
+                    .filter(site -> !retries.containsKey(site))
+                    .findFirst()
+                    .or(() -> order.stream()
+                            .filter(site -> !lastStart.isExpired() && mayRetry(site))
+                            .findFirst());
+            if (next.isPresent() && running.values().stream().noneMatch(each -> each.isBrisk(slack))) {
+                start(next.get());
+            } else if (running.isEmpty() && (lastStart.isExpired() || wrong.size() == order.size())) {
+                throw failure(subject, order.size());
+            } else {
+                pause();
+            }
+        }
+        running.keySet().forEach(passedOver);
+    }
+
+    @Override
+    public void close() throws IOException {
+        for (Transfer transfer : running.values()) {
+            transfer.close();
+        }
+    }
+
+    private boolean mayRetry(String site) {
+        return !running.containsKey(site)
+                && !wrong.contains(site)
+                && retries.get(site).isExpired();
+    }
+
+    private void start(String site) throws IOException {
+        Path temporary = target.resolveSibling(ResultFolder.TEMPORARY + site + "-" + target.getFileName());
+        Transfer transfer = new Transfer(temporary);
+        running.put(site, transfer);
+        retries.put(site, Patience.after(RETRY));
+        transfer.start(sites.get(site), wanted, sites.threads(), ended::release);
+    }
+
+    /** Deals with the transfers that have ended. True if one of them delivered. */
+    private boolean collect() throws IOException {
+        for (String site : List.copyOf(running.keySet())) {
+            Transfer transfer = running.get(site);
+            Optional<Transfer.End> end = transfer.end();
+            if (end.isEmpty() && !transfer.isHopeless(sites.patience().answer())) {
+                continue;
+            }
+            try (Transfer over = running.remove(site)) {
+                Transfer.End how = end.orElse(new Transfer.Broken("stalled"));
+                if (how instanceof Transfer.Wrong lie) {
+                    wrong.add(site);
+                    complaints.put(site, lie.words());
+                } else if (how instanceof Transfer.Broken broken) {
+                    complaints.put(site, broken.words());
+                } else {
+                    Files.move(over.file(), target, StandardCopyOption.ATOMIC_MOVE);
+                    return true;
+                }
+            }
+            passedOver.accept(site);
+        }
+        return false;
+    }
+
+    private void pause() {
+        try {
+            ended.tryAcquire(LOOK_MILLIS, TimeUnit.MILLISECONDS);
+        } catch (InterruptedException e) {
+            throw QuorateException.interrupted();
+        }
+    }
+
+    private QuorateException failure(String subject, int asked) {
+        boolean beyondFaults =
+                wrong.size() >= Math.min(asked, sites.federation().witnesses());
+        return new QuorateException(
+                beyondFaults ? QuorateException.Kind.UNVERIFIED : QuorateException.Kind.NO_ANSWER,
+                "no site delivered " + subject + " (" + Claims.attributed(complaints)
+                        + "). Bring its holders back, or let them restore it, then repeat this");
+    }
+}

@@ -1,0 +1,46 @@
+package io.quorate.client;
+
+import io.quorate.protocol.model.TaskLayout;
+import io.quorate.protocol.wire.FailureStatement;
+import java.util.Comparator;
+import java.util.List;
+import java.util.SortedMap;
+
+/**
+ * Why a job failed.
+ *
+ * @param summary the task and the kind of failure, which enough sites agreed on
+ * @param accounts the details, each of which is only its sites' word; the best backed comes first
+ */
+public record Failure(String summary, List<Account> accounts) {
+
+    public record Account(List<String> sites, String input, String detail) {}
+
+    static Failure of(TaskLayout layout, SortedMap<String, FailureStatement> statements) {
+        FailureStatement any = statements.get(statements.firstKey());
+        String kind = switch (any.getKind()) {
+            case FAILURE_KIND_EXIT_CODE -> "exited with an error";
+            case FAILURE_KIND_HANG -> "hung";
+            case FAILURE_KIND_DEAD_JVM -> "killed its JVM";
+            case FAILURE_KIND_OUT_OF_MEMORY -> "ran out of memory";
+            default -> "threw an exception";
+        };
+        List<Account> accounts = Claims.group(statements).entrySet().stream()
+                .map(group -> new Account(
+                        group.getValue(),
+                        Untrusted.line(group.getKey().getInput()),
+                        Untrusted.block(group.getKey().getDetail())))
+                .sorted(Comparator.comparing(account -> -account.sites().size()))
+                .toList();
+        // All of the statements include a correct site's.
+        List<String> headlines = accounts.stream()
+                .map(account -> account.detail().lines().findFirst().orElse(""))
+                .distinct()
+                .toList();
+        String headline =
+                headlines.size() == 1 && !headlines.get(0).isEmpty() ? ": " + Untrusted.line(headlines.get(0)) : "";
+        return new Failure(
+                layout.describe(any.getTask()) + " " + kind + " at " + Claims.name(statements.keySet()) + headline,
+                accounts);
+    }
+}

@@ -1,0 +1,78 @@
+package io.quorate.client;
+
+import com.google.common.collect.ImmutableSortedMap;
+import io.quorate.api.InvalidJobException;
+import io.quorate.api.Job;
+import io.quorate.api.Jobs;
+import io.quorate.api.Parameters;
+import io.quorate.api.Plan;
+import java.io.IOException;
+import java.net.URISyntaxException;
+import java.net.URL;
+import java.net.URLClassLoader;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.jar.JarFile;
+import java.util.zip.ZipException;
+
+/** A job's class, and the jar that holds it. */
+public record JobCode(Path jar, String className) {
+    private static final SortedMap<String, String> BUILT_IN = ImmutableSortedMap.of(
+            "settlement", "io.quorate.jobs.Settlement",
+            "sort", "io.quorate.jobs.Sort",
+            "wordcount", "io.quorate.jobs.WordCount");
+
+    /** One of the jobs in the quorate-jobs jar, which must be on the classpath. It is shipped like any other. */
+    public static JobCode builtIn(String name) {
+        String className = BUILT_IN.get(name);
+        if (className == null) {
+            throw QuorateException.refused(
+                    "there is no built-in job '" + name + "'; choose from " + String.join(", ", BUILT_IN.keySet()));
+        }
+        try {
+            Class<?> type = Class.forName(className, false, JobCode.class.getClassLoader());
+            return new JobCode(
+                    Path.of(type.getProtectionDomain()
+                            .getCodeSource()
+                            .getLocation()
+                            .toURI()),
+                    className);
+        } catch (ClassNotFoundException | URISyntaxException e) {
+            throw QuorateException.refused("the built-in jobs cannot be found; put quorate-jobs on the classpath");
+        }
+    }
+
+    /** Loads the job as an engine will, so that a mistake shows before the ID is bound. */
+    Plan plan(Map<String, String> parameters) {
+        try {
+            new JarFile(jar.toFile()).close();
+        } catch (ZipException e) {
+            throw QuorateException.refused(jar + " is not a jar");
+        } catch (IOException e) {
+            throw QuorateException.refused("read " + jar, e);
+        }
+        try (URLClassLoader loader = new URLClassLoader(new URL[] {jar.toUri().toURL()}, new ApiOnly())) {
+            return Jobs.plan(loader, className, new Parameters(parameters));
+        } catch (InvalidJobException e) {
+            throw QuorateException.refused(Untrusted.line(e.getMessage()));
+        } catch (IOException e) {
+            throw QuorateException.refused("read " + jar, e);
+        }
+    }
+
+    /** Shows a job the JDK and the API, and none of the client's libraries, which the sites will not have. */
+    private static final class ApiOnly extends ClassLoader {
+        ApiOnly() {
+            super(ClassLoader.getPlatformClassLoader());
+        }
+
+        @Override
+        protected Class<?> findClass(String name) throws ClassNotFoundException {
+            if (!name.startsWith(Job.class.getPackageName() + ".")) {
+                throw new ClassNotFoundException(name);
+            }
+            return Job.class.getClassLoader().loadClass(name);
+        }
+    }
+}

@@ -1,0 +1,101 @@
+package io.quorate.client;
+
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.quorate.protocol.evidence.Limits;
+import io.quorate.protocol.wire.SubmitJob;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalInt;
+import java.util.OptionalLong;
+import java.util.SortedMap;
+import java.util.TreeMap;
+
+/** What to submit. Mutable, and not thread-safe; start with {@link #of}. */
+public final class JobRequest {
+    final String id;
+    final String dataset;
+    final JobCode code;
+    final SortedMap<String, String> parameters = new TreeMap<>();
+    final SortedMap<String, Path> files = new TreeMap<>();
+    final SubmitJob.Builder options = SubmitJob.newBuilder();
+    OptionalInt partitions = OptionalInt.empty();
+    OptionalLong splitBytes = OptionalLong.empty();
+    Optional<String> via = Optional.empty();
+
+    private JobRequest(String id, String dataset, JobCode code) {
+        this.id = id;
+        this.dataset = dataset;
+        this.code = code;
+    }
+
+    public static JobRequest of(String id, String dataset, JobCode code) {
+        return new JobRequest(id, dataset, code);
+    }
+
+    /** Sizes the first reduce round. By default it follows from the dataset's size. */
+    @CanIgnoreReturnValue
+    public JobRequest partitions(int count) {
+        if (count < 1 || count > Limits.MAX_PARTITIONS) {
+            throw QuorateException.refused("partitions must be from 1 to " + Limits.MAX_PARTITIONS + ", not " + count);
+        }
+        partitions = OptionalInt.of(count);
+        return this;
+    }
+
+    /** By default it follows from the dataset's size. */
+    @CanIgnoreReturnValue
+    public JobRequest splitBytes(long bytes) {
+        if (bytes < 1) {
+            throw QuorateException.refused("the split size must be at least one byte");
+        }
+        splitBytes = OptionalLong.of(bytes);
+        return this;
+    }
+
+    @CanIgnoreReturnValue
+    public JobRequest parameter(String name, String value) {
+        parameters.put(name, value);
+        return this;
+    }
+
+    /** Ships a file to every task, under its own name. */
+    @CanIgnoreReturnValue
+    public JobRequest file(Path file) {
+        String name = String.valueOf(file.getFileName());
+        if (files.putIfAbsent(name, file) != null) {
+            throw QuorateException.refused("two shipped files are called " + name + "; rename one");
+        }
+        return this;
+    }
+
+    /** The sites to make active. This and the options below are not part of the job's identity. */
+    @CanIgnoreReturnValue
+    public JobRequest prefer(List<String> sites) {
+        options.clearPreferredSites().addAllPreferredSites(sites);
+        return this;
+    }
+
+    /** How many sites run the job from the start: f+1, the default, or more. */
+    @CanIgnoreReturnValue
+    public JobRequest replicas(int count) {
+        // Zero stands for the default on the wire, so it is turned into a count that is refused as too low.
+        options.setReplicas(count == 0 ? -1 : count);
+        return this;
+    }
+
+    /** Has a standby start at the last moment that still meets this time, counted from the binding. */
+    @CanIgnoreReturnValue
+    public JobRequest deadline(Duration time) {
+        options.setDeadlineMillis(Math.max(1, time.toMillis()));
+        return this;
+    }
+
+    /** Sends the signed request through this site only. The job's code still goes to all. */
+    @CanIgnoreReturnValue
+    public JobRequest via(String site) {
+        via = Optional.of(site);
+        return this;
+    }
+}

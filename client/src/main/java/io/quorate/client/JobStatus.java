@@ -1,0 +1,34 @@
+package io.quorate.client;
+
+import java.util.List;
+import java.util.Optional;
+import java.util.SortedMap;
+
+/**
+ * A job as the sites see it. Only the outcome is proven. Progress, disputes and counters take the word
+ * of f+1 sites; attempts and traffic are each site's word on itself.
+ *
+ * @param reason why the job is stalled, failed or cancelled
+ * @param counters empty unless f+1 sites report the same totals
+ */
+public record JobStatus(
+        String id,
+        JobState state,
+        Optional<String> reason,
+        Optional<Outcome> outcome,
+        List<String> activeSites,
+        Progress maps,
+        Progress reduces,
+        SortedMap<String, Long> attempts,
+        long disputes,
+        long intermediateBytes,
+        long crossSiteBytes,
+        SortedMap<String, Long> counters,
+        List<String> warnings) {
+
+    public record Progress(int total, int agreed) {}
+
+    public Optional<String> resultDigest() {
+        return outcome.flatMap(Outcome::resultDigest);
+    }
+}

@@ -1,0 +1,95 @@
+package io.quorate.client;
+
+import com.google.protobuf.ByteString;
+import io.quorate.protocol.evidence.RequestRules;
+import io.quorate.protocol.model.Digests;
+import io.quorate.protocol.model.Hasher;
+import io.quorate.protocol.model.Manifests;
+import io.quorate.protocol.wire.Manifest;
+import io.quorate.protocol.wire.ManifestFile;
+import io.quorate.transport.wire.DatasetFile;
+import io.quorate.transport.wire.UploadPiece;
+import java.io.File;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.nio.file.FileVisitOption;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.MessageDigest;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** The files under a folder on the client's disk, hashed. */
+record LocalDataset(Path folder, Manifest manifest, ByteString manifestDigest) {
+
+    static LocalDataset read(Path folder) {
+        if (!Files.isDirectory(folder)) {
+            throw QuorateException.refused(folder + " is not a folder; name the folder that holds the dataset's files");
+        }
+        List<Path> files;
+        try (Stream<Path> entries = Files.walk(folder, FileVisitOption.FOLLOW_LINKS)) {
+            files = entries.filter(Files::isRegularFile).toList();
+        } catch (IOException e) {
+            throw QuorateException.refused("read " + folder, e);
+        } catch (UncheckedIOException e) {
+            throw QuorateException.refused("read " + folder, e.getCause());
+        }
+        if (files.isEmpty()) {
+            throw QuorateException.refused(folder + " holds no file, and a dataset needs one; it may be empty");
+        }
+        Manifest manifest = Manifests.of(
+                files.parallelStream().map(file -> describe(folder, file)).toList());
+        return new LocalDataset(folder, manifest, Digests.sha256(manifest.toByteString()));
+    }
+
+    String root() {
+        return RequestRules.UPLOADS + Digests.hex(manifestDigest);
+    }
+
+    long totalBytes() {
+        return manifest.getFilesList().stream()
+                .mapToLong(ManifestFile::getLengthBytes)
+                .sum();
+    }
+
+    void uploadTo(Site site) {
+        try (Upload upload = new Upload(site)) {
+            upload.send(UploadPiece.newBuilder().setBlob(manifestDigest), manifest.toByteString());
+            for (int index = 0; index < manifest.getFilesCount(); index++) {
+                DatasetFile.Builder target = DatasetFile.newBuilder()
+                        .setManifestDigest(manifestDigest)
+                        .setFile(index);
+                upload.send(
+                        UploadPiece.newBuilder().setDatasetFile(target),
+                        folder.resolve(manifest.getFiles(index).getPath()));
+            }
+            upload.finish();
+        }
+    }
+
+    private static ManifestFile describe(Path folder, Path file) {
+        MessageDigest whole = Hasher.newSha256();
+        MessageDigest chunk = Hasher.newSha256();
+        byte[] buffer = new byte[Manifests.CHUNK_BYTES];
+        long length = 0;
+        try (InputStream in = Files.newInputStream(file)) {
+            for (int read = fill(buffer, in); read > 0; read = fill(buffer, in)) {
+                chunk.update(buffer, 0, read);
+                whole.update(chunk.digest());
+                length += read;
+            }
+        } catch (IOException e) {
+            throw QuorateException.refused("read " + file, e);
+        }
+        return ManifestFile.newBuilder()
+                .setPath(folder.relativize(file).toString().replace(File.separatorChar, '/'))
+                .setLengthBytes(length)
+                .setDigest(ByteString.copyFrom(whole.digest()))
+                .build();
+    }
+
+    private static int fill(byte[] buffer, InputStream in) throws IOException {
+        return in.readNBytes(buffer, 0, buffer.length);
+    }
+}

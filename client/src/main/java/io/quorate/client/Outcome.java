@@ -1,0 +1,108 @@
+package io.quorate.client;
+
+import com.google.protobuf.Message;
+import io.quorate.protocol.evidence.Receipts;
+import io.quorate.protocol.model.Digests;
+import io.quorate.protocol.model.Notary;
+import io.quorate.protocol.model.TaskLayout;
+import io.quorate.protocol.wire.FailureStatement;
+import io.quorate.protocol.wire.Part;
+import io.quorate.protocol.wire.Proposal;
+import io.quorate.protocol.wire.ResultStatement;
+import io.quorate.protocol.wire.Signed;
+import io.quorate.protocol.wire.SubmitJob;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.SortedMap;
+import java.util.TreeMap;
+
+/** How a job ended, according to a receipt that was verified. */
+public final class Outcome {
+    private final Notary notary;
+    private final Receipts.Proven proven;
+
+    Outcome(Notary notary, Receipts.Proven proven) {
+        this.notary = notary;
+        this.proven = proven;
+    }
+
+    /** Rejection takes more than f faulty sites, since q of them signed both decisions. */
+    static Outcome of(Notary notary, Register.Proof binding, Register.Proof outcome) {
+        Receipts.Finding finding = Receipts.verify(notary, Receipts.of(binding.decision(), outcome.decision()));
+        if (finding instanceof Receipts.Rejected rejected) {
+            throw new QuorateException(
+                    QuorateException.Kind.UNVERIFIED,
+                    "the sites decided " + outcome.value().getName() + " without evidence: " + rejected.reason()
+                            + ". More than f of them are faulty; do not use this federation's results");
+        }
+        return new Outcome(notary, (Receipts.Proven) finding);
+    }
+
+    /** The request that the job's ID is bound to. */
+    public SubmitJob job() {
+        return proven.job();
+    }
+
+    public JobState state() {
+        return stateOf(proven.outcome());
+    }
+
+    /** Empty unless the job is committed. */
+    public List<Part> parts() {
+        return proven.outcome().getCommitted().getResult().getPartsList();
+    }
+
+    /** In hex. Two jobs with the same output have the same one. */
+    public Optional<String> resultDigest() {
+        return state() == JobState.COMMITTED ? Optional.of(Digests.hex(Digests.ofParts(parts()))) : Optional.empty();
+    }
+
+    /** The sites whose statements certify the result. */
+    public List<String> witnesses() {
+        return proven.outcome().getCommitted().getStatementsList().stream()
+                .map(Signed::getSigner)
+                .sorted()
+                .toList();
+    }
+
+    public Optional<Failure> failure() {
+        if (state() != JobState.FAILED) {
+            return Optional.empty();
+        }
+        return Optional.of(Failure.of(
+                new TaskLayout(job().getSpecification()),
+                open(proven.outcome().getFailed().getStatementsList(), FailureStatement.getDefaultInstance())));
+    }
+
+    /** Empty if the job is committed. */
+    public Optional<String> reason() {
+        return state() == JobState.CANCELLED
+                ? Optional.of("cancelled by " + proven.outcome().getCancelled().getSigner())
+                : failure().map(Failure::summary);
+    }
+
+    long intermediateBytes() {
+        return proven.outcome().getCommitted().getResult().getIntermediateBytes();
+    }
+
+    /** The parts that each site had stored when the job committed. */
+    SortedMap<String, BitSet> storedParts() {
+        SortedMap<String, BitSet> stored = new TreeMap<>();
+        open(proven.outcome().getCommitted().getStatementsList(), ResultStatement.getDefaultInstance())
+                .forEach((site, statement) ->
+                        stored.put(site, BitSet.valueOf(statement.getStored().toByteArray())));
+        return stored;
+    }
+
+    static JobState stateOf(Proposal outcome) {
+        return outcome.hasCommitted() ? JobState.COMMITTED : outcome.hasFailed() ? JobState.FAILED : JobState.CANCELLED;
+    }
+
+    private <T extends Message> SortedMap<String, T> open(List<Signed> statements, T prototype) {
+        SortedMap<String, T> opened = new TreeMap<>();
+        statements.forEach(each -> opened.put(
+                each.getSigner(), notary.openFromSite(each, prototype).orElseThrow()));
+        return opened;
+    }
+}

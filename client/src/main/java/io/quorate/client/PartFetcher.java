@@ -1,0 +1,90 @@
+package io.quorate.client;
+
+import io.quorate.transport.wire.DownloadRequest;
+import io.quorate.transport.wire.PartOfJob;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
+
+/** Fetches the parts of one committed job into a folder, several at a time, and spread over their holders. */
+final class PartFetcher {
+    /** Enough to hide the round trip before each small part. */
+    private static final int PARALLEL_PARTS = 8;
+
+    private final Sites sites;
+    private final Outcome outcome;
+    private final Path folder;
+    private final Set<String> passedOver = ConcurrentHashMap.newKeySet();
+    private final AtomicInteger nextPart = new AtomicInteger();
+
+    PartFetcher(Sites sites, Outcome outcome, Path folder) {
+        this.sites = sites;
+        this.outcome = outcome;
+        this.folder = folder;
+    }
+
+    void fetchAll() {
+        SortedMap<String, BitSet> stored = outcome.storedParts();
+        Sites.join(CompletableFuture.allOf(IntStream.range(0, PARALLEL_PARTS)
+                .mapToObj(unused -> CompletableFuture.runAsync(() -> work(stored), sites.threads()))
+                .toArray(CompletableFuture<?>[]::new)));
+    }
+
+    private void work(SortedMap<String, BitSet> stored) {
+        int parts = outcome.parts().size();
+        try {
+            for (int index = nextPart.getAndIncrement(); index < parts; index = nextPart.getAndIncrement()) {
+                fetch(index, stored);
+            }
+        } catch (IOException e) {
+            throw QuorateException.refused("write to " + folder, e);
+        } finally {
+            // After a failure the other workers stop too.
+            nextPart.set(parts);
+        }
+    }
+
+    private void fetch(int index, SortedMap<String, BitSet> stored) throws IOException {
+        Content content = Content.of(outcome.parts().get(index));
+        Path target = folder.resolve(ResultFolder.partName(index));
+        if (content.lengthBytes() == 0) {
+            Files.write(target, new byte[0]);
+        }
+        if (Files.isRegularFile(target) && Content.of(target).equals(content)) {
+            return;
+        }
+        Files.deleteIfExists(target);
+        DownloadRequest request = DownloadRequest.newBuilder()
+                .setPart(PartOfJob.newBuilder().setJobId(outcome.job().getId()).setIndex(index))
+                .build();
+        Transfer.Wanted wanted = new Transfer.Wanted(request, content.sha256(), content.lengthBytes());
+        try (Download download = new Download(sites, wanted, target, passedOver::add)) {
+            download.run(order(index, stored), 1, target.getFileName().toString());
+        }
+    }
+
+    /** Holders first. The others come next, since copies are restored and spread after the receipt is made. */
+    private List<String> order(int index, SortedMap<String, BitSet> stored) {
+        List<String> holders = new ArrayList<>(stored.keySet());
+        holders.removeIf(site -> !stored.get(site).get(index));
+        Collections.rotate(holders, index);
+        List<String> order = new ArrayList<>(holders);
+        sites.federation().sites().stream()
+                .filter(site -> !holders.contains(site))
+                .forEach(order::add);
+        Set<String> last = Set.copyOf(passedOver);
+        order.sort(Comparator.comparing(last::contains));
+        return order;
+    }
+}

@@ -1,0 +1,66 @@
+package io.quorate.client;
+
+import java.io.IOException;
+import java.nio.file.AccessDeniedException;
+import java.nio.file.NoSuchFileException;
+
+/** A request did not succeed. The message says what happened and what to do. */
+public final class QuorateException extends RuntimeException {
+    private static final long serialVersionUID = 1;
+
+    public enum Kind {
+        /** The job failed or was cancelled, so it has no result. */
+        NO_RESULT(1),
+        /** Bad input, an unknown name, or no authority. Nothing was changed. */
+        REFUSED(2),
+        /** The name is bound to something else. */
+        CONFLICT(3),
+        /** Nothing could be proven in time. The request may still take effect, and is safe to repeat. */
+        NO_ANSWER(4),
+        /** Bytes or signatures are not what they must be. */
+        UNVERIFIED(5);
+
+        private final int exitCode;
+
+        Kind(int exitCode) {
+            this.exitCode = exitCode;
+        }
+
+        public int exitCode() {
+            return exitCode;
+        }
+    }
+
+    private final Kind kind;
+
+    public QuorateException(Kind kind, String message) {
+        super(message);
+        this.kind = kind;
+    }
+
+    public Kind kind() {
+        return kind;
+    }
+
+    static QuorateException refused(String message) {
+        return new QuorateException(Kind.REFUSED, message);
+    }
+
+    static QuorateException refused(String action, IOException cause) {
+        String reason = cause instanceof NoSuchFileException
+                ? "there is no such file or folder"
+                : cause instanceof AccessDeniedException ? "permission is denied" : cause.getMessage();
+        QuorateException refusal = refused("cannot " + action + ": " + reason);
+        refusal.initCause(cause);
+        return refusal;
+    }
+
+    static QuorateException noAnswer(String message) {
+        return new QuorateException(Kind.NO_ANSWER, message);
+    }
+
+    static QuorateException interrupted() {
+        Thread.currentThread().interrupt();
+        return noAnswer("interrupted while waiting for the sites");
+    }
+}

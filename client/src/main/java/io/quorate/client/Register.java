@@ -1,0 +1,215 @@
+package io.quorate.client;
+
+import io.grpc.Deadline;
+import io.grpc.Status;
+import io.quorate.protocol.evidence.Decisions;
+import io.quorate.protocol.model.Unpadded;
+import io.quorate.protocol.wire.Decision;
+import io.quorate.protocol.wire.Proposal;
+import io.quorate.transport.wire.ListRequest;
+import io.quorate.transport.wire.LookupReply;
+import io.quorate.transport.wire.LookupRequest;
+import io.quorate.transport.wire.OfferRequest;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.function.Function;
+import java.util.function.Predicate;
+
+/** The register as a client sees it: a name is bound when any one site shows q signatures on it. */
+final class Register {
+    /** Short enough that a site which lost an offer in a restart soon gets it again. */
+    private static final Duration POLL = Duration.ofSeconds(5);
+
+    /** Decisions never change, so remembering one is always right. An outcome takes up to 2 MiB. */
+    private static final int REMEMBERED_NAMES = 128;
+
+    /** A decision whose signatures were checked, and the value that it binds. */
+    record Proof(Decision decision, Proposal value) {}
+
+    private final Sites sites;
+    private final Map<String, Proof> remembered = new LinkedHashMap<>();
+
+    Register(Sites sites) {
+        this.sites = sites;
+    }
+
+    /** The name's value. Empty only if n-f sites know of none, and none learns of one within a grace. */
+    Optional<Proof> lookup(String name, Deadline deadline) {
+        Optional<Proof> proof = recall(name).or(() -> poll(name, Duration.ZERO, deadline));
+        // A decision that was just made may have reached one site only.
+        return proof.or(() -> poll(name, sites.patience().grace(), deadline));
+    }
+
+    /** A quick look, for a caller that is put right later. Empty proves nothing. */
+    Optional<Proof> peek(String name, Deadline deadline) {
+        return recall(name).or(() -> {
+            try (Canvass<Optional<Proof>> canvass = sites.canvass(site -> ask(site, name, Duration.ZERO))) {
+                int quorum = sites.federation().quorum();
+                return proofIn(canvass.await(
+                        so -> proofIn(so).isPresent() || so.answers().size() >= quorum, deadline));
+            }
+        });
+    }
+
+    /** A look that gives every site a grace, and tolerates too few answers. */
+    Optional<Proof> survey(String name, Deadline deadline) {
+        return recall(name).or(() -> proofIn(gather(name, Duration.ZERO, deadline)));
+    }
+
+    /** Empty if the name is not seen to be bound by the deadline. */
+    Optional<Proof> await(String name, Deadline deadline) {
+        return recall(name).or(() -> {
+            try (Canvass<Proof> canvass = sites.canvass(site -> decided(ask(site, name, POLL)))) {
+                return canvass.await(so -> !so.answers().isEmpty(), deadline).answers().values().stream()
+                        .findAny();
+            }
+        });
+    }
+
+    /** Offers the value at these sites, and returns whatever the name is bound to, which may be another. */
+    Proof offer(Proposal value, Collection<String> through, String subject, Deadline deadline) {
+        OfferRequest offer = OfferRequest.newBuilder()
+                .setProposal(value)
+                .setWaitMillis((int) POLL.toMillis())
+                .build();
+        Function<Site, Proof> errand = site -> decided(
+                through.contains(site.name())
+                        ? open(site.ask(POLL).offer(offer), value.getName())
+                        : ask(site, value.getName(), POLL));
+        int witnesses = sites.federation().witnesses();
+        try (Canvass<Proof> canvass = sites.canvass(errand)) {
+            Predicate<Replies<Proof>> proven = so -> !so.answers().isEmpty();
+            canvass.await(
+                    proven.or(so -> so.refusals().size() >= witnesses
+                            || so.refusals().keySet().containsAll(through)),
+                    deadline);
+            Replies<Proof> replies = canvass.await(proven, canvass.grace().minimum(deadline));
+            return replies.answers().values().stream()
+                    .findAny()
+                    .orElseThrow(
+                            () -> replies.shortfall(subject, sites.federation().quorum(), sites.federation()));
+        }
+    }
+
+    /**
+     * The same value with the signatures that the first site in order of name holds. Sites may hold different
+     * ones, and a user who fetches a receipt twice should get the same bytes.
+     */
+    Decision stableCopy(Proof proof) {
+        String name = proof.value().getName();
+        Duration grace = sites.patience().grace();
+        try (Canvass<Optional<Proof>> canvass = sites.canvass(site -> ask(site, name, grace))) {
+            Predicate<Replies<Optional<Proof>>> firstIsKnown = so -> so.asked().stream()
+                    .filter(site -> !so.isHeard(site)
+                            || so.answers().getOrDefault(site, Optional.empty()).isPresent())
+                    .findFirst()
+                    .map(so::isHeard)
+                    .orElse(true);
+            canvass.await(
+                    so -> proofIn(so).isPresent() || so.allHeard(),
+                    Patience.after(sites.patience().report()));
+            return proofIn(canvass.await(firstIsKnown, Patience.after(grace.multipliedBy(5))))
+                    .orElse(proof)
+                    .decision();
+        }
+    }
+
+    /** Every name of one kind that any site can prove, once n-f sites have shown all that they know. */
+    SortedMap<String, Proposal> list(String prefix, Deadline deadline) {
+        SortedMap<String, Proposal> proven = new ConcurrentSkipListMap<>();
+        try (Canvass<Integer> canvass = sites.canvass(site -> listAt(site, prefix, proven, deadline))) {
+            requireAllButFaulty(canvass.gather(sites.allButFaulty(), deadline), "the list");
+            return new TreeMap<>(proven);
+        }
+    }
+
+    /** Each entry must prove a name that the site has not yet shown, so no stream is endless. */
+    private int listAt(Site site, String prefix, Map<String, Proposal> proven, Deadline deadline) {
+        Set<String> shown = new HashSet<>();
+        ListRequest request = ListRequest.newBuilder().setNamePrefix(prefix).build();
+        Iterator<Decision> stream = site.ask().withDeadline(deadline).list(request);
+        while (stream.hasNext()) {
+            Decision decision = stream.next();
+            Optional<Proposal> value = Unpadded.parse(decision.getProposal(), Proposal.getDefaultInstance())
+                    .filter(claimed -> claimed.equals(proven.get(claimed.getName())))
+                    .or(() -> Decisions.open(sites.notary(), decision))
+                    .filter(opened -> opened.getName().startsWith(prefix) && shown.add(opened.getName()));
+            if (value.isEmpty()) {
+                throw Status.INVALID_ARGUMENT
+                        .withDescription("sent a false list")
+                        .asRuntimeException();
+            }
+            proven.put(value.get().getName(), value.get());
+        }
+        return shown.size();
+    }
+
+    private Optional<Proof> poll(String name, Duration wait, Deadline deadline) {
+        Replies<Optional<Proof>> replies = gather(name, wait, deadline);
+        Optional<Proof> proof = proofIn(replies);
+        if (proof.isEmpty()) {
+            requireAllButFaulty(replies, name.replace('/', ' '));
+        }
+        return proof;
+    }
+
+    private Replies<Optional<Proof>> gather(String name, Duration wait, Deadline deadline) {
+        try (Canvass<Optional<Proof>> canvass = sites.canvass(site -> ask(site, name, wait))) {
+            return canvass.gather(sites.allButFaulty(), Optional::isPresent, deadline);
+        }
+    }
+
+    private void requireAllButFaulty(Replies<?> replies, String subject) {
+        if (replies.answers().size() < sites.allButFaulty()) {
+            throw replies.shortfall(subject, sites.allButFaulty(), sites.federation());
+        }
+    }
+
+    private Optional<Proof> ask(Site site, String name, Duration wait) {
+        LookupRequest request = LookupRequest.newBuilder()
+                .setName(name)
+                .setWaitMillis((int) wait.toMillis())
+                .build();
+        return open(site.ask(wait).lookup(request), name);
+    }
+
+    private Optional<Proof> open(LookupReply reply, String name) {
+        if (!reply.hasDecision()) {
+            return Optional.empty();
+        }
+        Proposal value = Decisions.open(sites.notary(), reply.getDecision())
+                .filter(opened -> opened.getName().equals(name))
+                .orElseThrow(() -> Site.trouble("sent a false proof"));
+        Proof proof = new Proof(reply.getDecision(), value);
+        remember(proof);
+        return Optional.of(proof);
+    }
+
+    private static Proof decided(Optional<Proof> proof) {
+        return proof.orElseThrow(() -> Site.trouble("is up, but has no decision yet"));
+    }
+
+    private static Optional<Proof> proofIn(Replies<Optional<Proof>> replies) {
+        return replies.answers().values().stream().flatMap(Optional::stream).findFirst();
+    }
+
+    private synchronized Optional<Proof> recall(String name) {
+        return Optional.ofNullable(remembered.get(name));
+    }
+
+    private synchronized void remember(Proof proof) {
+        remembered.putIfAbsent(proof.value().getName(), proof);
+        if (remembered.size() > REMEMBERED_NAMES) {
+            remembered.remove(remembered.keySet().iterator().next());
+        }
+    }
+}

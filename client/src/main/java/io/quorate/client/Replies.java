@@ -1,0 +1,85 @@
+package io.quorate.client;
+
+import io.quorate.protocol.model.Federation;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+
+/**
+ * What the sites of a {@link Canvass} have said so far. A site is in one of the maps at most.
+ *
+ * @param refusals the words of sites that will not do it
+ * @param troubles the last failure of each site that is still being asked
+ */
+record Replies<T>(
+        List<String> asked,
+        SortedMap<String, T> answers,
+        SortedMap<String, String> refusals,
+        SortedMap<String, String> troubles) {
+
+    static final String SILENT = "does not answer";
+
+    static <T> Replies<T> awaitedFrom(List<String> asked) {
+        return new Replies<>(asked, new TreeMap<>(), new TreeMap<>(), new TreeMap<>());
+    }
+
+    Replies<T> withAnswer(String site, T answer) {
+        return new Replies<>(asked, with(answers, site, answer), refusals, without(troubles, site));
+    }
+
+    Replies<T> withRefusal(String site, String words) {
+        return new Replies<>(asked, answers, with(refusals, site, words), without(troubles, site));
+    }
+
+    Replies<T> withTrouble(String site, String words) {
+        return new Replies<>(asked, answers, refusals, with(troubles, site, words));
+    }
+
+    boolean isFinal() {
+        return asked.stream().allMatch(this::isSettled);
+    }
+
+    boolean isSettled(String site) {
+        return answers.containsKey(site) || refusals.containsKey(site);
+    }
+
+    boolean isHeard(String site) {
+        return isSettled(site) || troubles.containsKey(site);
+    }
+
+    boolean allHeard() {
+        return asked.stream().allMatch(this::isHeard);
+    }
+
+    /** What is wrong with each site that has not answered. */
+    SortedMap<String, String> missing() {
+        SortedMap<String, String> missing = new TreeMap<>();
+        asked.stream()
+                .filter(site -> !answers.containsKey(site))
+                .forEach(site -> missing.put(site, refusals.getOrDefault(site, troubles.getOrDefault(site, SILENT))));
+        return missing;
+    }
+
+    /** Why too few sites answered. It is a refusal only if f+1 sites refuse, since then a correct one does. */
+    QuorateException shortfall(String subject, int needed, Federation federation) {
+        if (refusals.size() >= federation.witnesses()) {
+            return QuorateException.refused(
+                    subject + " is refused: " + Claims.inWords(refusals, federation.witnesses()));
+        }
+        return QuorateException.noAnswer("no proven answer on " + subject + ": it takes " + needed + " of the "
+                + federation.size() + " sites (" + Claims.attributed(missing())
+                + "). Bring sites back, or wait; it is safe to repeat this");
+    }
+
+    private static <V> SortedMap<String, V> with(SortedMap<String, V> map, String site, V value) {
+        SortedMap<String, V> changed = new TreeMap<>(map);
+        changed.put(site, value);
+        return changed;
+    }
+
+    private static <V> SortedMap<String, V> without(SortedMap<String, V> map, String site) {
+        SortedMap<String, V> changed = new TreeMap<>(map);
+        changed.remove(site);
+        return changed;
+    }
+}

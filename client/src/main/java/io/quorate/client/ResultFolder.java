@@ -1,0 +1,148 @@
+package io.quorate.client;
+
+import com.google.protobuf.ByteString;
+import io.quorate.protocol.evidence.Limits;
+import io.quorate.protocol.evidence.Receipts;
+import io.quorate.protocol.model.Digests;
+import io.quorate.protocol.model.Notary;
+import io.quorate.protocol.wire.Part;
+import io.quorate.protocol.wire.Receipt;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** A job's output on the client's disk: {@code part-r-00000} and so on, {@code _RECEIPT} and {@code _SUCCESS}. */
+public final class ResultFolder {
+    public static final String RECEIPT = "_RECEIPT";
+    public static final String SUCCESS = "_SUCCESS";
+
+    /** Readers of such folders skip names that start with an underscore. */
+    static final String TEMPORARY = "_temporary-";
+
+    private ResultFolder() {}
+
+    public static String partName(int index) {
+        return String.format(Locale.ROOT, "part-r-%05d", index);
+    }
+
+    /** Checks the receipt against the federation's keys, and every byte against the receipt. Uses no network. */
+    public static Outcome verify(Notary notary, Path folder) {
+        if (!Files.isDirectory(folder)) {
+            throw QuorateException.refused(folder + " is not a folder; name one that `quorate get` wrote");
+        }
+        try {
+            Outcome outcome = readReceipt(notary, folder);
+            if (outcome.state() != JobState.COMMITTED) {
+                throw unverified(folder, "its receipt is that of a job without a result");
+            }
+            Set<String> extra = names(folder);
+            List<Part> parts = outcome.parts();
+            for (int index = 0; index < parts.size(); index++) {
+                String name = partName(index);
+                if (!extra.remove(name) || !Files.isRegularFile(folder.resolve(name))) {
+                    throw unverified(folder, name + " is missing");
+                }
+                requireContent(folder, name, Content.of(parts.get(index)));
+            }
+            extra.removeIf(name -> name.startsWith("_") || name.startsWith("."));
+            if (!extra.isEmpty()) {
+                throw unverified(folder, Untrusted.line(extra.iterator().next()) + " is not part of the result");
+            }
+            return outcome;
+        } catch (IOException e) {
+            throw QuorateException.refused("read " + folder, e);
+        }
+    }
+
+    /** Makes the folder ready for this job's output. It refuses to overwrite anything else. */
+    static void prepare(Notary notary, Path folder, Outcome outcome) throws IOException {
+        Files.createDirectories(folder);
+        Set<String> names = names(folder);
+        Set<String> ours = new HashSet<>(List.of(RECEIPT, SUCCESS));
+        IntStream.range(0, outcome.parts().size()).forEach(index -> ours.add(partName(index)));
+        boolean foreignFiles = names.stream()
+                .anyMatch(name -> !ours.contains(name) && !name.startsWith(TEMPORARY) && !name.startsWith("."));
+        boolean foreignResult = names.contains(RECEIPT)
+                ? findingIn(notary, folder) instanceof Receipts.Proven proven
+                        && !proven.job().equals(outcome.job())
+                : names.contains(SUCCESS);
+        if (foreignFiles || foreignResult) {
+            throw QuorateException.refused(folder + " holds other files; name a new or empty folder");
+        }
+        // From here until the end, the folder must not look complete, even after a crash.
+        Files.deleteIfExists(folder.resolve(SUCCESS));
+        sync(folder);
+        for (String name : names) {
+            if (name.startsWith(TEMPORARY)) {
+                Files.delete(folder.resolve(name));
+            }
+        }
+    }
+
+    /** Call when every part is verified and synced. */
+    static void complete(Path folder, Receipt receipt) throws IOException {
+        Path temporary = Files.write(folder.resolve(TEMPORARY + RECEIPT), receipt.toByteArray());
+        sync(temporary);
+        Files.move(temporary, folder.resolve(RECEIPT), StandardCopyOption.ATOMIC_MOVE);
+        sync(folder);
+        Files.write(folder.resolve(SUCCESS), new byte[0]);
+        sync(folder);
+    }
+
+    private static Outcome readReceipt(Notary notary, Path folder) throws IOException {
+        Receipts.Finding finding = findingIn(notary, folder);
+        if (finding instanceof Receipts.Rejected rejected) {
+            throw unverified(folder, RECEIPT + " is rejected: " + rejected.reason());
+        }
+        return new Outcome(notary, (Receipts.Proven) finding);
+    }
+
+    private static Receipts.Finding findingIn(Notary notary, Path folder) throws IOException {
+        Path file = folder.resolve(RECEIPT);
+        if (!Files.isRegularFile(file)) {
+            return new Receipts.Rejected("it is missing");
+        }
+        if (Files.size(file) > 3L * Limits.MAX_PROPOSAL_BYTES) {
+            return new Receipts.Rejected("it is larger than any receipt");
+        }
+        return Receipts.verify(notary, ByteString.copyFrom(Files.readAllBytes(file)));
+    }
+
+    private static void requireContent(Path folder, String name, Content expected) throws IOException {
+        Content found = Content.of(folder.resolve(name));
+        if (!found.equals(expected)) {
+            throw unverified(folder, name + " has " + describe(found) + ", and the receipt says " + describe(expected));
+        }
+    }
+
+    private static String describe(Content content) {
+        return content.lengthBytes() + " bytes with SHA-256 " + Digests.hex(content.sha256());
+    }
+
+    private static Set<String> names(Path folder) throws IOException {
+        try (Stream<Path> entries = Files.list(folder)) {
+            return entries.map(entry -> entry.getFileName().toString()).collect(Collectors.toCollection(TreeSet::new));
+        }
+    }
+
+    private static void sync(Path path) throws IOException {
+        try (FileChannel channel = FileChannel.open(path, StandardOpenOption.READ)) {
+            channel.force(true);
+        }
+    }
+
+    private static QuorateException unverified(Path folder, String reason) {
+        return new QuorateException(QuorateException.Kind.UNVERIFIED, folder + " does not verify: " + reason);
+    }
+}

@@ -1,0 +1,95 @@
+package io.quorate.client;
+
+import com.google.common.base.Throwables;
+import io.grpc.ManagedChannel;
+import io.quorate.protocol.model.Federation;
+import io.quorate.protocol.model.Notary;
+import java.util.Collection;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.function.Function;
+import java.util.function.Supplier;
+
+/** All of a federation's sites, and the threads that talk to them. */
+final class Sites implements AutoCloseable {
+    private final Notary notary;
+    private final Patience patience;
+    private final SortedMap<String, Site> sites = new TreeMap<>();
+    private final ExecutorService threads = Executors.newCachedThreadPool(work -> {
+        Thread thread = new Thread(work, "quorate-client");
+        thread.setDaemon(true);
+        return thread;
+    });
+
+    Sites(Notary notary, Patience patience, Function<String, ManagedChannel> connect) {
+        this.notary = notary;
+        this.patience = patience;
+        notary.federation().sites().forEach(name -> sites.put(name, new Site(name, connect.apply(name), patience)));
+    }
+
+    Notary notary() {
+        return notary;
+    }
+
+    Federation federation() {
+        return notary.federation();
+    }
+
+    Patience patience() {
+        return patience;
+    }
+
+    /** n-f: the most sites that can be waited for. */
+    int allButFaulty() {
+        return federation().size() - federation().faults();
+    }
+
+    Site get(String name) {
+        if (!sites.containsKey(name)) {
+            throw QuorateException.refused(
+                    "there is no site '" + name + "'; the sites are " + String.join(", ", sites.keySet()));
+        }
+        return sites.get(name);
+    }
+
+    /** Sends the errand to every site at once. */
+    <T> Canvass<T> canvass(Function<Site, T> errand) {
+        return canvass(sites.keySet(), errand);
+    }
+
+    <T> Canvass<T> canvass(Collection<String> names, Function<Site, T> errand) {
+        return Canvass.start(names.stream().map(this::get).toList(), errand, threads, patience);
+    }
+
+    /** Lets questions that do not depend on each other share one round trip. */
+    <T> CompletableFuture<T> meanwhile(Supplier<T> work) {
+        return CompletableFuture.supplyAsync(work, threads);
+    }
+
+    Executor threads() {
+        return threads;
+    }
+
+    static <T> T join(Future<T> work) {
+        try {
+            return work.get();
+        } catch (InterruptedException e) {
+            throw QuorateException.interrupted();
+        } catch (ExecutionException e) {
+            Throwables.throwIfUnchecked(e.getCause());
+            throw new IllegalStateException(e);
+        }
+    }
+
+    @Override
+    public void close() {
+        sites.values().forEach(site -> site.channel().shutdownNow());
+        threads.shutdownNow();
+    }
+}

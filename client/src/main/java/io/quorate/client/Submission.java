@@ -1,0 +1,209 @@
+package io.quorate.client;
+
+import com.google.common.primitives.Ints;
+import com.google.protobuf.ByteString;
+import io.grpc.Deadline;
+import io.quorate.api.Plan;
+import io.quorate.protocol.evidence.RequestRules;
+import io.quorate.protocol.evidence.Requests;
+import io.quorate.protocol.model.Manifests;
+import io.quorate.protocol.model.Names;
+import io.quorate.protocol.model.Signer;
+import io.quorate.protocol.wire.BindDataset;
+import io.quorate.protocol.wire.JobBinding;
+import io.quorate.protocol.wire.Proposal;
+import io.quorate.protocol.wire.Request;
+import io.quorate.protocol.wire.Signed;
+import io.quorate.protocol.wire.SiteView;
+import io.quorate.protocol.wire.Specification;
+import io.quorate.protocol.wire.SubmitJob;
+import io.quorate.transport.wire.BlobDigests;
+import io.quorate.transport.wire.Nothing;
+import io.quorate.transport.wire.UploadPiece;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.Future;
+import java.util.function.Function;
+
+/** One attempt to bind a job's ID. All that can be wrong with the job is found before anything is sent. */
+final class Submission {
+    private final Sites sites;
+    private final Register register;
+    private final Datasets datasets;
+    private final JobRequest request;
+    private final Deadline deadline;
+    private final Map<ByteString, Path> blobs = new LinkedHashMap<>();
+
+    Submission(Sites sites, Register register, Datasets datasets, JobRequest request, Deadline deadline) {
+        this.sites = sites;
+        this.register = register;
+        this.datasets = datasets;
+        this.request = request;
+        this.deadline = deadline;
+    }
+
+    Accepted run(Signer signer) {
+        List<String> through = request.via
+                .map(site -> List.of(sites.get(site).name()))
+                .orElse(sites.federation().sites());
+        // These share one round trip, which also hides the loading of the jar.
+        Future<Optional<Register.Proof>> earlier =
+                sites.meanwhile(() -> register.peek(Names.JOB + request.id, deadline));
+        Future<Optional<Register.Proof>> removal =
+                sites.meanwhile(() -> register.peek(Names.REMOVAL + request.dataset, deadline));
+        Future<Proposal> datasetBinding = sites.meanwhile(() -> datasets.find(request.dataset, deadline));
+        try (Canvass<SiteView> views = sites.canvass(site -> site.ask().describeSite(Nothing.getDefaultInstance()))) {
+            Plan plan = request.code.plan(request.parameters);
+            Specification.Builder specification = describeCode();
+            Optional<SubmitJob> bound = Sites.join(earlier).map(Submission::jobIn);
+            if (bound.isPresent()
+                    && !bound.get().getSpecification().getDataset().equals(request.dataset)) {
+                throw conflict(bound.get(), List.of("input"));
+            }
+            BindDataset dataset = Requests.datasetOf(Sites.join(datasetBinding).getDataset());
+            describeInput(specification, plan, dataset);
+            if (bound.isEmpty() && Sites.join(removal).isPresent()) {
+                bound = Optional.of(register.lookup(Names.JOB + request.id, deadline)
+                        .map(Submission::jobIn)
+                        .orElseThrow(() -> Datasets.removed(request.dataset)));
+            }
+            if (bound.isPresent()) {
+                // The number of maps follows from the other fields, so a repeat needs no manifest, which may be gone.
+                requireSame(
+                        bound.get(),
+                        checked(specification.setMaps(
+                                bound.get().getSpecification().getMaps())));
+                return new Accepted(bound.get(), true, List.of());
+            }
+            long maps = Manifests.countSplits(datasets.manifest(dataset), specification.getSplitBytes());
+            SubmitJob job = checked(specification.setMaps(Ints.saturatedCast(maps)));
+            SubmitJob winner =
+                    offer(signer.sign(Request.newBuilder().setSubmitJob(job).build()), through);
+            requireSame(winner, job);
+            return new Accepted(
+                    winner,
+                    false,
+                    SitesReport.of(sites.federation(), views.replies()).javaWarning().stream()
+                            .toList());
+        }
+    }
+
+    private Specification.Builder describeCode() {
+        Specification.Builder specification = Specification.newBuilder()
+                .setCodeDigest(addBlob(request.code.jar()))
+                .setClassName(request.code.className());
+        request.parameters.forEach((name, value) ->
+                specification.addParametersBuilder().setName(name).setValue(value));
+        request.files.forEach(
+                (name, file) -> specification.addFilesBuilder().setName(name).setDigest(addBlob(file)));
+        return specification;
+    }
+
+    private void describeInput(Specification.Builder specification, Plan plan, BindDataset dataset) {
+        specification
+                .setDataset(dataset.getName())
+                .setManifestDigest(dataset.getManifestDigest())
+                .setSplitBytes(request.splitBytes.orElse(Defaults.splitBytes(dataset.getTotalBytes())))
+                .addAllPartitions(
+                        plan.partitions(request.partitions.orElse(Defaults.partitions(dataset.getTotalBytes()))));
+    }
+
+    private ByteString addBlob(Path file) {
+        try {
+            ByteString digest = Content.of(file).sha256();
+            blobs.put(digest, file);
+            return digest;
+        } catch (IOException e) {
+            throw QuorateException.refused("read " + file, e);
+        }
+    }
+
+    private SubmitJob checked(Specification.Builder specification) {
+        SubmitJob job = request.options
+                .clone()
+                .setId(request.id)
+                .setSpecification(specification)
+                .build();
+        RequestRules.objectionTo(job, sites.federation()).ifPresent(reason -> {
+            throw QuorateException.refused(reason);
+        });
+        return job;
+    }
+
+    /** The uploads go on beside the offer: a site that still lacks the code would have to fetch it from a peer. */
+    private SubmitJob offer(Signed signed, List<String> through) {
+        Proposal proposal = Proposal.newBuilder()
+                .setName(Names.JOB + request.id)
+                .setJob(JobBinding.newBuilder().setRequest(signed))
+                .build();
+        int quorum = sites.federation().quorum();
+        try (Canvass<Boolean> uploads = sites.canvass(this::uploadMissingBlobs)) {
+            Replies<Boolean> uploaded = uploads.await(so -> so.answers().size() >= quorum, deadline);
+            if (uploaded.answers().size() < quorum) {
+                throw uploaded.shortfall("job " + request.id, quorum, sites.federation());
+            }
+            if (uploaded.answers().containsValue(true)) {
+                uploads.await(Replies::allHeard, Patience.after(sites.patience().grace()));
+            }
+            return jobIn(register.offer(proposal, through, "job " + request.id, deadline));
+        }
+    }
+
+    /** Whether there were any. */
+    private boolean uploadMissingBlobs(Site site) {
+        Set<ByteString> missing = new LinkedHashSet<>(blobs.keySet());
+        missing.retainAll(site.files()
+                .withDeadline(Patience.after(sites.patience().answer()))
+                .missingBlobs(
+                        BlobDigests.newBuilder().addAllDigests(blobs.keySet()).build())
+                .getDigestsList());
+        if (missing.isEmpty()) {
+            return false;
+        }
+        try (Upload upload = new Upload(site)) {
+            missing.forEach(digest -> upload.send(UploadPiece.newBuilder().setBlob(digest), blobs.get(digest)));
+            upload.finish();
+        }
+        return true;
+    }
+
+    private static SubmitJob jobIn(Register.Proof proof) {
+        return Requests.submitOf(proof.value().getJob());
+    }
+
+    private static void requireSame(SubmitJob bound, SubmitJob submitted) {
+        Specification theirs = bound.getSpecification();
+        Specification ours = submitted.getSpecification();
+        if (theirs.equals(ours)) {
+            return;
+        }
+        Map<String, Function<Specification, Object>> aspects = new LinkedHashMap<>();
+        aspects.put("input", Specification::getDataset);
+        aspects.put("jar", Specification::getCodeDigest);
+        aspects.put("class", Specification::getClassName);
+        aspects.put("parameters", Specification::getParametersList);
+        aspects.put("shipped files", Specification::getFilesList);
+        aspects.put("split size", Specification::getSplitBytes);
+        aspects.put("partitions", Specification::getPartitionsList);
+        aspects.values().removeIf(aspect -> aspect.apply(theirs).equals(aspect.apply(ours)));
+        throw conflict(bound, aspects.keySet());
+    }
+
+    private static QuorateException conflict(SubmitJob bound, Collection<String> differences) {
+        Specification specification = bound.getSpecification();
+        return new QuorateException(
+                QuorateException.Kind.CONFLICT,
+                "job " + bound.getId() + " is bound to " + Untrusted.line(specification.getClassName())
+                        + " on dataset " + specification.getDataset() + " (splits of " + specification.getSplitBytes()
+                        + " bytes, partitions " + specification.getPartitionsList() + "), and yours differs in: "
+                        + String.join(", ", differences) + ". `quorate get " + bound.getId()
+                        + " DIR` fetches that job's result; submit yours under another ID");
+    }
+}

@@ -1,0 +1,149 @@
+package io.quorate.client;
+
+import com.google.common.collect.Comparators;
+import com.google.common.collect.Maps;
+import com.google.protobuf.ByteString;
+import io.grpc.Deadline;
+import io.grpc.Status;
+import io.grpc.StatusRuntimeException;
+import io.quorate.protocol.model.Digests;
+import io.quorate.protocol.wire.HoldingStatement;
+import io.quorate.protocol.wire.Signed;
+import io.quorate.transport.wire.Nothing;
+import io.quorate.transport.wire.SurveyReply;
+import io.quorate.transport.wire.SurveyRequest;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
+import java.util.function.Predicate;
+
+/** Collects the sites' statements on the files under one root, until 2f+1 of them agree. */
+final class Surveys {
+    /** One site's signed word on a manifest, and its unsigned word on that manifest's size. */
+    record Survey(ByteString manifestDigest, SurveyReply reply) {}
+
+    /** The manifest that 2f+1 sites signed. */
+    record Agreement(
+            ByteString manifestDigest,
+            long files,
+            long totalBytes,
+            SortedMap<String, Signed> statements,
+            SortedMap<String, String> others) {}
+
+    private final Sites sites;
+    private final String root;
+    private final int needed;
+    private final Set<String> alive = ConcurrentHashMap.newKeySet();
+
+    Surveys(Sites sites, String root) {
+        this.sites = sites;
+        this.root = root;
+        // The register needs q live sites next, but a dataset needs only 2f+1 holders.
+        this.needed = sites.federation().correctMajority();
+    }
+
+    /** Has the site hash its files. */
+    Survey ask(Site site) {
+        SurveyReply reply =
+                site.files().survey(SurveyRequest.newBuilder().setRoot(root).build());
+        return sites.notary()
+                .openFromSite(reply.getStatement(), HoldingStatement.getDefaultInstance())
+                .filter(statement -> reply.getStatement().getSigner().equals(site.name())
+                        && statement.getRoot().equals(root)
+                        && statement.getManifestDigest().size() == Digests.BYTES)
+                .map(statement -> new Survey(statement.getManifestDigest(), reply))
+                .orElseThrow(() -> Status.INVALID_ARGUMENT
+                        .withDescription("sent a false statement")
+                        .asRuntimeException());
+    }
+
+    /** Runs the errand, which ends in {@link #ask}, at every site. */
+    Agreement collect(Function<Site, Survey> errand, String subject, Deadline deadline) {
+        try (Canvass<Survey> canvass = sites.canvass(site -> runWhileAlive(site, errand))) {
+            Predicate<Replies<Survey>> decided = so -> agreedIn(so).isPresent() || !canStillAgree(so);
+            Deadline heard;
+            // Hashing may take long, but only sites that are alive are worth waiting for.
+            do {
+                heard = Patience.after(sites.patience().answer()).minimum(deadline);
+            } while (!decided.test(canvass.await(decided, heard)) && alive.size() >= needed && !deadline.isExpired());
+            if (agreedIn(canvass.replies()).isPresent()) {
+                Duration again = Comparators.max(sites.patience().straggler(), canvass.elapsed());
+                canvass.await(
+                        so -> alive.stream().allMatch(so::isHeard),
+                        Patience.after(again).minimum(deadline));
+            }
+            Replies<Survey> replies =
+                    canvass.await(Replies::allHeard, canvass.grace().minimum(deadline));
+            return agreement(replies, agreedIn(replies).orElseThrow(() -> failure(replies, subject)));
+        }
+    }
+
+    private Survey runWhileAlive(Site site, Function<Site, Survey> errand) {
+        try {
+            if (!site.ask().describeSite(Nothing.getDefaultInstance()).getCaughtUp()) {
+                throw Site.trouble("is catching up");
+            }
+            alive.add(site.name());
+            return errand.apply(site);
+        } catch (StatusRuntimeException e) {
+            if (e.getCause() != null) {
+                alive.remove(site.name());
+            }
+            throw e;
+        }
+    }
+
+    private Optional<ByteString> agreedIn(Replies<Survey> replies) {
+        return Claims.sharedBy(digestsIn(replies), needed);
+    }
+
+    private boolean canStillAgree(Replies<Survey> replies) {
+        long open = replies.asked().stream()
+                .filter(site -> !replies.isSettled(site))
+                .count();
+        return open >= needed
+                || Claims.sharedBy(digestsIn(replies), needed - (int) open).isPresent();
+    }
+
+    private static SortedMap<String, ByteString> digestsIn(Replies<Survey> replies) {
+        return Maps.transformValues(replies.answers(), Survey::manifestDigest);
+    }
+
+    private Agreement agreement(Replies<Survey> replies, ByteString digest) {
+        SortedMap<String, Signed> statements = new TreeMap<>();
+        SortedMap<String, List<Long>> sizes = new TreeMap<>();
+        SortedMap<String, String> others = replies.missing();
+        replies.answers().forEach((site, survey) -> {
+            if (survey.manifestDigest().equals(digest)) {
+                statements.put(site, survey.reply().getStatement());
+                sizes.put(
+                        site, List.of(survey.reply().getFiles(), survey.reply().getTotalBytes()));
+            } else {
+                others.put(site, "holds other files: " + describe(survey));
+            }
+        });
+        List<Long> size = Claims.sharedBy(sizes, sites.federation().witnesses())
+                .orElseThrow(() -> QuorateException.noAnswer("the sites agree on the files, but not on their size"));
+        return new Agreement(digest, size.get(0), size.get(1), statements, others);
+    }
+
+    private QuorateException failure(Replies<Survey> replies, String subject) {
+        if (canStillAgree(replies) || replies.answers().isEmpty()) {
+            return replies.shortfall(subject, needed, sites.federation());
+        }
+        SortedMap<String, String> found = replies.missing();
+        replies.answers().forEach((site, survey) -> found.put(site, describe(survey)));
+        return QuorateException.refused(subject + " is refused: " + needed + " sites must hold the same files under "
+                + root + " (" + Claims.attributed(found) + "). Deliver the same files to each, then repeat this");
+    }
+
+    private static String describe(Survey survey) {
+        return survey.reply().getFiles() + " files of " + survey.reply().getTotalBytes() + " bytes, manifest "
+                + Digests.hex(survey.manifestDigest().substring(0, 6));
+    }
+}

@@ -1,0 +1,123 @@
+package io.quorate.client;
+
+import com.google.protobuf.ByteString;
+import io.grpc.Context;
+import io.grpc.StatusRuntimeException;
+import io.quorate.protocol.model.Hasher;
+import io.quorate.transport.wire.DownloadPiece;
+import io.quorate.transport.wire.DownloadRequest;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.channels.Channels;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.security.DigestOutputStream;
+import java.security.MessageDigest;
+import java.time.Duration;
+import java.util.Iterator;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+
+/** One attempt to download one file from one site, into a temporary file of its own. */
+final class Transfer implements AutoCloseable {
+    /** A tenth of what each of eight parallel downloads gets from one link of 200 Mbit/s. */
+    private static final long BRISK_BYTES_PER_SECOND = 256 << 10;
+
+    /** Below this a site is trickling, and no longer a reason to keep waiting. */
+    private static final long HOPELESS_BYTES_PER_SECOND = 16 << 10;
+
+    /** The bytes that are wanted. A manifest's length is not known in advance, so this is only a bound. */
+    record Wanted(DownloadRequest request, ByteString sha256, long maxBytes) {}
+
+    sealed interface End {}
+
+    record Verified() implements End {}
+
+    /** Asking this site again would not help. */
+    record Wrong(String words) implements End {}
+
+    record Broken(String words) implements End {}
+
+    private final Context.CancellableContext call = Context.ROOT.withCancellation();
+    private final CompletableFuture<End> end = new CompletableFuture<>();
+    private final long startNanos = System.nanoTime();
+    private final Path file;
+    private final FileChannel out;
+    private volatile long lastBytesNanos = startNanos;
+    private volatile long receivedBytes;
+
+    Transfer(Path file) throws IOException {
+        this.file = file;
+        this.out = FileChannel.open(file, StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE);
+    }
+
+    void start(Site site, Wanted wanted, Executor threads, Runnable onEnd) {
+        threads.execute(call.wrap(() -> {
+            try {
+                end.complete(receive(site, wanted));
+            } catch (StatusRuntimeException e) {
+                end.complete(new Broken(Canvass.describe(e.getStatus())));
+            } catch (IOException e) {
+                end.completeExceptionally(QuorateException.refused("write " + file, e));
+            } finally {
+                onEnd.run();
+            }
+        }));
+    }
+
+    Optional<End> end() {
+        return end.isDone() ? Optional.of(Sites.join(end)) : Optional.empty();
+    }
+
+    Path file() {
+        return file;
+    }
+
+    boolean isBrisk(Duration slack) {
+        return keepsUp(BRISK_BYTES_PER_SECOND, slack);
+    }
+
+    boolean isHopeless(Duration slack) {
+        return !keepsUp(HOPELESS_BYTES_PER_SECOND, slack);
+    }
+
+    @Override
+    public void close() throws IOException {
+        call.close();
+        out.close();
+        Files.deleteIfExists(file);
+    }
+
+    private boolean keepsUp(long bytesPerSecond, Duration slack) {
+        long nowNanos = System.nanoTime();
+        double dueBytes = (nowNanos - startNanos - slack.toNanos()) / 1e9 * bytesPerSecond;
+        return nowNanos - lastBytesNanos < slack.toNanos() && receivedBytes >= dueBytes;
+    }
+
+    private End receive(Site site, Wanted wanted) throws IOException {
+        MessageDigest sha256 = Hasher.newSha256();
+        OutputStream sink = new DigestOutputStream(Channels.newOutputStream(out), sha256);
+        long length = 0;
+        Iterator<DownloadPiece> pieces = site.files().download(wanted.request());
+        while (pieces.hasNext()) {
+            ByteString data = pieces.next().getData();
+            length += data.size();
+            if (length > wanted.maxBytes()) {
+                return new Wrong("served too many bytes");
+            }
+            if (!data.isEmpty()) {
+                data.writeTo(sink);
+                receivedBytes = length;
+                lastBytesNanos = System.nanoTime();
+            }
+        }
+        if (!ByteString.copyFrom(sha256.digest()).equals(wanted.sha256())) {
+            return new Wrong("served wrong bytes");
+        }
+        out.force(true);
+        return new Verified();
+    }
+}

@@ -1,0 +1,33 @@
+package io.quorate.client;
+
+import io.quorate.protocol.evidence.Limits;
+
+/** Makes a site's words fit to print. Control characters could rewrite a terminal, or forge a line of a log. */
+public final class Untrusted {
+    private static final int MAX_LINE_CHARACTERS = 1_000;
+
+    private Untrusted() {}
+
+    public static String line(String text) {
+        return clean(text.replace('\n', ' '), MAX_LINE_CHARACTERS);
+    }
+
+    /** Keeps line breaks and tabs, as a stack trace needs. */
+    public static String block(String text) {
+        return clean(text, Limits.MAX_FAILURE_TEXT_BYTES);
+    }
+
+    private static String clean(String text, int maxCharacters) {
+        StringBuilder clean = new StringBuilder();
+        text.codePoints().limit(maxCharacters).forEach(each -> clean.appendCodePoint(isHarmless(each) ? each : '?'));
+        return clean.length() < text.length() ? clean + "..." : clean.toString();
+    }
+
+    private static boolean isHarmless(int character) {
+        return switch (Character.getType(character)) {
+            case Character.CONTROL -> character == '\n' || character == '\t';
+            case Character.FORMAT, Character.LINE_SEPARATOR, Character.PARAGRAPH_SEPARATOR -> false;
+            default -> true;
+        };
+    }
+}

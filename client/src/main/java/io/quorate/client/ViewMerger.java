@@ -1,0 +1,140 @@
+package io.quorate.client;
+
+import com.google.common.collect.Maps;
+import io.quorate.protocol.evidence.Requests;
+import io.quorate.protocol.model.Federation;
+import io.quorate.protocol.model.TaskLayout;
+import io.quorate.protocol.wire.Counter;
+import io.quorate.protocol.wire.JobBinding;
+import io.quorate.protocol.wire.JobView;
+import io.quorate.protocol.wire.SubmitJob;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.ToLongFunction;
+
+/** Makes one status of the sites' views of a job, such that no f of them can change what it says of the job's health. */
+final class ViewMerger {
+    /** A site that claims to have sent a petabyte is lying, and adding such claims could overflow. */
+    private static final long MAX_SENT_BYTES = 1L << 50;
+
+    private static final int MAX_WARNINGS_PER_SITE = 8;
+
+    private final Federation federation;
+    private final JobBinding binding;
+    private final SubmitJob job;
+    private final Replies<JobView> replies;
+    private final SortedMap<String, JobView> views;
+
+    ViewMerger(Federation federation, JobBinding binding, Replies<JobView> replies) {
+        this.federation = federation;
+        this.binding = binding;
+        this.job = Requests.submitOf(binding);
+        this.replies = replies;
+        this.views = replies.answers();
+    }
+
+    JobStatus merge(Optional<Outcome> outcome) {
+        TaskLayout layout = new TaskLayout(job.getSpecification());
+        Optional<String> reason = outcome.isPresent() ? outcome.get().reason() : stallReason();
+        JobState state = outcome.map(Outcome::state).orElse(reason.isPresent() ? JobState.STALLED : JobState.RUNNING);
+        boolean committed = state == JobState.COMMITTED;
+        return new JobStatus(
+                job.getId(),
+                state,
+                reason,
+                outcome,
+                activeSites(outcome),
+                progress(layout.maps(), committed, JobView::getMapsAgreed),
+                progress(layout.reduces(), committed, JobView::getReducesAgreed),
+                attempts(),
+                backed(JobView::getDisputes),
+                committed ? outcome.get().intermediateBytes() : backed(JobView::getIntermediateBytes),
+                views.values().stream()
+                        .mapToLong(JobView::getSentBytes)
+                        .filter(bytes -> bytes >= 0 && bytes < MAX_SENT_BYTES)
+                        .sum(),
+                counters(),
+                warnings());
+    }
+
+    private Optional<String> stallReason() {
+        SortedMap<String, String> reasons = new TreeMap<>();
+        views.forEach((site, view) -> reasons.put(site, Untrusted.line(view.getStallReason())));
+        reasons.values().removeIf(String::isEmpty);
+        List<String> causes = new ArrayList<>();
+        if (reasons.size() >= federation.witnesses()) {
+            causes.add(Claims.inWords(reasons, federation.witnesses()));
+        }
+        // A site that refuses is up: it has only not heard of the job yet.
+        int reachable = views.size() + replies.refusals().size();
+        if (reachable < federation.quorum()) {
+            causes.add("only " + reachable + " of " + federation.size() + " sites can be reached from here ("
+                    + Claims.attributed(replies.missing()) + "), and it takes " + federation.quorum()
+                    + " to finish a job; it goes on by itself when sites are back");
+        }
+        return causes.isEmpty() ? Optional.empty() : Optional.of(String.join("; ", causes));
+    }
+
+    private List<String> activeSites(Optional<Outcome> outcome) {
+        List<String> named = federation.sites().stream()
+                .filter(site -> backed(view -> view.getActiveSitesList().contains(site) ? 1 : 0) == 1)
+                .toList();
+        if (!named.isEmpty()) {
+            return named;
+        }
+        return outcome.map(Outcome::witnesses)
+                .filter(witnesses -> !witnesses.isEmpty())
+                .orElseGet(() -> binding.getOrderList().stream()
+                        .limit(Math.max(job.getReplicas(), federation.witnesses()))
+                        .sorted()
+                        .toList());
+    }
+
+    private JobStatus.Progress progress(int total, boolean committed, ToLongFunction<JobView> agreed) {
+        return new JobStatus.Progress(total, committed ? total : (int) Math.min(total, backed(agreed)));
+    }
+
+    private SortedMap<String, Long> attempts() {
+        SortedMap<String, Long> attempts = new TreeMap<>();
+        for (String site : federation.sites()) {
+            ToLongFunction<JobView> claim = view -> view.getAttemptsOrDefault(site, 0);
+            attempts.put(
+                    site, views.containsKey(site) ? Math.max(0, claim.applyAsLong(views.get(site))) : backed(claim));
+        }
+        return attempts;
+    }
+
+    private SortedMap<String, Long> counters() {
+        SortedMap<String, List<Counter>> claims = new TreeMap<>(Maps.transformValues(views, JobView::getCountersList));
+        claims.values().removeIf(List::isEmpty);
+        SortedMap<String, Long> counters = new TreeMap<>();
+        Claims.sharedBy(claims, federation.witnesses())
+                .orElse(List.of())
+                .forEach(counter -> counters.put(Untrusted.line(counter.getName()), counter.getValue()));
+        return counters;
+    }
+
+    private List<String> warnings() {
+        Map<String, Set<String>> warners = new LinkedHashMap<>();
+        views.forEach((site, view) -> view.getWarningsList().stream()
+                .limit(MAX_WARNINGS_PER_SITE)
+                .forEach(text -> warners.computeIfAbsent(Untrusted.line(text), unused -> new TreeSet<>())
+                        .add(site)));
+        return warners.entrySet().stream()
+                .map(each -> each.getValue().size() >= federation.witnesses()
+                        ? each.getKey()
+                        : "according to " + Claims.name(each.getValue()) + " alone: " + each.getKey())
+                .toList();
+    }
+
+    private long backed(ToLongFunction<JobView> figure) {
+        return Claims.reachedBy(views.values().stream().map(figure::applyAsLong), federation.witnesses());
+    }
+}
