@@ -17,5 +17,15 @@
       <groupId>io.quorate</groupId>
       <artifactId>quorate-api</artifactId>
     </dependency>
+    <dependency>
+      <groupId>io.quorate</groupId>
+      <artifactId>quorate-kernel</artifactId>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>io.quorate</groupId>
+      <artifactId>quorate-generator</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

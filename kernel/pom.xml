@@ -17,5 +17,10 @@
       <groupId>io.quorate</groupId>
       <artifactId>quorate-api</artifactId>
     </dependency>
+    <dependency>
+      <groupId>at.yawk.lz4</groupId>
+      <artifactId>lz4-java</artifactId>
+      <version>1.14.1</version>
+    </dependency>
   </dependencies>
 </project>

@@ -9,8 +9,10 @@ import java.nio.file.Path;
  *     longest line or record, come on top
  * @param scratch an existing directory for spills, which tasks may share
  * @param compress whether pieces and spills are compressed with LZ4
+ * @param progress called on the task's thread every few dozen lines, keys or values. To cancel the task,
+ *     throw from it: the exception comes out of the task as the same object
  */
-public record Resources(long memoryBytes, Path scratch, boolean compress, Tamper tamper) {
+public record Resources(long memoryBytes, Path scratch, boolean compress, Tamper tamper, Runnable progress) {
     public Resources {
         if (memoryBytes < 1) {
             throw new IllegalArgumentException("a task needs some memory, not " + memoryBytes + " bytes");

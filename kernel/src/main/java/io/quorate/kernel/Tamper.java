@@ -1,5 +1,7 @@
 package io.quorate.kernel;
 
+import java.io.IOException;
+
 /**
  * Lets fault injection change real bytes. An engine finds an implementation with {@link
  * java.util.ServiceLoader}; a production classpath has none. Tasks call it from their own threads.
@@ -35,4 +37,7 @@ public interface Tamper {
      * flip one of the low seven bits, and a varint survives too.
      */
     void change(Point point, byte[] bytes, int[] positions);
+
+    /** Called before a spill is written, and may throw as a full disk would. */
+    default void beforeSpill() throws IOException {}
 }

@@ -1,0 +1,184 @@
+package io.quorate.jobs;
+
+import static io.quorate.jobs.Words.ALL;
+
+import io.quorate.api.Bytes;
+import java.time.Month;
+import java.time.Year;
+
+/**
+ * Parses one line of the settlement job's input, eight bytes at a time, and allocates nothing. Up to the amount
+ * every field has a fixed place:
+ *
+ * <pre>
+ * 0        9    14   19   24           37       46       55       64  68
+ * 3f2b8c1e-9a47-4d06-b5e1-0c7d2a96f3b8,BK07DEFF,BK07DEFF,BK21GB2L,EUR,1250075,2027-01-05,NEW,account,account,text
+ * uetr                                 reporter debtor   creditor currency, amount, value date, status
+ * </pre>
+ */
+final class ReportParser {
+    private static final int REPORTER = 37;
+    private static final int DEBTOR = 46;
+    private static final int CREDITOR = 55;
+    private static final int CURRENCY = 64;
+    private static final int AMOUNT = 68;
+    private static final int MAX_AMOUNT_DIGITS = 18;
+    /** ",YYYY-MM-DD,NEW," */
+    private static final int DATE_AND_STATUS_BYTES = 16;
+    /** The commas between the three unused fields. */
+    private static final int LAST_COMMAS = 2;
+
+    private static final long NEW = ",NEW,".chars().asLongStream().reduce(0, (word, next) -> word << 8 | next);
+    private static final long CXL = ",CXL,".chars().asLongStream().reduce(0, (word, next) -> word << 8 | next);
+    private static final long[] POWERS_OF_TEN = {1, 10, 100, 1_000, 10_000, 100_000, 1_000_000, 10_000_000, 100_000_000
+    };
+    private static final int INVALID = -1;
+
+    private long uetrHigh;
+    private long uetrLow;
+    private long setHigh;
+    private long setLow;
+    private long report;
+    private long amount;
+
+    /** False if the line is to be rejected. Otherwise the accessors describe it. */
+    boolean parse(Bytes line) {
+        if (line.length() < AMOUNT + 1 + DATE_AND_STATUS_BYTES + LAST_COMMAS
+                || !hasSeparators(line)
+                || !parseUetr(line)) {
+            return false;
+        }
+        int amountEnd = parseAmount(line);
+        if (amountEnd == INVALID || countCommas(line, amountEnd + DATE_AND_STATUS_BYTES) != LAST_COMMAS) {
+            return false;
+        }
+        long dayAndStatus = line.longAt(amountEnd + Long.BYTES);
+        long status = dayAndStatus & 0xFF_FFFF_FFFFL;
+        int date = parseDate(line.longAt(amountEnd), dayAndStatus);
+        return date != INVALID && (status == NEW || status == CXL) && parseParties(line, date, status == CXL);
+    }
+
+    long uetrHigh() {
+        return uetrHigh;
+    }
+
+    long uetrLow() {
+        return uetrLow;
+    }
+
+    /** See {@link NettingSet}. */
+    long setHigh() {
+        return setHigh;
+    }
+
+    long setLow() {
+        return setLow;
+    }
+
+    /** See {@link Reports}. */
+    long report() {
+        return report;
+    }
+
+    private static boolean hasSeparators(Bytes line) {
+        return line.byteAt(8) == '-'
+                && line.byteAt(13) == '-'
+                && line.byteAt(18) == '-'
+                && line.byteAt(23) == '-'
+                && line.byteAt(REPORTER - 1) == ','
+                && line.byteAt(DEBTOR - 1) == ','
+                && line.byteAt(CREDITOR - 1) == ','
+                && line.byteAt(CURRENCY - 1) == ','
+                && line.byteAt(AMOUNT - 1) == ',';
+    }
+
+    private boolean parseUetr(Bytes line) {
+        long first = line.longAt(0);
+        long second = twoGroupsOfFour(line, 9);
+        long third = twoGroupsOfFour(line, 19);
+        long fourth = line.longAt(28);
+        uetrHigh = Words.parseHex(first) << 32 | Words.parseHex(second);
+        uetrLow = Words.parseHex(third) << 32 | Words.parseHex(fourth);
+        return (Words.markHex(first) & Words.markHex(second) & Words.markHex(third) & Words.markHex(fourth)) == ALL;
+    }
+
+    /** The eight characters of "xxxx-xxxx". */
+    private static long twoGroupsOfFour(Bytes line, int start) {
+        return (line.longAt(start) & 0xFFFFFFFF_00000000L) | (line.longAt(start + 1) & 0xFFFFFFFFL);
+    }
+
+    /** Returns where the digits end, if the line has room for what must follow them. */
+    private int parseAmount(Bytes line) {
+        int latestEnd = Math.min(AMOUNT + MAX_AMOUNT_DIGITS, line.length() - DATE_AND_STATUS_BYTES - LAST_COMMAS);
+        int end = AMOUNT;
+        long value = 0;
+        int digits;
+        do {
+            long word = line.longAt(end);
+            digits = Long.numberOfLeadingZeros(Words.markDigits(word) ^ ALL) / Byte.SIZE;
+            // In two steps, since Java takes a shift by 64 for a shift by 0.
+            int halfShift = 4 * (Long.BYTES - digits);
+            value = value * POWERS_OF_TEN[digits] + Words.parseDecimal(word >>> halfShift >>> halfShift);
+            end += digits;
+        } while (digits == Long.BYTES && end <= latestEnd);
+        amount = value;
+        return end > AMOUNT && end <= latestEnd && line.byteAt(AMOUNT) != '0' ? end : INVALID;
+    }
+
+    private static int countCommas(Bytes line, int start) {
+        int commas = 0;
+        int position = start;
+        for (; position < line.length() - Long.BYTES; position += Long.BYTES) {
+            commas += Long.bitCount(Words.markEqual(line.longAt(position), ','));
+        }
+        // The last word ends with the line, so its first bytes may have been counted, or belong to the status.
+        long unseen = -1L >>> (Byte.SIZE * (position + Long.BYTES - line.length()));
+        return commas + Long.bitCount(Words.markEqual(line.longAt(line.length() - Long.BYTES), ',') & unseen);
+    }
+
+    /** From the words ",YYYY-MM" and "-DD,NEW,". */
+    private static int parseDate(long first, long second) {
+        long digits = ((first << 8) & 0xFFFFFFFF_00000000L) | ((first & 0xFFFF) << 16) | ((second >>> 40) & 0xFFFF);
+        if (first >>> 56 != ','
+                || (byte) (first >>> 16) != '-'
+                || second >>> 56 != '-'
+                || Words.markDigits(digits) != ALL) {
+            return INVALID;
+        }
+        int number = (int) Words.parseDecimal(digits);
+        int year = number / 10_000;
+        int month = number / 100 % 100;
+        int day = number % 100;
+        if (year == 0
+                || month == 0
+                || month > 12
+                || day == 0
+                || (day > 28 && day > Month.of(month).length(Year.isLeap(year)))) {
+            return INVALID;
+        }
+        return NettingSet.date(year, month, day);
+    }
+
+    private boolean parseParties(Bytes line, int date, boolean cancelled) {
+        long reporter = line.longAt(REPORTER);
+        long debtor = line.longAt(DEBTOR);
+        long creditor = line.longAt(CREDITOR);
+        long currency = line.longAt(CURRENCY) >>> 40;
+        // Who reports and who pays are coin tosses, so these are computed without branches to mispredict.
+        long fromDebtor = Words.markEqual(reporter ^ debtor, '\0');
+        long fromCreditor = Words.markEqual(reporter ^ creditor, '\0');
+        if (Long.bitCount(fromDebtor) / Long.BYTES + Long.bitCount(fromCreditor) / Long.BYTES != 1
+                || (Words.markDigitsAndCapitals(debtor) & Words.markDigitsAndCapitals(creditor)) != ALL
+                || Words.markBetween(currency, 'A', 'Z') != 0x808080) {
+            return false;
+        }
+        long aPays = (debtor - creditor) >> 63;
+        long textOfA = creditor ^ ((debtor ^ creditor) & aPays);
+        long bankA = Words.parseBase36(textOfA);
+        long bankB = Words.parseBase36(debtor ^ creditor ^ textOfA);
+        setHigh = NettingSet.high(date, NettingSet.currency((int) currency), bankA);
+        setLow = NettingSet.low(bankA, bankB);
+        report = cancelled ? Reports.CANCELLED : Reports.of(reporter == textOfA, aPays != 0, amount);
+        return true;
+    }
+}

@@ -1,0 +1,60 @@
+package io.quorate.jobs;
+
+import io.quorate.api.Values;
+
+/**
+ * All that matters about any number of reports of one payment, in one word:
+ *
+ * <pre>| cancelled | bank b reported | bank a reported | the debtor is bank a | amount (60 bits) |</pre>
+ *
+ * Merging gives the same in any order and grouping, and a repeated report changes nothing.
+ */
+final class Reports {
+    static final long CANCELLED = 1L << 63;
+
+    private static final long FROM_B = 1L << 62;
+    private static final long FROM_A = 1L << 61;
+    private static final long A_PAYS = 1L << 60;
+    private static final long AMOUNT = A_PAYS - 1;
+    /** No report has an amount of zero, so this contradicts every further one too. */
+    private static final long CONTRADICTORY = 0;
+
+    private Reports() {}
+
+    static long of(boolean fromA, boolean aPays, long amount) {
+        return (fromA ? FROM_A : FROM_B) | (aPays ? A_PAYS : 0) | amount;
+    }
+
+    /** There is one value at least. */
+    static long merge(Values values) {
+        values.next();
+        long merged = values.value().longAt(0);
+        while (values.next()) {
+            merged = merge(merged, values.value().longAt(0));
+        }
+        return merged;
+    }
+
+    private static long merge(long first, long second) {
+        if (isCancelled(first | second)) {
+            return CANCELLED;
+        }
+        return ((first ^ second) & (A_PAYS | AMOUNT)) == 0 ? first | second : CONTRADICTORY;
+    }
+
+    static boolean isCancelled(long reports) {
+        return (reports & CANCELLED) != 0;
+    }
+
+    static boolean isSettled(long reports) {
+        return (reports & (CANCELLED | FROM_A | FROM_B)) == (FROM_A | FROM_B);
+    }
+
+    static boolean aPays(long reports) {
+        return (reports & A_PAYS) != 0;
+    }
+
+    static long amount(long reports) {
+        return reports & AMOUNT;
+    }
+}

@@ -1,0 +1,121 @@
+package io.quorate.jobs;
+
+import io.quorate.api.Bytes;
+import io.quorate.api.BytesBuilder;
+import io.quorate.api.Context;
+import io.quorate.api.Format;
+import io.quorate.api.Job;
+import io.quorate.api.Mapper;
+import io.quorate.api.Parameters;
+import io.quorate.api.Plan;
+import io.quorate.api.Reducer;
+import io.quorate.api.Round;
+import io.quorate.api.Values;
+
+/**
+ * Matches the two banks' reports of each payment, and nets the payments of each netting set.
+ *
+ * <p>One set can hold a third of a night, so round one is keyed by payment, which spreads evenly. Each of its
+ * tasks hands on a partial total for every set that it saw, and round two adds these up.
+ *
+ * <pre>
+ * to round one  | uetr (16) | NettingSet (16) |  ->  | Reports (8) |
+ * to round two  | NettingSet (16) |              ->  | SetTotals |
+ * to both       | 0xFF |                         ->  | rejected lines (varint) |
+ * </pre>
+ */
+public final class Settlement implements Job {
+    private static final int LONGEST_LINE_BYTES = 65_536;
+    /** After every set, as "REJECTED" is after every date. */
+    private static final Bytes REJECTED = Bytes.of(new byte[] {(byte) 0xFF});
+
+    @Override
+    public Plan plan(Parameters parameters) {
+        return Plan.map(Parse::new)
+                .longestLine(LONGEST_LINE_BYTES)
+                .reduce(Round.of(Match::new).combinedBy(() -> Settlement::mergeReports))
+                .reduce(Round.of(Net::new).inPartitions(1))
+                .writtenAs(Format.KEY_LINES);
+    }
+
+    /** However often a line was sent again, a map hands on one record for it. */
+    private static void mergeReports(Bytes payment, Values reports, BytesBuilder combined) {
+        combined.appendLong(Reports.merge(reports));
+    }
+
+    private static final class Parse implements Mapper {
+        private static final long ODD_MULTIPLIER = 0x9E3779B97F4A7C15L;
+
+        private final ReportParser parser = new ReportParser();
+        private final BytesBuilder key = new BytesBuilder();
+        private final BytesBuilder value = new BytesBuilder();
+        private long rejected;
+
+        @Override
+        public void map(Bytes line, Context context) {
+            if (!parser.parse(line)) {
+                rejected++;
+                return;
+            }
+            // Sorting is quickest when keys differ early, and UUIDs that hold a time do not. Given the second
+            // word the first can be undone, so distinct UUIDs stay distinct.
+            long scrambled = (parser.uetrHigh() ^ (parser.uetrLow() * ODD_MULTIPLIER)) * ODD_MULTIPLIER;
+            key.clear().appendLong(scrambled).appendLong(parser.uetrLow());
+            key.appendLong(parser.setHigh()).appendLong(parser.setLow());
+            context.emit(key, value.clear().appendLong(parser.report()));
+        }
+
+        @Override
+        public void skipLongLine(Context context) {
+            rejected++;
+        }
+
+        @Override
+        public void finish(Context context) {
+            if (rejected > 0) {
+                context.emit(REJECTED, value.clear().appendVarint(rejected));
+            }
+        }
+    }
+
+    private static final class Match implements Reducer {
+        private static final int SET_OFFSET = 16;
+
+        private final TotalsTable totals = new TotalsTable();
+
+        @Override
+        public void reduce(Bytes key, Values values, Context context) {
+            if (key.length() == REJECTED.length()) {
+                context.emit(REJECTED, new BytesBuilder().appendVarint(new Counts().sum(values)));
+                return;
+            }
+            totals.add(key.longAt(SET_OFFSET), key.longAt(SET_OFFSET + Long.BYTES), Reports.merge(values));
+            if (totals.isFull()) {
+                totals.drainTo(context);
+            }
+        }
+
+        @Override
+        public void finish(Context context) {
+            totals.drainTo(context);
+        }
+    }
+
+    private static final class Net implements Reducer {
+        private final SetTotals totals = new SetTotals();
+        private final BytesBuilder line = new BytesBuilder();
+        private final Bytes nothing = new Bytes();
+
+        @Override
+        public void reduce(Bytes key, Values values, Context context) {
+            line.clear();
+            if (key.length() == REJECTED.length()) {
+                line.append(Bytes.of("REJECTED,")).appendDecimal(new Counts().sum(values));
+            } else {
+                NettingSet.print(key.longAt(0), key.longAt(Long.BYTES), line);
+                totals.printSum(values, line);
+            }
+            context.emit(line, nothing);
+        }
+    }
+}

@@ -1,0 +1,73 @@
+package io.quorate.jobs;
+
+import io.quorate.api.BytesBuilder;
+import io.quorate.api.Context;
+import java.util.Arrays;
+
+/** The totals of the netting sets that one task has seen: a hash table without an object for each set. */
+final class TotalsTable {
+    /** A few times an ordinary night's sets, in 10 MiB. Beyond it a set may get several partial totals. */
+    private static final int MAX_SETS = 1 << 17;
+
+    private static final int FIRST_CAPACITY = 1 << 8;
+    /** The set's two words, then its totals. */
+    private static final int ROW_LENGTH = 2 + SetTotals.FIELDS;
+
+    private static final long ODD_MULTIPLIER = 0x9E3779B97F4A7C15L;
+
+    /** In the order first seen, which puts the busy sets close together. */
+    private long[] rows = new long[FIRST_CAPACITY * ROW_LENGTH];
+    /** Where a row's totals start, or zero. At most a quarter are in use, so a search seldom needs a second. */
+    private int[] slots = new int[4 * FIRST_CAPACITY];
+
+    private int rowsLength;
+
+    void add(long setHigh, long setLow, long reports) {
+        if (rowsLength == rows.length) {
+            grow();
+        }
+        int slot = findSlot(setHigh, setLow);
+        if (slots[slot] == 0) {
+            rows[rowsLength] = setHigh;
+            rows[rowsLength + 1] = setLow;
+            slots[slot] = rowsLength + 2;
+            rowsLength += ROW_LENGTH;
+        }
+        SetTotals.addPayment(rows, slots[slot], reports);
+    }
+
+    boolean isFull() {
+        return rowsLength == MAX_SETS * ROW_LENGTH;
+    }
+
+    void drainTo(Context context) {
+        BytesBuilder set = new BytesBuilder();
+        BytesBuilder totals = new BytesBuilder();
+        for (int row = 0; row < rowsLength; row += ROW_LENGTH) {
+            SetTotals.write(rows, row + 2, totals.clear());
+            context.emit(set.clear().appendLong(rows[row]).appendLong(rows[row + 1]), totals);
+        }
+        Arrays.fill(rows, 0, rowsLength, 0);
+        Arrays.fill(slots, 0);
+        rowsLength = 0;
+    }
+
+    private int findSlot(long setHigh, long setLow) {
+        long product = setHigh * ODD_MULTIPLIER + setLow;
+        long hash = (product ^ (product >>> 32)) * ODD_MULTIPLIER;
+        int mask = slots.length - 1;
+        int slot = (int) (hash >>> 40) & mask;
+        while (slots[slot] != 0 && (rows[slots[slot] - 2] != setHigh || rows[slots[slot] - 1] != setLow)) {
+            slot = (slot + 1) & mask;
+        }
+        return slot;
+    }
+
+    private void grow() {
+        rows = Arrays.copyOf(rows, 2 * rows.length);
+        slots = new int[2 * slots.length];
+        for (int row = 0; row < rowsLength; row += ROW_LENGTH) {
+            slots[findSlot(rows[row], rows[row + 1])] = row + 2;
+        }
+    }
+}

@@ -1,0 +1,42 @@
+package io.quorate.jobs;
+
+import io.quorate.api.Bytes;
+import io.quorate.api.BytesBuilder;
+import io.quorate.api.Job;
+import io.quorate.api.Mapper;
+import io.quorate.api.Parameters;
+import io.quorate.api.Plan;
+import io.quorate.api.Reducer;
+import io.quorate.api.Round;
+
+/** Writes {@code word<TAB>count}. A word is a run of bytes other than ASCII white space. */
+public final class WordCount implements Job {
+    @Override
+    public Plan plan(Parameters parameters) {
+        return Plan.map(WordCount::splitter).reduce(Round.of(WordCount::adder).combinedBy(Counts::new));
+    }
+
+    private static Mapper splitter() {
+        Bytes word = new Bytes();
+        return (line, context) -> {
+            for (int start = 0, end = 0; start < line.length(); start = ++end) {
+                while (end < line.length() && !isSpace(line.byteAt(end))) {
+                    end++;
+                }
+                if (end > start) {
+                    context.emit(word.viewPart(line, start, end), Counts.ONE);
+                }
+            }
+        };
+    }
+
+    private static Reducer adder() {
+        Counts counts = new Counts();
+        BytesBuilder total = new BytesBuilder();
+        return (word, values, context) -> context.emit(word, total.clear().appendDecimal(counts.sum(values)));
+    }
+
+    private static boolean isSpace(byte character) {
+        return character == ' ' || (character >= '\t' && character <= '\r');
+    }
+}

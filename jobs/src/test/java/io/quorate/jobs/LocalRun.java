@@ -1,0 +1,121 @@
+package io.quorate.jobs;
+
+import io.quorate.api.Job;
+import io.quorate.api.Parameters;
+import io.quorate.api.Plan;
+import io.quorate.kernel.Dataset;
+import io.quorate.kernel.JobFailure;
+import io.quorate.kernel.LoadedJob;
+import io.quorate.kernel.Piece;
+import io.quorate.kernel.PieceSource;
+import io.quorate.kernel.Resources;
+import io.quorate.kernel.Split;
+import io.quorate.kernel.Tamper;
+import io.quorate.kernel.TaskOutcome;
+import io.quorate.kernel.TaskOutput;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+
+/** Runs all of a job's tasks in turn, with the files and the segments in memory. */
+final class LocalRun {
+    private final List<List<TaskOutcome>> outcomes = new ArrayList<>();
+    private final List<byte[]> parts = new ArrayList<>();
+    private final List<Map<Integer, List<Piece>>> inputs = new ArrayList<>();
+    private Map<Integer, List<Piece>> shuffle = new HashMap<>();
+    private int tasks;
+
+    private record MemoryDataset(List<byte[]> contents) implements Dataset {
+        @Override
+        public int files() {
+            return contents.size();
+        }
+
+        @Override
+        public long lengthBytes(int file) {
+            return contents.get(file).length;
+        }
+
+        @Override
+        public void read(int file, long positionBytes, byte[] target, int offset, int length) {
+            System.arraycopy(contents.get(file), (int) positionBytes, target, offset, length);
+        }
+    }
+
+    LocalRun(Job job, List<byte[]> files, int partitions, int splitBytes) throws IOException, JobFailure {
+        this(job, files, partitions, splitBytes, 64 << 20);
+    }
+
+    LocalRun(Job job, List<byte[]> files, int partitions, int splitBytes, long memoryBytes)
+            throws IOException, JobFailure {
+        Plan plan = job.plan(new Parameters(Map.of()));
+        List<Integer> sizes = plan.partitions(partitions);
+        LoadedJob loaded = new LoadedJob(plan, sizes, Map.of());
+        Path scratch = Path.of(System.getProperty("java.io.tmpdir"));
+        Resources resources = new Resources(memoryBytes, scratch, false, Tamper.NONE, () -> {});
+        outcomes.add(new ArrayList<>());
+        for (int file = 0; file < files.size(); file++) {
+            for (long offset = 0; offset == 0 || offset < files.get(file).length; offset += splitBytes) {
+                keep(0, loaded.map(tasks++, new MemoryDataset(files), new Split(file, offset, splitBytes), resources));
+            }
+        }
+        for (int round = 1; round <= sizes.size(); round++) {
+            Map<Integer, List<Piece>> input = shuffle;
+            inputs.add(input);
+            shuffle = new HashMap<>();
+            outcomes.add(new ArrayList<>());
+            for (int partition = 0; partition < sizes.get(round - 1); partition++) {
+                Iterator<Piece> pieces =
+                        input.getOrDefault(partition, List.of()).iterator();
+                PieceSource source = () -> pieces.hasNext() ? pieces.next() : null;
+                if (round < sizes.size()) {
+                    keep(round, loaded.reduce(tasks++, round, partition, source, resources));
+                } else {
+                    ByteArrayOutputStream part = new ByteArrayOutputStream();
+                    outcomes.get(round).add(loaded.reduceLast(partition, source, part, resources));
+                    parts.add(part.toByteArray());
+                }
+            }
+        }
+    }
+
+    List<byte[]> parts() {
+        return parts;
+    }
+
+    byte[] result() {
+        ByteArrayOutputStream joined = new ByteArrayOutputStream();
+        parts.forEach(joined::writeBytes);
+        return joined.toByteArray();
+    }
+
+    /** Round 0 is the maps. */
+    List<TaskOutcome> outcomes(int round) {
+        return outcomes.get(round);
+    }
+
+    long outputBytes(int round) {
+        return outcomes(round).stream().mapToLong(TaskOutcome::outputBytes).sum();
+    }
+
+    long inputBytes(int round, int partition) {
+        return inputs.get(round - 1).get(partition).stream()
+                .mapToLong(Piece::length)
+                .sum();
+    }
+
+    private void keep(int round, TaskOutput output) throws IOException, JobFailure {
+        try (output) {
+            for (Piece piece = output.next(); piece != null; piece = output.next()) {
+                shuffle.computeIfAbsent(piece.partition(), partition -> new ArrayList<>())
+                        .add(new Piece(piece.task(), piece.partition(), piece.toArray(), 0, piece.length()));
+            }
+            outcomes.get(round).add(output.outcome());
+        }
+    }
+}

@@ -1,0 +1,135 @@
+package io.quorate.jobs;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.quorate.api.Bytes;
+import io.quorate.api.BytesBuilder;
+import java.util.HexFormat;
+import java.util.Locale;
+import java.util.Optional;
+import java.util.Random;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import org.junit.jupiter.api.Test;
+
+/** The parser must accept exactly what a regular expression accepts, and read the same from it. */
+class ReportParserTest {
+    private static final String START = "3f2b8c1e-9a47-4d06-b5e1-0c7d2a96f3b8,BK07DEFF,BK07DEFF,BK21GB2L,EUR,";
+
+    private final ReportParser parser = new ReportParser();
+
+    @Test
+    void agreesOnEveryByteInEveryPlace() {
+        for (String line :
+                new String[] {START + "1250075,2028-02-29,NEW,DE8937,GB29,INV-88213", START + "1,0001-01-01,CXL,,,"}) {
+            for (int place = 0; place < line.length(); place++) {
+                check(line.substring(0, place));
+                for (char other = 0; other < 256; other++) {
+                    check(line.substring(0, place) + other + line.substring(place + 1));
+                }
+            }
+        }
+    }
+
+    @Test
+    void agreesOnEveryLengthOfAmountAndOfTheUnusedFields() {
+        for (int digits = 0; digits <= 45; digits++) {
+            String amount = "9876543210".repeat(5).substring(0, digits);
+            for (int padding = 0; padding < 26; padding++) {
+                check(START + amount + "x".repeat(padding));
+                for (String rest : new String[] {"#,,", ",#,", ",,#", "#,", ",#", "#,,,", ",,,#", ",#,,"}) {
+                    check(START + amount + ",2027-01-05,NEW," + rest.replace("#", "x".repeat(padding)));
+                }
+            }
+        }
+    }
+
+    @Test
+    void agreesOnTheCalendar() {
+        for (int year : new int[] {0, 1, 4, 100, 400, 1582, 1900, 2000, 2027, 2028, 9999}) {
+            for (int month = 0; month <= 17; month++) {
+                for (int day = 0; day <= 33; day++) {
+                    check(START + String.format(Locale.ROOT, "5,%04d-%02d-%02d,NEW,,,", year, month, day));
+                }
+            }
+        }
+    }
+
+    @Property(tries = 200)
+    void agreesOnMutatedLines(@ForAll long seed) {
+        Random random = new Random(seed);
+        for (int round = 0; round < 500; round++) {
+            StringBuilder line = new StringBuilder(validLine(random));
+            for (int edits = random.nextInt(4); edits > 0; edits--) {
+                int place = random.nextInt(line.length());
+                char other =
+                        random.nextBoolean() ? (char) random.nextInt(256) : line.charAt(random.nextInt(line.length()));
+                switch (random.nextInt(3)) {
+                    case 0 -> line.setCharAt(place, other);
+                    case 1 -> line.insert(place, other);
+                    default -> line.deleteCharAt(place);
+                }
+            }
+            check(line.toString());
+        }
+    }
+
+    private static String validLine(Random random) {
+        String hex = "0123456789abcdef";
+        String capitals = "ABCDEFGHIJKLMNOPQRSTUVWXYZ";
+        String debtor = draw(random, capitals + "0123456789", 8);
+        String creditor = debtor.substring(0, random.nextInt(8)) + draw(random, capitals + "0123456789", 8);
+        creditor = creditor.substring(0, 8);
+        return String.join(
+                ",",
+                String.join(
+                        "-",
+                        draw(random, hex, 8),
+                        draw(random, hex, 4),
+                        draw(random, hex, 4),
+                        draw(random, hex, 4),
+                        draw(random, hex, 12)),
+                random.nextBoolean() ? debtor : creditor,
+                debtor,
+                creditor,
+                draw(random, capitals, 3),
+                draw(random, "123456789", 1) + draw(random, "0123456789", random.nextInt(18)),
+                String.format(
+                        Locale.ROOT,
+                        "%04d-%02d-%02d",
+                        1 + random.nextInt(9999),
+                        1 + random.nextInt(12),
+                        1 + random.nextInt(28)),
+                random.nextInt(4) == 0 ? "CXL" : "NEW",
+                draw(random, "x-\r\0\u00ac\u00ff", random.nextInt(12)),
+                draw(random, "x-\r\0\u00ac\u00ff", random.nextInt(12)),
+                draw(random, "x-\r\0\u00ac\u00ff", random.nextInt(12)));
+    }
+
+    private static String draw(Random random, String alphabet, int length) {
+        StringBuilder text = new StringBuilder();
+        random.ints(length, 0, alphabet.length()).forEach(index -> text.append(alphabet.charAt(index)));
+        return text.toString();
+    }
+
+    private void check(String text) {
+        // Commas on both sides show up a parser that looks beyond its line.
+        Bytes line = new Bytes().view((",,," + text + ",,,").getBytes(ISO_8859_1), 3, text.length());
+        Optional<String> expected = NaiveSettlement.parse(text)
+                .map(naive -> naive.uetr().replace("-", "") + " " + naive.set() + " "
+                        + (naive.cancels()
+                                ? Reports.CANCELLED
+                                : Reports.of(naive.fromA(), naive.aPays(), naive.amount())));
+        assertThat(parser.parse(line) ? Optional.of(parsed()) : Optional.<String>empty())
+                .as(text)
+                .isEqualTo(expected);
+    }
+
+    private String parsed() {
+        BytesBuilder set = new BytesBuilder();
+        NettingSet.print(parser.setHigh(), parser.setLow(), set);
+        return HexFormat.of().toHexDigits(parser.uetrHigh()) + HexFormat.of().toHexDigits(parser.uetrLow()) + " " + set
+                + " " + parser.report();
+    }
+}

@@ -1,0 +1,183 @@
+package io.quorate.jobs;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.quorate.generator.Night;
+import io.quorate.generator.NightFile;
+import io.quorate.generator.NightKind;
+import io.quorate.kernel.TaskOutcome;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.time.LocalDate;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Random;
+import java.util.UUID;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class SettlementTest {
+    private static final int NIGHT_BYTES = 16 << 20;
+    private static final long LARGEST_AMOUNT = 999_999_999_999_999_999L;
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 7, 150, 1000, 1 << 20})
+    void settlesTheExampleAtAnySplitSize(int splitBytes) throws Exception {
+        LocalRun run = new LocalRun(new Settlement(), List.of(example("input.csv")), 5, splitBytes);
+        assertThat(text(run.result())).isEqualTo(text(example("expected.csv")));
+    }
+
+    @ParameterizedTest
+    @EnumSource(NightKind.class)
+    void settlesEveryKindOfNightAlikeWithAndWithoutSpills(NightKind kind) throws Exception {
+        Night night = Night.of(kind, NIGHT_BYTES, 7);
+        List<byte[]> files = files(night);
+        LocalRun roomy = new LocalRun(new Settlement(), files, 8, 1 << 20);
+        LocalRun cramped = new LocalRun(new Settlement(), files, 8, 1 << 20, 100_000);
+        assertThat(Arrays.mismatch(roomy.result(), night.answer())).isEqualTo(-1);
+        for (int round = 0; round <= 2; round++) {
+            assertThat(cramped.outcomes(round)).isEqualTo(roomy.outcomes(round));
+        }
+    }
+
+    @ParameterizedTest
+    @EnumSource(NightKind.class)
+    void spreadsEveryKindOfNightEvenlyOverRoundOne(NightKind kind) throws Exception {
+        LocalRun run = new LocalRun(new Settlement(), files(Night.of(kind, NIGHT_BYTES, 7)), 8, 1 << 20);
+        long mean = run.outputBytes(0) / 8;
+        assertThat(run.outputBytes(0)).isBetween(NIGHT_BYTES / 5L, NIGHT_BYTES / 3L);
+        for (int partition = 0; partition < 8; partition++) {
+            assertThat(run.inputBytes(1, partition)).isBetween(mean * 9 / 10, mean * 11 / 10);
+        }
+    }
+
+    @Test
+    void aMapHandsOnOneRecordForALineThatWasSentManyTimes() throws Exception {
+        String line = line(1, "AAAAAAAA", "AAAAAAAA", "BBBBBBBB", 5, "2027-01-05", "NEW") + "\n";
+        LocalRun once = new LocalRun(new Settlement(), List.of(bytes(line)), 4, 1 << 30);
+        LocalRun storm = new LocalRun(new Settlement(), List.of(bytes(line.repeat(50_000))), 4, 1 << 30, 500_000);
+        assertThat(storm.outcomes(0))
+                .extracting(TaskOutcome::digest)
+                .containsExactly(once.outcomes(0).get(0).digest());
+    }
+
+    @Test
+    void sumsBeyondSixtyFourBitsExactly() throws Exception {
+        List<String> lines = new ArrayList<>();
+        for (int payment = 0; payment < 3000; payment++) {
+            String debtor = payment % 3 == 0 ? "AAAAAAAA" : "BBBBBBBB";
+            String creditor = payment % 3 == 0 ? "BBBBBBBB" : "AAAAAAAA";
+            lines.add(line(payment, debtor, debtor, creditor, LARGEST_AMOUNT, "2027-01-05", "NEW"));
+            lines.add(line(payment, creditor, debtor, creditor, LARGEST_AMOUNT, "2027-01-05", "NEW"));
+        }
+        assertThat(settle(lines, 64, 50_000))
+                .isEqualTo("2027-01-05,EUR,AAAAAAAA,BBBBBBBB,3000,999999999999999999000,1999999999999999998000,"
+                        + "-999999999999999999000,0,0\n");
+    }
+
+    @Test
+    void settlesMoreSetsThanOneTaskKeepsTotalsFor() throws Exception {
+        List<String> lines = new ArrayList<>();
+        for (int payment = 0; payment < 200_000; payment++) {
+            String date = LocalDate.ofEpochDay(payment % 150_000).toString();
+            lines.add(line(payment, "AAAAAAAA", "AAAAAAAA", "BBBBBBBB", 5, date, "NEW"));
+        }
+        assertThat(Arrays.mismatch(bytes(settle(lines, 1, 1 << 22)), bytes(NaiveSettlement.settle(lines))))
+                .isEqualTo(-1);
+    }
+
+    @Test
+    void rejectsALineOnlyAboveTheLimit() throws Exception {
+        String start = line(1, "AAAAAAAA", "AAAAAAAA", "BBBBBBBB", 5, "2027-01-05", "NEW");
+        String longest = start + "x".repeat(65_536 - start.length());
+        assertThat(settle(List.of(longest + "x", longest, longest + "x".repeat(1 << 20)), 2, 10_000))
+                .isEqualTo("2027-01-05,EUR,AAAAAAAA,BBBBBBBB,0,0,0,0,1,0\nREJECTED,2\n");
+    }
+
+    @Test
+    void emptyFilesGiveAnEmptyResult() throws Exception {
+        assertThat(new LocalRun(new Settlement(), List.of(new byte[0], new byte[0]), 3, 100).result())
+                .isEmpty();
+    }
+
+    @Test
+    void thousandsOfTinyFilesWithoutFinalLineFeedsSettleOverThousandsOfPartitions() throws Exception {
+        List<String> lines = crowdedLines(new Random(1), 5000);
+        LocalRun run = new LocalRun(
+                new Settlement(), lines.stream().map(SettlementTest::bytes).toList(), 4000, 1 << 20);
+        assertThat(text(run.result())).isEqualTo(NaiveSettlement.settle(lines));
+    }
+
+    @Property(tries = 200)
+    void followsTheRuleWhenReportsOfFewPaymentsContradictEachOther(@ForAll long seed) throws Exception {
+        Random random = new Random(seed);
+        List<String> lines = crowdedLines(random, 1 + random.nextInt(300));
+        assertThat(settle(lines, 1 + random.nextInt(5), 200 + random.nextInt(20_000)))
+                .isEqualTo(NaiveSettlement.settle(lines));
+    }
+
+    private static List<String> crowdedLines(Random random, int count) {
+        String[] banks = {"00000000", "A0000009", "ZZZZZZZZ"};
+        List<String> lines = new ArrayList<>();
+        while (lines.size() < count) {
+            int payment = random.nextInt(1 + count / 20);
+            String one = banks[random.nextInt(3)];
+            String other = banks[random.nextInt(3)];
+            boolean inOrder = (one.compareTo(other) < 0) == (payment % 2 == 0 ^ random.nextInt(12) == 0);
+            long amount = LARGEST_AMOUNT / (1 + payment % 3) - (random.nextInt(12) == 0 ? 1 : 0);
+            String date = random.nextInt(8) == 0 ? "0001-01-01" : "9999-12-31";
+            lines.add(line(
+                    payment,
+                    one,
+                    inOrder ? one : other,
+                    inOrder ? other : one,
+                    amount,
+                    date,
+                    random.nextInt(20) == 0 ? "CXL" : "NEW"));
+        }
+        return lines;
+    }
+
+    private static String line(
+            int payment, String reporter, String debtor, String creditor, long amount, String date, String status) {
+        String uetr = new UUID(payment / 2, payment % 2).toString();
+        return String.join(
+                ",", uetr, reporter, debtor, creditor, "EUR", Long.toString(amount), date, status, "", "", "");
+    }
+
+    private static String settle(List<String> lines, int partitions, int splitBytes) throws Exception {
+        return text(new LocalRun(new Settlement(), List.of(bytes(String.join("\n", lines))), partitions, splitBytes)
+                .result());
+    }
+
+    private static List<byte[]> files(Night night) throws IOException {
+        List<byte[]> files = new ArrayList<>();
+        for (NightFile file : night.files()) {
+            ByteArrayOutputStream content = new ByteArrayOutputStream();
+            file.writeTo(content);
+            files.add(content.toByteArray());
+        }
+        return files;
+    }
+
+    private static byte[] example(String name) throws IOException {
+        try (InputStream stream = SettlementTest.class.getResourceAsStream("/settlement-example/" + name)) {
+            return stream.readAllBytes();
+        }
+    }
+
+    private static byte[] bytes(String text) {
+        return text.getBytes(ISO_8859_1);
+    }
+
+    private static String text(byte[] bytes) {
+        return new String(bytes, ISO_8859_1);
+    }
+}

@@ -1,0 +1,18 @@
+package io.quorate.jobs;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class WordCountTest {
+    @Test
+    void countsWordsAcrossFilesSplitsAndPartitions() throws Exception {
+        List<byte[]> files = List.of(
+                " to be\tor  not\r\n\nto be\n".repeat(1000).getBytes(UTF_8), new byte[0], "Müller be".getBytes(UTF_8));
+        LocalRun run = new LocalRun(new WordCount(), files, 3, 5000, 2000);
+        assertThat(new String(run.result(), UTF_8).lines())
+                .containsExactlyInAnyOrder("to\t2000", "be\t2001", "or\t1000", "not\t1000", "Müller\t1");
+    }
+}

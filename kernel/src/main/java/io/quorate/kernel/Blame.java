@@ -1,0 +1,119 @@
+package io.quorate.kernel;
+
+import java.io.IOException;
+
+/**
+ * Tells the job's failures, which are voted on, from the machine's trouble, which is retried.
+ *
+ * <p>The type of an exception cannot tell them apart: a full disk surfaces inside {@code emit}, and the job
+ * may wrap or swallow it. So the kernel notes trouble here before it throws it through the job's frames, and
+ * noted trouble ends the task, whatever the job made of it.
+ */
+final class Blame {
+    /** Often enough for slow jobs to show life, and seldom enough to cost fast ones nothing. */
+    private static final int STEPS_PER_REPORT = 64;
+    /** Causes can form a cycle. */
+    private static final int MAX_CAUSES = 16;
+
+    @FunctionalInterface
+    interface JobCode<T> {
+        T call() throws Exception;
+    }
+
+    @FunctionalInterface
+    interface JobStep {
+        void run() throws Exception;
+    }
+
+    /** Carries trouble through the job's frames. */
+    private static final class Interruption extends RuntimeException {
+        private static final long serialVersionUID = 1;
+
+        Interruption(Throwable trouble) {
+            super("the task cannot go on, through no fault of the job", trouble);
+        }
+    }
+
+    private final Runnable progress;
+    private Throwable trouble;
+    private int steps;
+
+    Blame(Runnable progress) {
+        this.progress = progress;
+    }
+
+    /** For kernel code that the job has called: throw what this returns. */
+    RuntimeException onMachine(Throwable thrown) {
+        if (trouble == null) {
+            trouble = thrown;
+        }
+        return new Interruption(trouble);
+    }
+
+    /** For what came out of the job's code: throw what this returns. Throws the real cause if that is not the job. */
+    JobFailure onJob(Throwable thrown, String place) throws IOException, JobFailure {
+        throwTrouble();
+        throwIfOutOfResources(thrown);
+        // Cancelling a task may interrupt the job's code; then this throws.
+        progress.run();
+        return new JobFailure(thrown, place);
+    }
+
+    /** Lack of memory says as much about the machine as about the job, however the job has wrapped it. */
+    static void throwIfOutOfResources(Throwable thrown) {
+        Throwable cause = thrown;
+        for (int depth = 0; cause != null && depth < MAX_CAUSES; depth++, cause = cause.getCause()) {
+            if (cause instanceof VirtualMachineError error && !(cause instanceof StackOverflowError)) {
+                throw error;
+            }
+        }
+    }
+
+    <T> T call(JobCode<T> code) throws IOException, JobFailure {
+        T result;
+        try {
+            result = code.call();
+        } catch (Throwable thrown) {
+            throw onJob(thrown, "");
+        }
+        throwTrouble();
+        return result;
+    }
+
+    void run(JobStep step) throws IOException, JobFailure {
+        call(() -> {
+            step.run();
+            return step;
+        });
+    }
+
+    /** Follows every call of the job's code that returns. */
+    void afterJobCode() throws IOException, JobFailure {
+        if (trouble != null) {
+            throwTrouble();
+        }
+        step();
+    }
+
+    void step() {
+        if (++steps % STEPS_PER_REPORT == 0) {
+            progress.run();
+        }
+    }
+
+    private void throwTrouble() throws IOException, JobFailure {
+        if (trouble instanceof StackOverflowError) {
+            // The kernel does not recurse deeply: the job had used up the stack before it called.
+            throw new JobFailure(trouble, "");
+        }
+        if (trouble != null) {
+            Blame.<IOException>rethrow(trouble);
+        }
+    }
+
+    /** Keeps the very object, even one of the checked exceptions that Scala throws undeclared. */
+    @SuppressWarnings("unchecked")
+    private static <T extends Throwable> void rethrow(Throwable thrown) throws T {
+        throw (T) thrown;
+    }
+}

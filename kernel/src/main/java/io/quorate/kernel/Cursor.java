@@ -1,0 +1,55 @@
+package io.quorate.kernel;
+
+import java.util.Arrays;
+
+/** A movable view of one record. The fields are read directly, since every record passes through several. */
+class Cursor {
+    byte[] array;
+    int start;
+    int keyOffset;
+    int keyLength;
+    int valueLength;
+    int partition;
+
+    final void moveTo(byte[] newArray, int newStart) {
+        // Storing a reference costs a write barrier.
+        if (array != newArray) {
+            array = newArray;
+        }
+        start = newStart;
+        keyLength = newArray[newStart];
+        valueLength = newArray[newStart + 1];
+        keyOffset = newStart + 2;
+        if ((keyLength | valueLength) < 0) {
+            readLongLengths();
+        }
+    }
+
+    private void readLongLengths() {
+        keyLength = Records.readVarint(array, start);
+        int position = start + Records.varintSize(keyLength);
+        valueLength = Records.readVarint(array, position);
+        keyOffset = position + Records.varintSize(valueLength);
+    }
+
+    final int valueOffset() {
+        return keyOffset + keyLength;
+    }
+
+    final int end() {
+        return keyOffset + keyLength + valueLength;
+    }
+
+    final boolean hasKey(byte[] other, int offset, int length) {
+        return Arrays.equals(array, keyOffset, keyOffset + keyLength, other, offset, offset + length);
+    }
+
+    /** The canonical order within a partition: by key, then by value, as unsigned bytes. */
+    final int compareWith(Cursor other) {
+        int byKey = Arrays.compareUnsigned(
+                array, keyOffset, valueOffset(), other.array, other.keyOffset, other.valueOffset());
+        return byKey != 0
+                ? byKey
+                : Arrays.compareUnsigned(array, valueOffset(), end(), other.array, other.valueOffset(), other.end());
+    }
+}

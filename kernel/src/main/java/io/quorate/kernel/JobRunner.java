@@ -1,0 +1,88 @@
+package io.quorate.kernel;
+
+import static java.util.Objects.requireNonNull;
+
+import io.quorate.api.Lifecycle;
+import io.quorate.api.Mapper;
+import io.quorate.api.Plan;
+import io.quorate.api.Reducer;
+import io.quorate.api.Round;
+import java.io.IOException;
+import java.util.List;
+import java.util.function.Supplier;
+
+/** Takes a mapper or a reducer through its life, and feeds it. */
+final class JobRunner {
+    @FunctionalInterface
+    private interface Feeder<T> {
+        void feed(T code) throws IOException, JobFailure;
+    }
+
+    private JobRunner() {}
+
+    static void map(Plan plan, Dataset dataset, List<Split> splits, TaskContext context)
+            throws IOException, JobFailure {
+        LineReader lines = new LineReader(
+                dataset, plan.longestLineBytes(), context.task.workspace().inputBuffer());
+        run(plan.mapper(), context, mapper -> {
+            for (Split split : splits) {
+                lines.open(split);
+                mapLines(mapper, lines, context);
+            }
+        });
+    }
+
+    static void reduce(Round round, Run input, TaskContext context) throws IOException, JobFailure {
+        run(round.reducer(), context, reducer -> reduceKeys(reducer, input, context));
+    }
+
+    private static void mapLines(Mapper mapper, LineReader lines, TaskContext context) throws IOException, JobFailure {
+        Blame blame = context.task.blame();
+        while (lines.next()) {
+            try {
+                if (lines.isTooLong()) {
+                    mapper.skipLongLine(context);
+                } else {
+                    mapper.map(lines.line(), context);
+                }
+            } catch (Throwable thrown) {
+                throw blame.onJob(thrown, lines.describePlace());
+            }
+            blame.afterJobCode();
+        }
+    }
+
+    private static void reduceKeys(Reducer reducer, Run input, TaskContext context) throws IOException, JobFailure {
+        Blame blame = context.task.blame();
+        KeyGroups groups = new KeyGroups(input, blame);
+        for (Cursor first = input.next(); first != null; first = groups.close()) {
+            groups.open(first);
+            try {
+                reducer.reduce(groups.key(), groups, context);
+            } catch (Throwable thrown) {
+                throw blame.onJob(thrown, "");
+            }
+            blame.afterJobCode();
+        }
+    }
+
+    private static <T extends Lifecycle> void run(Supplier<? extends T> supplier, TaskContext context, Feeder<T> feeder)
+            throws IOException, JobFailure {
+        Blame blame = context.task.blame();
+        T code = blame.call(() -> requireNonNull(supplier.get(), "the plan supplied no mapper or reducer"));
+        try {
+            blame.run(() -> code.start(context));
+            feeder.feed(code);
+            blame.run(() -> code.finish(context));
+        } catch (Throwable first) {
+            try {
+                code.close();
+            } catch (Throwable second) {
+                // As text, since the engine may serialise the first without the job's classes.
+                first.addSuppressed(new IllegalStateException("closing failed too: " + second));
+            }
+            throw first;
+        }
+        blame.run(code::close);
+    }
+}

@@ -1,0 +1,113 @@
+package io.quorate.kernel;
+
+import io.quorate.api.Bytes;
+import io.quorate.api.Plan;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Random;
+import java.util.TreeMap;
+
+/**
+ * Keys that the mapper emits for windows spread over the whole dataset, each as often as its bytes deserve.
+ * Nothing in it depends on the machine or on the split size, so every map of a job finds the same ranges.
+ */
+final class KeySample extends TaskContext {
+    private static final int WINDOW_BYTES = 8 * 1024;
+    /** If the input is sorted already, a window's keys fall in one range; so it takes many for each. */
+    private static final int WINDOWS_PER_PARTITION = 32;
+
+    private static final int MIN_WINDOWS = 512;
+    /** Each costs a chunk of 64 KiB, so a process reads about a gibibyte at most. */
+    private static final int MAX_WINDOWS = 16_384;
+
+    private static final int MAX_KEYS = 1 << 17;
+    private static final int MAX_HELD_BYTES = 16 << 20;
+    /** Keys that are alike for longer than this share a partition. */
+    private static final int MAX_KEY_BYTES = 4096;
+
+    private List<byte[]> keys = new ArrayList<>();
+    private long heldBytes;
+    private long bytesPerKey = 1;
+    private long bytesToNextKey;
+
+    private KeySample(Task task) {
+        super(task);
+    }
+
+    /** Sorted. */
+    static List<byte[]> take(Task task, Plan plan, Dataset dataset, int partitions) throws IOException, JobFailure {
+        KeySample sample = new KeySample(task);
+        JobRunner.map(plan, dataset, windows(dataset, partitions), sample);
+        sample.keys.sort(Arrays::compareUnsigned);
+        return sample.keys;
+    }
+
+    /** One window in each equal stretch of the joined files, or all of a small dataset. */
+    private static List<Split> windows(Dataset dataset, int partitions) {
+        // Of files that start at the same place only the last has bytes, and it is the one that stays.
+        NavigableMap<Long, Integer> fileStarts = new TreeMap<>();
+        long totalBytes = 0;
+        for (int file = 0; file < dataset.files(); file++) {
+            fileStarts.put(totalBytes, file);
+            totalBytes += dataset.lengthBytes(file);
+        }
+        long count = Math.max(MIN_WINDOWS, Math.min(MAX_WINDOWS, (long) WINDOWS_PER_PARTITION * partitions));
+        long stretch = Math.max(WINDOW_BYTES, totalBytes / count);
+        // At even distances, all windows might hit the same spot of equal files. Random's sequence is specified.
+        Random random = new Random(0);
+        List<Split> windows = new ArrayList<>();
+        for (long base = 0; base < totalBytes; base += stretch) {
+            long start = (long) (random.nextDouble() * stretch);
+            long end = start + WINDOW_BYTES;
+            // A window wraps around its stretch, so that the bytes at the edges are as likely as any.
+            addWindow(base, Math.min(totalBytes, base + end - stretch), fileStarts, dataset, windows);
+            addWindow(base + start, Math.min(totalBytes, base + Math.min(end, stretch)), fileStarts, dataset, windows);
+        }
+        return windows;
+    }
+
+    private static void addWindow(
+            long start, long end, NavigableMap<Long, Integer> fileStarts, Dataset dataset, List<Split> windows) {
+        for (long position = start; position < end; ) {
+            Map.Entry<Long, Integer> file = fileStarts.floorEntry(position);
+            long offset = position - file.getKey();
+            long length = Math.min(end - position, dataset.lengthBytes(file.getValue()) - offset);
+            windows.add(new Split(file.getValue(), offset, length));
+            position += length;
+        }
+    }
+
+    @Override
+    public void emit(Bytes key, Bytes value) {
+        checkSize(key, value);
+        bytesToNextKey -= Records.size(key, value);
+        byte[] copy = null;
+        while (bytesToNextKey < 0) {
+            if (copy == null) {
+                copy = Arrays.copyOfRange(
+                        key.array(), key.offset(), key.offset() + Math.min(key.length(), MAX_KEY_BYTES));
+            }
+            keys.add(copy);
+            heldBytes += copy.length;
+            if (keys.size() == MAX_KEYS || heldBytes > MAX_HELD_BYTES) {
+                halve();
+            }
+            bytesToNextKey += bytesPerKey;
+        }
+    }
+
+    private void halve() {
+        List<byte[]> kept = new ArrayList<>();
+        heldBytes = 0;
+        for (int index = 1; index < keys.size(); index += 2) {
+            kept.add(keys.get(index));
+            heldBytes += keys.get(index).length;
+        }
+        keys = kept;
+        bytesPerKey *= 2;
+    }
+}

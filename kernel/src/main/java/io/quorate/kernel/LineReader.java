@@ -1,0 +1,158 @@
+package io.quorate.kernel;
+
+import io.quorate.api.Bytes;
+import java.io.IOException;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
+
+/** Reads the lines that start within a split, holding no more than the longest one that the job allows. */
+final class LineReader {
+    /** The unit in which the engine checks input: reading less would save it nothing. */
+    private static final int CHUNK_BYTES = 64 * 1024;
+    /** Small enough to still be in the cache when its lines are mapped. */
+    private static final int READ_BYTES = 4 * CHUNK_BYTES;
+
+    static final int BUFFER_BYTES = READ_BYTES + CHUNK_BYTES;
+
+    private static final VarHandle WORDS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+    private static final long ONES = 0x0101010101010101L;
+
+    private final Dataset dataset;
+    private final int longestLineBytes;
+    private final Bytes line = new Bytes();
+    private byte[] buffer;
+    private int position;
+    private int limit;
+    private int file = -1;
+    private long fileLength;
+    /** Where in the file the byte at {@code limit} is. */
+    private long readEnd;
+
+    private long splitEnd;
+    private long lineStart;
+    private boolean tooLong;
+
+    LineReader(Dataset dataset, int longestLineBytes, byte[] buffer) {
+        this.dataset = dataset;
+        this.longestLineBytes = longestLineBytes;
+        this.buffer = buffer;
+    }
+
+    void open(Split split) throws IOException {
+        // A line starts at the split's first byte only if the byte before is LF.
+        long first = Math.max(0, split.offsetBytes() - 1);
+        boolean buffered = split.file() == file && first >= readEnd - limit && first < readEnd;
+        file = split.file();
+        fileLength = dataset.lengthBytes(file);
+        splitEnd = Math.min(fileLength, split.offsetBytes() + split.lengthBytes());
+        if (split.offsetBytes() >= splitEnd) {
+            startAt(splitEnd);
+            return;
+        }
+        if (!buffered) {
+            startAt(first - first % CHUNK_BYTES);
+            read();
+        }
+        position = (int) (limit - (readEnd - first));
+        if (split.offsetBytes() > 0) {
+            skipRestOfLine();
+        }
+    }
+
+    boolean next() throws IOException {
+        lineStart = readEnd - (limit - position);
+        if (lineStart >= splitEnd) {
+            return false;
+        }
+        int end = findLineFeed(position);
+        while (end == limit && readEnd < fileLength) {
+            int searched = limit - position;
+            if (searched > longestLineBytes) {
+                tooLong = true;
+                skipRestOfLine();
+                return true;
+            }
+            read();
+            end = findLineFeed(searched);
+        }
+        tooLong = end - position > longestLineBytes;
+        line.view(buffer, position, end - position);
+        position = Math.min(end + 1, limit);
+        return true;
+    }
+
+    boolean isTooLong() {
+        return tooLong;
+    }
+
+    /** Only if it is not too long. */
+    Bytes line() {
+        return line;
+    }
+
+    String describePlace() {
+        return " on the line at byte " + lineStart + " of file " + file;
+    }
+
+    private void startAt(long offset) {
+        position = 0;
+        limit = 0;
+        readEnd = offset;
+    }
+
+    /** Gives up at the end of the split, after which no line is ours. */
+    private void skipRestOfLine() throws IOException {
+        int end = findLineFeed(position);
+        while (end == limit && readEnd < splitEnd) {
+            position = limit;
+            read();
+            end = findLineFeed(0);
+        }
+        position = Math.min(end + 1, limit);
+    }
+
+    /** Moves the unread bytes to the front, and appends whole chunks. */
+    private void read() throws IOException {
+        long chunksLeft = Math.max(1, (splitEnd - readEnd + CHUNK_BYTES - 1) / CHUNK_BYTES);
+        int length = (int) Math.min(Math.min(READ_BYTES, chunksLeft * CHUNK_BYTES), fileLength - readEnd);
+        int unread = limit - position;
+        byte[] target = buffer;
+        if (unread + length > buffer.length) {
+            target = new byte[(int) Math.min(2L * buffer.length, (long) longestLineBytes + READ_BYTES)];
+        }
+        if (position > 0 || target != buffer) {
+            System.arraycopy(buffer, position, target, 0, unread);
+        }
+        buffer = target;
+        dataset.read(file, readEnd, buffer, unread, length);
+        readEnd += length;
+        position = 0;
+        limit = unread + length;
+    }
+
+    /** Returns {@code limit} if there is none. Tests sixteen bytes at a time. */
+    private int findLineFeed(int from) {
+        byte[] bytes = buffer;
+        int index = from;
+        for (; index <= limit - 2 * Long.BYTES; index += 2 * Long.BYTES) {
+            long first = markLineFeeds((long) WORDS.get(bytes, index));
+            long second = markLineFeeds((long) WORDS.get(bytes, index + Long.BYTES));
+            if ((first | second) != 0) {
+                int firstBits = Long.numberOfTrailingZeros(first);
+                int secondBits = Long.numberOfTrailingZeros(second) & -(firstBits / Long.SIZE);
+                return index + ((firstBits + secondBits) >>> 3);
+            }
+        }
+        while (index < limit && bytes[index] != '\n') {
+            index++;
+        }
+        return index;
+    }
+
+    /** Sets the high bit of the lowest byte that is LF. Higher bytes may be marked falsely. */
+    private static long markLineFeeds(long word) {
+        long zeroIfLineFeed = word ^ ('\n' * ONES);
+        return (zeroIfLineFeed - ONES) & ~zeroIfLineFeed & (ONES << 7);
+    }
+}

@@ -1,0 +1,96 @@
+package io.quorate.kernel;
+
+import io.quorate.api.Bytes;
+import io.quorate.api.Format;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
+import java.security.MessageDigest;
+import java.util.Collections;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.SortedMap;
+
+/** The context of a task of the last round: formats pairs into the part, and hashes it on the way. */
+final class PartWriter extends TaskContext {
+    private static final int BUFFER_BYTES = 64 * 1024;
+
+    private final Format format;
+    private final OutputStream part;
+    private final Buffer buffer = new Buffer();
+    private final MessageDigest hash = CanonicalDigests.sha256();
+    private long lengthBytes;
+
+    PartWriter(Task task, Format format, OutputStream part) {
+        super(task);
+        this.format = format;
+        this.part = part;
+    }
+
+    @Override
+    public void emit(Bytes key, Bytes value) {
+        try {
+            format.write(key, value, buffer);
+        } catch (IOException e) {
+            // The format's own, since the buffer throws no IOException.
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    TaskOutcome finish(SortedMap<Integer, Digest> consumed) throws IOException {
+        buffer.drain();
+        Digest sha256 = Digest.of(hash.digest(), 0);
+        SortedMap<String, Long> counters = counters();
+        return new TaskOutcome(
+                CanonicalDigests.ofPart(lengthBytes, sha256, counters),
+                lengthBytes,
+                counters,
+                Collections.emptySortedMap(),
+                consumed,
+                Optional.of(sha256));
+    }
+
+    private final class Buffer extends OutputStream {
+        private final byte[] bytes = new byte[BUFFER_BYTES];
+        private int length;
+
+        @Override
+        public void write(int value) {
+            if (length == bytes.length) {
+                makeRoom();
+            }
+            bytes[length++] = (byte) value;
+        }
+
+        @Override
+        public void write(byte[] source, int offset, int count) {
+            Objects.checkFromIndexSize(offset, count, source.length);
+            for (int done = 0; done < count; ) {
+                if (length == bytes.length) {
+                    makeRoom();
+                }
+                int step = Math.min(count - done, bytes.length - length);
+                System.arraycopy(source, offset + done, bytes, length, step);
+                length += step;
+                done += step;
+            }
+        }
+
+        private void makeRoom() {
+            try {
+                drain();
+                task.resources().progress().run();
+            } catch (Throwable thrown) {
+                throw task.blame().onMachine(thrown);
+            }
+        }
+
+        void drain() throws IOException {
+            task.tampering().offerBytes(Tamper.Point.REDUCE_OUTPUT, bytes, length);
+            hash.update(bytes, 0, length);
+            part.write(bytes, 0, length);
+            lengthBytes += length;
+            length = 0;
+        }
+    }
+}

@@ -1,0 +1,75 @@
+package io.quorate.kernel;
+
+import io.quorate.api.Bytes;
+import java.util.Arrays;
+
+/** Gathers whole records, and makes a piece of them. Reused for piece after piece. */
+final class PieceBuilder {
+    /** Small enough to stay in the cache from the checksum to the hash, and for a merge to hold one of many runs. */
+    private static final int FULL_BYTES = 64 * 1024;
+
+    private final boolean compress;
+    private byte[] records = new byte[1024];
+    private byte[] compressed = {};
+    private int length;
+
+    PieceBuilder(boolean compress) {
+        this.compress = compress;
+    }
+
+    byte[] records() {
+        return records;
+    }
+
+    int length() {
+        return length;
+    }
+
+    boolean isFull() {
+        return length >= FULL_BYTES;
+    }
+
+    void add(Cursor record) {
+        int size = record.end() - record.start;
+        reserve(size);
+        System.arraycopy(record.array, record.start, records, length, size);
+        length += size;
+    }
+
+    void add(Bytes key, Bytes value) {
+        reserve(Records.size(key, value));
+        length = Records.write(key, value, records, length);
+    }
+
+    void truncate(int newLength) {
+        length = newLength;
+    }
+
+    int checksum() {
+        return Trailer.checksumOfRecords(records, 0, length);
+    }
+
+    /** Empties the builder. The piece is valid until a record is added. */
+    Piece build(int task, int partition, int index, int checksum, Digest segmentDigest) {
+        int recordsLength = length;
+        length = 0;
+        int compressedLength = compress ? compress(recordsLength) : recordsLength;
+        boolean shorter = compressedLength < recordsLength;
+        return new Trailer(index, recordsLength, checksum, shorter, segmentDigest)
+                .appendTo(shorter ? compressed : records, shorter ? compressedLength : recordsLength, task, partition);
+    }
+
+    private int compress(int recordsLength) {
+        if (compressed.length < Compression.maxLength(recordsLength) + Trailer.MAX_BYTES) {
+            compressed = new byte[Compression.maxLength(records.length) + Trailer.MAX_BYTES];
+        }
+        return Compression.compress(records, recordsLength, compressed);
+    }
+
+    private void reserve(int bytes) {
+        int needed = length + bytes + Trailer.MAX_BYTES;
+        if (needed > records.length) {
+            records = Arrays.copyOf(records, needed + Math.min(needed, FULL_BYTES));
+        }
+    }
+}

@@ -1,0 +1,152 @@
+package io.quorate.kernel;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+
+/**
+ * Gathers one partition's segments into a single run. Every piece is checked before the run exists, so the
+ * job's code never sees a damaged one, and cannot turn it into a failure of its own.
+ */
+final class SegmentReader {
+    /** A HeldRun and its place in a Merger. With tiny segments this outweighs the records. */
+    private static final int OVERHEAD_BYTES_PER_PIECE = 160;
+
+    private final Task task;
+    private final int partition;
+    private final long limitBytes;
+    private final Pages pages;
+    private final Spills spills;
+    private final List<Run> held = new ArrayList<>();
+    private final SortedMap<Integer, Integer> nextPieceOfUnfinished = new TreeMap<>();
+    private final SortedMap<Integer, Digest> consumed = new TreeMap<>();
+    private HeldRun latest;
+    private int heldPieces;
+
+    SegmentReader(Task task, int partition, long memoryBytes) {
+        this.task = task;
+        this.partition = partition;
+        this.limitBytes = memoryBytes - task.mergeBytes();
+        this.pages = new Pages(task.workspace());
+        this.spills = new Spills(task, 1, task.mergeBytes());
+        task.onClose(pages::clear);
+    }
+
+    static boolean isIntact(Piece piece) {
+        try {
+            Trailer trailer = Trailer.of(piece);
+            trailer.unpack(piece, new byte[trailer.recordsLength()], 0);
+            return true;
+        } catch (Trailer.Damage e) {
+            return false;
+        }
+    }
+
+    Run readAll(PieceSource source) throws IOException {
+        for (Piece piece = source.next(); piece != null; piece = source.next()) {
+            try {
+                hold(piece);
+            } catch (Trailer.Damage e) {
+                throw new DamagedSegmentException(piece.task(), e.getMessage());
+            }
+            if (heldBytes() >= limitBytes) {
+                spill();
+            }
+            task.resources().progress().run();
+        }
+        if (!nextPieceOfUnfinished.isEmpty()) {
+            throw new DamagedSegmentException(nextPieceOfUnfinished.firstKey(), "its last piece is missing");
+        }
+        return spills.mergeWith(held);
+    }
+
+    long heldBytes() {
+        return pages.usedBytes() + (long) heldPieces * OVERHEAD_BYTES_PER_PIECE;
+    }
+
+    SortedMap<Integer, Digest> consumed() {
+        return Collections.unmodifiableSortedMap(consumed);
+    }
+
+    private void hold(Piece piece) throws Trailer.Damage {
+        Trailer trailer = Trailer.of(piece);
+        checkPlace(piece, trailer);
+        long address = pages.allocate(trailer.recordsLength());
+        trailer.unpack(piece, pages.pageOf(address), Pages.offsetOf(address));
+        // A piece is sorted in itself, so joining it to the one before only makes the merge narrower.
+        if (latest == null || latest.upstreamTask != piece.task()) {
+            latest = new HeldRun(piece.task());
+            held.add(latest);
+        }
+        latest.add(address, trailer.recordsLength());
+        heldPieces++;
+    }
+
+    private void checkPlace(Piece piece, Trailer trailer) throws Trailer.Damage {
+        if (piece.partition() != partition) {
+            throw new Trailer.Damage("it is for partition " + piece.partition() + ", not " + partition);
+        }
+        if (consumed.containsKey(piece.task())
+                || trailer.index() != nextPieceOfUnfinished.getOrDefault(piece.task(), 0)) {
+            throw new Trailer.Damage("piece " + trailer.index() + " came twice or out of turn");
+        }
+        if (trailer.segmentDigest() == null) {
+            nextPieceOfUnfinished.put(piece.task(), trailer.index() + 1);
+        } else {
+            nextPieceOfUnfinished.remove(piece.task());
+            consumed.put(piece.task(), trailer.segmentDigest());
+        }
+    }
+
+    private void spill() throws IOException {
+        spills.add(Merger.of(held, 1));
+        held.clear();
+        pages.clear();
+        latest = null;
+        heldPieces = 0;
+    }
+
+    /** Consecutive pieces of one segment, in memory. */
+    private final class HeldRun extends Cursor implements Run {
+        private final int upstreamTask;
+        /** The address and the length of each piece. */
+        private long[] extents = new long[2];
+
+        private int extentsLength;
+        private int extentsRead;
+        private int position;
+        private int limit;
+
+        HeldRun(int upstreamTask) {
+            this.upstreamTask = upstreamTask;
+        }
+
+        void add(long address, int length) {
+            if (extentsLength == extents.length) {
+                extents = Arrays.copyOf(extents, 2 * extentsLength);
+            }
+            extents[extentsLength++] = address;
+            extents[extentsLength++] = length;
+        }
+
+        @Override
+        public Cursor next() {
+            if (position == limit) {
+                if (extentsRead == extentsLength) {
+                    return null;
+                }
+                long address = extents[extentsRead++];
+                array = pages.pageOf(address);
+                position = Pages.offsetOf(address);
+                limit = position + (int) extents[extentsRead++];
+            }
+            moveTo(array, position);
+            position = end();
+            return this;
+        }
+    }
+}

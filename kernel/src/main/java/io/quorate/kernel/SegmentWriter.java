@@ -1,0 +1,132 @@
+package io.quorate.kernel;
+
+import io.quorate.api.BytesBuilder;
+import io.quorate.api.Combiner;
+import java.io.IOException;
+import java.security.MessageDigest;
+import java.util.Collections;
+import java.util.Optional;
+import java.util.SortedMap;
+import java.util.TreeMap;
+
+/**
+ * Turns all of a task's records, in canonical order, into pieces and digests. The combiner runs here and
+ * nowhere else: only here are a key's values the same wherever the spills fell.
+ */
+final class SegmentWriter implements TaskOutput {
+    /** Who made the records, and from what. */
+    record Origin(
+            int task, Tamper.Point point, SortedMap<String, Long> counters, SortedMap<Integer, Digest> consumed) {}
+
+    private final Task task;
+    private final Origin origin;
+    private final Run run;
+    /** Null if the round has none. */
+    private final Combiner combiner;
+
+    private final KeyGroups groups;
+    private final PieceBuilder builder;
+    private final Cursor added = new Cursor();
+    private final BytesBuilder combined = new BytesBuilder();
+    private final MessageDigest segmentHash = CanonicalDigests.sha256();
+    private final SortedMap<Integer, Digest> segments = new TreeMap<>();
+    private Cursor record;
+    private int pieceIndex;
+    private long outputBytes;
+    private boolean failed;
+
+    SegmentWriter(Task task, Origin origin, Run run, Combiner combiner) throws IOException {
+        this.task = task;
+        this.origin = origin;
+        this.run = run;
+        this.combiner = combiner;
+        groups = new KeyGroups(run, task.blame());
+        builder = new PieceBuilder(task.resources().compress());
+        record = run.next();
+    }
+
+    @Override
+    public Piece next() throws IOException, JobFailure {
+        if (failed || (record != null && task.isClosed())) {
+            throw new IllegalStateException("the task has failed or was closed");
+        }
+        if (record == null) {
+            return null;
+        }
+        failed = true;
+        int partition = record.partition;
+        fill(partition);
+        Piece piece = seal(partition, record == null || record.partition != partition);
+        task.resources().progress().run();
+        failed = false;
+        return piece;
+    }
+
+    private void fill(int partition) throws IOException, JobFailure {
+        Cursor current = record;
+        do {
+            int start = builder.length();
+            builder.add(current);
+            current = run.next();
+            if (combiner != null && current != null && current.partition == partition) {
+                added.moveTo(builder.records(), start);
+                if (current.hasKey(added.array, added.keyOffset, added.keyLength)) {
+                    current = combineWithAdded(current);
+                }
+            }
+        } while (current != null && current.partition == partition && !builder.isFull());
+        record = current;
+    }
+
+    /** Replaces the record just added with one for its whole key. Returns the record after them. */
+    private Cursor combineWithAdded(Cursor second) throws IOException, JobFailure {
+        groups.openAfter(added, second);
+        builder.truncate(added.start);
+        try {
+            combiner.combine(groups.key(), groups, combined.clear());
+            TaskContext.checkSize(groups.key(), combined);
+        } catch (Throwable thrown) {
+            throw task.blame().onJob(thrown, "");
+        }
+        task.blame().afterJobCode();
+        builder.add(groups.key(), combined);
+        return groups.close();
+    }
+
+    private Piece seal(int partition, boolean last) {
+        task.tampering().offerRecords(origin.point(), builder.records(), builder.length());
+        // In this order no flip goes unseen: one before the checksum changes the hash and loses the vote, and
+        // one after it fails the reducer's check. Hashing first would leave a gap between the two.
+        int checksum = builder.checksum();
+        segmentHash.update(builder.records(), 0, builder.length());
+        outputBytes += builder.length();
+        Digest digest = null;
+        if (last) {
+            digest = Digest.of(segmentHash.digest(), 0);
+            segments.put(partition, digest);
+        }
+        Piece piece = builder.build(origin.task(), partition, pieceIndex, checksum, digest);
+        pieceIndex = last ? 0 : pieceIndex + 1;
+        task.tampering().offerBytes(Tamper.Point.SEGMENT, piece.bytes(), piece.length());
+        return piece;
+    }
+
+    @Override
+    public TaskOutcome outcome() {
+        if (failed || record != null) {
+            throw new IllegalStateException("the task has not made all of its pieces");
+        }
+        return new TaskOutcome(
+                CanonicalDigests.ofSegments(segments, origin.counters()),
+                outputBytes,
+                origin.counters(),
+                Collections.unmodifiableSortedMap(segments),
+                origin.consumed(),
+                Optional.empty());
+    }
+
+    @Override
+    public void close() {
+        task.close();
+    }
+}

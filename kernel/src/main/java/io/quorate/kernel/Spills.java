@@ -1,0 +1,56 @@
+package io.quorate.kernel;
+
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+
+/** The runs of one sort that did not fit in memory. Merging them takes bounded memory and file handles. */
+final class Spills {
+    /** With two sorts in a task and 16 tasks on a machine, well below the common limit of 4,096 open files. */
+    private static final int MAX_OPEN_FILES = 64;
+
+    private final Task task;
+    private final int partitions;
+    private final long mergeBytes;
+    private final Deque<Spill> spills = new ArrayDeque<>();
+    private long largestReadingBytes = 1;
+
+    /** A merge takes {@code mergeBytes} at most, unless two runs need more. */
+    Spills(Task task, int partitions, long mergeBytes) {
+        this.task = task;
+        this.partitions = partitions;
+        this.mergeBytes = mergeBytes;
+    }
+
+    void add(Run run) throws IOException {
+        Spill spill = task.newSpill();
+        spill.write(run, task);
+        spills.addLast(spill);
+        largestReadingBytes = Math.max(largestReadingBytes, spill.readingBytes());
+    }
+
+    /** Everything that was spilled and everything that is still in memory, as one run. */
+    Run mergeWith(List<Run> inMemory) throws IOException {
+        while (spills.size() > width()) {
+            // No more than it takes, since whatever is merged now is written and read once more.
+            add(Merger.of(take(Math.min(width(), spills.size() - width() + 1)), partitions));
+        }
+        List<Run> runs = take(spills.size());
+        runs.addAll(inMemory);
+        return Merger.of(runs, partitions);
+    }
+
+    private int width() {
+        return (int) Math.max(2, Math.min(MAX_OPEN_FILES, mergeBytes / largestReadingBytes));
+    }
+
+    private List<Run> take(int count) {
+        List<Run> runs = new ArrayList<>();
+        while (runs.size() < count) {
+            runs.add(spills.removeFirst());
+        }
+        return runs;
+    }
+}

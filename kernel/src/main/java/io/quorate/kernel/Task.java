@@ -1,0 +1,87 @@
+package io.quorate.kernel;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+
+/** What one attempt holds, from its start until it is closed. */
+final class Task implements AutoCloseable {
+    private static final System.Logger LOG = System.getLogger(Task.class.getName());
+
+    private final Resources resources;
+    private final Map<String, Path> files;
+    private final Blame blame;
+    private final Tampering tampering;
+    private final List<Spill> spills = new ArrayList<>();
+    private final List<Runnable> releases = new ArrayList<>();
+    private Workspace workspace = Workspace.borrow();
+
+    Task(Resources resources, Map<String, Path> files) {
+        this.resources = resources;
+        this.files = files;
+        this.blame = new Blame(resources.progress());
+        this.tampering = new Tampering(resources.tamper());
+    }
+
+    Resources resources() {
+        return resources;
+    }
+
+    Map<String, Path> files() {
+        return files;
+    }
+
+    Blame blame() {
+        return blame;
+    }
+
+    Tampering tampering() {
+        return tampering;
+    }
+
+    Workspace workspace() {
+        return workspace;
+    }
+
+    boolean isClosed() {
+        return workspace == null;
+    }
+
+    /** The share of memory for reading spills; each of a task's two sorts may take it. */
+    long mergeBytes() {
+        return resources.memoryBytes() / 8;
+    }
+
+    Spill newSpill() throws IOException {
+        resources.tamper().beforeSpill();
+        Spill spill = new Spill(Files.createTempFile(resources.scratch(), "spill-", ""));
+        spills.add(spill);
+        return spill;
+    }
+
+    void onClose(Runnable release) {
+        releases.add(release);
+    }
+
+    @Override
+    public void close() {
+        if (isClosed()) {
+            return;
+        }
+        Workspace borrowed = workspace;
+        workspace = null;
+        releases.forEach(Runnable::run);
+        borrowed.giveBack(resources.memoryBytes());
+        for (Spill spill : spills) {
+            try {
+                spill.delete();
+            } catch (IOException e) {
+                // A file left in scratch costs space, which is no reason to throw a finished task away.
+                LOG.log(System.Logger.Level.WARNING, "cannot delete a spill", e);
+            }
+        }
+    }
+}

@@ -1,0 +1,110 @@
+package io.quorate.kernel;
+
+import io.quorate.api.Bytes;
+import io.quorate.api.Context;
+import io.quorate.api.Counter;
+import java.io.FilterInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Collections;
+import java.util.SortedMap;
+import java.util.TreeMap;
+
+/** A context but for {@code emit}: counters and shipped files. */
+abstract class TaskContext implements Context {
+    private static final class Total implements Counter {
+        private long value;
+
+        @Override
+        public void add(long amount) {
+            value += amount;
+        }
+    }
+
+    final Task task;
+    private final SortedMap<String, Total> totals = new TreeMap<>();
+
+    TaskContext(Task task) {
+        this.task = task;
+    }
+
+    static void checkSize(Bytes key, Bytes value) {
+        if ((long) key.length() + value.length() > MAX_PAIR_BYTES) {
+            throw new IllegalArgumentException("a key and its value may hold " + MAX_PAIR_BYTES + " bytes together");
+        }
+    }
+
+    @Override
+    public final Counter counter(String name) {
+        Total total = totals.get(name);
+        if (total == null) {
+            if (totals.size() == Counter.MAX_PER_TASK || name.length() > Counter.MAX_NAME_CHARACTERS) {
+                throw new IllegalArgumentException("a task may have " + Counter.MAX_PER_TASK
+                        + " counters, with names of up to " + Counter.MAX_NAME_CHARACTERS + " characters");
+            }
+            total = new Total();
+            totals.put(name, total);
+        }
+        return total;
+    }
+
+    final SortedMap<String, Long> counters() {
+        SortedMap<String, Long> values = new TreeMap<>();
+        totals.forEach((name, total) -> values.put(name, total.value));
+        return Collections.unmodifiableSortedMap(values);
+    }
+
+    @Override
+    public final Path pathOfFile(String name) {
+        Path path = task.files().get(name);
+        if (path == null) {
+            throw new IllegalArgumentException("the job has no file named " + name + ": submit it with --file");
+        }
+        return path;
+    }
+
+    @Override
+    public final InputStream openFile(String name) {
+        Path path = pathOfFile(name);
+        try {
+            return new ShippedFileStream(Files.newInputStream(path));
+        } catch (IOException e) {
+            throw task.blame().onMachine(e);
+        }
+    }
+
+    private final class ShippedFileStream extends FilterInputStream {
+        private boolean closed;
+
+        ShippedFileStream(InputStream file) {
+            super(file);
+        }
+
+        @Override
+        public int read() throws IOException {
+            byte[] one = new byte[1];
+            return read(one, 0, 1) < 0 ? -1 : one[0] & 0xFF;
+        }
+
+        @Override
+        public int read(byte[] target, int offset, int length) throws IOException {
+            try {
+                return in.read(target, offset, length);
+            } catch (IOException e) {
+                if (closed) {
+                    // The job's own mistake, which no other machine would mend.
+                    throw e;
+                }
+                throw task.blame().onMachine(e);
+            }
+        }
+
+        @Override
+        public void close() throws IOException {
+            closed = true;
+            in.close();
+        }
+    }
+}

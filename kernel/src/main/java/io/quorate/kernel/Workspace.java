@@ -1,0 +1,65 @@
+package io.quorate.kernel;
+
+import java.lang.ref.SoftReference;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.concurrent.ConcurrentLinkedDeque;
+
+/**
+ * The large arrays of one task, kept for the next so that a steady stream of tasks makes no garbage.
+ * There are never more workspaces than tasks that ran at once, and the collector may take idle ones.
+ */
+final class Workspace {
+    private static final Deque<SoftReference<Workspace>> IDLE = new ConcurrentLinkedDeque<>();
+
+    private final Deque<byte[]> pages = new ArrayDeque<>();
+    private byte[] input;
+
+    long[] entries = {};
+    long[] spareEntries = {};
+    int[] partitions = {};
+
+    private Workspace() {}
+
+    static Workspace borrow() {
+        for (SoftReference<Workspace> idle = IDLE.poll(); idle != null; idle = IDLE.poll()) {
+            Workspace workspace = idle.get();
+            if (workspace != null) {
+                return workspace;
+            }
+        }
+        return new Workspace();
+    }
+
+    /** Keeps no more than the task was allowed, or jobs of different shapes would add up. */
+    void giveBack(long memoryBytes) {
+        if (indexBytes() > memoryBytes) {
+            entries = new long[0];
+            spareEntries = new long[0];
+            partitions = new int[0];
+        }
+        while (!pages.isEmpty() && indexBytes() + (pages.size() - 1L) * Pages.PAGE_BYTES > memoryBytes) {
+            pages.removeLast();
+        }
+        IDLE.push(new SoftReference<>(this));
+    }
+
+    byte[] takePage() {
+        return pages.isEmpty() ? new byte[Pages.PAGE_BYTES] : pages.pop();
+    }
+
+    void returnPage(byte[] page) {
+        pages.push(page);
+    }
+
+    byte[] inputBuffer() {
+        if (input == null) {
+            input = new byte[LineReader.BUFFER_BYTES];
+        }
+        return input;
+    }
+
+    private long indexBytes() {
+        return (long) entries.length * SortBuffer.INDEX_BYTES_PER_RECORD;
+    }
+}
