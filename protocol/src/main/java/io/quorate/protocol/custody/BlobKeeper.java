@@ -1,0 +1,141 @@
+package io.quorate.protocol.custody;
+
+import com.google.protobuf.ByteString;
+import io.quorate.protocol.model.Digests;
+import io.quorate.protocol.wire.Fetch;
+import io.quorate.protocol.wire.StoreCommand;
+import io.quorate.protocol.wire.StoredItem;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalLong;
+
+/** Knows which blobs are verified on this site's disk, and fetches from peers those that are needed and are not. */
+final class BlobKeeper {
+    private final Surroundings site;
+    private final Fetcher fetcher;
+    private final Map<ByteString, Blob> blobs = new HashMap<>();
+
+    BlobKeeper(Surroundings site, Fetcher fetcher) {
+        this.site = site;
+        this.fetcher = fetcher;
+    }
+
+    /** A missing blob is sought for as long as someone keeps asking for it. */
+    boolean require(List<ByteString> digests) {
+        boolean all = true;
+        for (ByteString digest : digests) {
+            all &= digest.size() == Digests.BYTES && blobOf(digest).require();
+        }
+        return all;
+    }
+
+    void whenPresent(ByteString digest, Runnable then) {
+        Blob blob = blobOf(digest);
+        if (blob.require()) {
+            then.run();
+        } else {
+            blob.waiting.add(then);
+        }
+    }
+
+    void stored(ByteString digest) {
+        blobOf(digest).found();
+    }
+
+    /** Something that needed the blob has failed. */
+    void suspect(ByteString digest) {
+        blobOf(digest).check();
+    }
+
+    private Blob blobOf(ByteString digest) {
+        return blobs.computeIfAbsent(digest, Blob::new);
+    }
+
+    private final class Blob {
+        private final ByteString digest;
+        private final List<Runnable> waiting = new ArrayList<>();
+        private final Agenda.Timer seeking = site.agenda().timer(this::fetch);
+        private final Backoff retries = site.retries();
+        private Optional<Fetcher.Errand> errand = Optional.empty();
+        private boolean present;
+        private boolean checking;
+        private long timesFound;
+        private long foundMillis;
+        private long requiredMillis;
+        private int round;
+
+        Blob(ByteString digest) {
+            this.digest = digest;
+        }
+
+        boolean require() {
+            requiredMillis = site.nowMillis();
+            // A blob can rot or be deleted, and the engine cannot say so, so one that is in use is read now and then.
+            if (present ? requiredMillis - foundMillis >= site.allowances(2) : !seeking.isSet() && errand.isEmpty()) {
+                check();
+            }
+            return present;
+        }
+
+        void check() {
+            if (checking) {
+                return;
+            }
+            checking = true;
+            long timesFoundBefore = timesFound;
+            site.call(StoreCommand.newBuilder().setCheckBlob(digest), event -> {
+                checking = false;
+                if (event.getIntact()) {
+                    found();
+                } else if (timesFound == timesFoundBefore && errand.isEmpty()) {
+                    present = false;
+                    // The client's own upload is probably under way.
+                    seeking.within(round == 0 ? site.timing().heartbeatMillis() : retries.nextMillis());
+                }
+            });
+        }
+
+        private void fetch() {
+            if (waiting.isEmpty() && site.nowMillis() - requiredMillis > site.allowances(8)) {
+                round = 0;
+                retries.reset();
+                return;
+            }
+            List<String> sources = new ArrayList<>(site.peers());
+            Collections.rotate(sources, digest.byteAt(0) + round);
+            Fetcher.Want want = new Fetcher.Want(
+                    Fetch.newBuilder().setBlob(digest).build(),
+                    StoredItem.newBuilder().setBlob(digest).build(),
+                    OptionalLong.empty(),
+                    Optional.empty(),
+                    sources,
+                    round++);
+            errand = Optional.of(fetcher.fetch(want, outcome -> {
+                errand = Optional.empty();
+                if (outcome == Fetcher.Outcome.STORED) {
+                    found();
+                } else {
+                    check();
+                }
+            }));
+        }
+
+        void found() {
+            present = true;
+            timesFound++;
+            foundMillis = site.nowMillis();
+            round = 0;
+            retries.reset();
+            seeking.cancel();
+            errand.ifPresent(Fetcher.Errand::cancel);
+            errand = Optional.empty();
+            List<Runnable> ready = List.copyOf(waiting);
+            waiting.clear();
+            ready.forEach(Runnable::run);
+        }
+    }
+}

@@ -1,0 +1,124 @@
+package io.quorate.protocol.custody;
+
+import static io.quorate.protocol.model.Manifests.CHUNK_BYTES;
+
+import io.quorate.protocol.model.TaskLayout;
+import io.quorate.protocol.wire.Ledger;
+import io.quorate.protocol.wire.Specification;
+
+/**
+ * This site's 1/n share of one job's traffic bound. Control messages always flow, so room for those
+ * still to come is set aside, and bulk bytes get what is left.
+ */
+final class Budget {
+    static final String KEY = "custody/ledger/";
+
+    // The floor of the bound at n = 4. It grows with the number of ordered pairs of sites.
+    private static final long FLOOR_BYTES = 256_000;
+    private static final long FLOOR_BYTES_PER_TASK = 1_000;
+    private static final int PAIRS_OF_FOUR_SITES = 12;
+
+    // At n = 4: an active site's votes and reveals take about 205 bytes a task, and any site's
+    // part in binding a job and its outcome about 10 KB.
+    private static final long CONTROL_BYTES_PER_TASK = 250;
+    private static final long REGISTER_BYTES = 16_000;
+
+    // Fewer agreed maps than this say too little about the rest.
+    private static final int MAPS_TO_PROJECT_FROM = 8;
+
+    private final Surroundings site;
+    private final String jobId;
+    private final TaskLayout layout;
+    private final long inputBytes;
+    private long controlBytes;
+    private long custodyBytes;
+    private long intermediateBytes;
+    private int mapsAgreed;
+    private boolean ended;
+
+    Budget(Surroundings site, String jobId, Specification specification, long inputBytes, Ledger recovered) {
+        this.site = site;
+        this.jobId = jobId;
+        this.layout = new TaskLayout(specification);
+        this.inputBytes = inputBytes;
+        this.controlBytes = recovered.getControlBytes();
+        this.custodyBytes = recovered.getCustodyBytes();
+    }
+
+    /** What so many bytes take on a link: 3% for TCP, TLS and HTTP/2, and the fields around each piece. */
+    static long costOf(long dataBytes) {
+        return dataBytes + dataBytes / 32 + 64 * (dataBytes / CHUNK_BYTES + 1);
+    }
+
+    /** Returns whether the budget grew. */
+    boolean accrue(long agreedIntermediateBytes, int agreedMaps, long controlBytesSent) {
+        boolean grew = agreedIntermediateBytes > intermediateBytes || agreedMaps > mapsAgreed;
+        intermediateBytes = Math.max(intermediateBytes, agreedIntermediateBytes);
+        mapsAgreed = Math.max(mapsAgreed, agreedMaps);
+        controlBytes = Math.max(controlBytes, controlBytesSent);
+        return grew;
+    }
+
+    void end(long committedIntermediateBytes) {
+        intermediateBytes = Math.max(intermediateBytes, committedIntermediateBytes);
+        ended = true;
+    }
+
+    long availableBytes() {
+        long tasksToCome = ended ? 0 : layout.tasks() - mapsAgreed;
+        return share(intermediateBytes) - setAside(tasksToCome) - controlBytes - custodyBytes;
+    }
+
+    /** The journal is synced before the piece leaves, so no restart can spend the same bytes twice. */
+    void spend(long costBytes) {
+        custodyBytes += costBytes;
+        save();
+    }
+
+    /** Requests and announcements: counted, but never held back, and not worth a sync. */
+    void count(long costBytes) {
+        custodyBytes += costBytes;
+    }
+
+    void save() {
+        site.outbox()
+                .save(
+                        KEY + jobId,
+                        Ledger.newBuilder()
+                                .setControlBytes(controlBytes)
+                                .setCustodyBytes(custodyBytes)
+                                .build());
+    }
+
+    long custodyBytes() {
+        return custodyBytes;
+    }
+
+    /** A hopeful guess at what one peer will be able to spend in all, once every map is agreed. */
+    long projectedPeerBytes() {
+        double projected;
+        if (ended || mapsAgreed >= layout.maps()) {
+            projected = (double) intermediateBytes;
+        } else if (mapsAgreed >= MAPS_TO_PROJECT_FROM) {
+            projected = (double) intermediateBytes * layout.maps() / mapsAgreed;
+        } else {
+            projected = intermediateBytes + (double) inputBytes * (layout.maps() - mapsAgreed) / layout.maps();
+        }
+        return Math.max(0, share((long) projected) - setAside(0));
+    }
+
+    private long share(long intermediate) {
+        int sites = site.federation().size();
+        long floor = (FLOOR_BYTES + FLOOR_BYTES_PER_TASK * layout.tasks())
+                * Math.max(PAIRS_OF_FOUR_SITES, sites * (sites - 1))
+                / PAIRS_OF_FOUR_SITES;
+        return Math.max(intermediate / 100, floor) / sites;
+    }
+
+    /** What a site sends grows with its peers, of which the figures above assume three. */
+    private long setAside(long tasksToCome) {
+        return (REGISTER_BYTES + CONTROL_BYTES_PER_TASK * tasksToCome)
+                * site.peers().size()
+                / 3;
+    }
+}

@@ -1,0 +1,142 @@
+package io.quorate.protocol.custody;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import io.quorate.protocol.wire.Committed;
+import io.quorate.protocol.wire.ResultStatement;
+import io.quorate.protocol.wire.Signed;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Predicate;
+
+/**
+ * Who holds which part of one committed job, as far as this site knows, and what follows for it.
+ *
+ * <p>A signer of the receipt is believed: if it lies it is one of the f, which f+1 copies allow for.
+ * Any other site's claim to hold a part is believed at first, and doubted in the long run.
+ */
+final class Copies {
+    private final Surroundings site;
+    private final Job job;
+    private final int parts;
+    private final Predicate<String> isGone;
+    private final Map<String, BitSet> signed = new HashMap<>();
+    private final Map<String, BitSet> stored = new HashMap<>();
+    private final Set<String> restoring = new HashSet<>();
+    private final List<String> ranking;
+
+    Copies(Surroundings site, Job job, Committed committed, Predicate<String> isGone) {
+        this.site = site;
+        this.job = job;
+        this.parts = committed.getResult().getPartsCount();
+        this.isGone = isGone;
+        site.federation().sites().forEach(each -> signed.put(each, new BitSet()));
+        committed.getStatementsList().forEach(each -> signed.put(each.getSigner(), partsIn(storedOf(each))));
+        stored.putAll(signed);
+        ranking = new ArrayList<>(job.order());
+        ranking.sort(Comparator.comparing(each -> signed.get(each).isEmpty()));
+    }
+
+    private static ByteString storedOf(Signed statement) {
+        try {
+            return ResultStatement.parseFrom(statement.getPayload()).getStored();
+        } catch (InvalidProtocolBufferException e) {
+            throw new IllegalStateException("a decided outcome has a malformed statement", e);
+        }
+    }
+
+    BitSet partsIn(ByteString bits) {
+        return BitSet.valueOf(bits.substring(0, Math.min(bits.size(), parts / Byte.SIZE + 1))
+                        .toByteArray())
+                .get(0, parts);
+    }
+
+    BitSet own() {
+        return (BitSet) stored.get(site.self()).clone();
+    }
+
+    boolean holds(String holder, int part) {
+        return stored.get(holder).get(part);
+    }
+
+    boolean isAsSigned() {
+        return stored.get(site.self()).equals(signed.get(site.self()));
+    }
+
+    /** Returns whether this is news. */
+    boolean set(String holder, BitSet held, boolean isRestoring) {
+        boolean changed = !held.equals(stored.put(holder, held));
+        return changed | (isRestoring ? restoring.add(holder) : restoring.remove(holder));
+    }
+
+    List<String> sources(int part) {
+        List<String> sources = new ArrayList<>(
+                site.peers().stream().filter(peer -> holds(peer, part)).toList());
+        Collections.rotate(sources, part);
+        return sources;
+    }
+
+    int count(int part) {
+        return count(ranking, each -> holds(each, part));
+    }
+
+    boolean isShort(int part) {
+        return count(part) < site.federation().witnesses();
+    }
+
+    /** Short, even if every site that ranks before this one finishes what it says it is restoring. */
+    boolean isUnattended(int part) {
+        int promised = count(ahead(), each -> !holds(each, part) && restoring.contains(each));
+        return count(part) + promised < site.federation().witnesses();
+    }
+
+    /** Short, if f of the claims that no receipt backs are lies. */
+    boolean isDoubtful(int part) {
+        int sure = count(
+                ranking,
+                each -> holds(each, part)
+                        && (each.equals(site.self()) || signed.get(each).get(part)));
+        int unsure = count(part) - sure;
+        return sure + Math.max(0, unsure - site.federation().faults())
+                < site.federation().witnesses();
+    }
+
+    /** Whether it falls to this site to be one of 2f+1 holders. */
+    boolean wantsSlack(int part) {
+        return count(part) + count(ahead(), each -> !holds(each, part))
+                < site.federation().correctMajority();
+    }
+
+    /** How many sites that could recompute this part get their turn before this one. */
+    int turn(int part) {
+        return count(ahead(), each -> couldRecompute(each, part));
+    }
+
+    boolean isBeyondRecomputing(int part) {
+        return count(ranking, each -> couldRecompute(each, part)) == 0;
+    }
+
+    private boolean couldRecompute(String each, int part) {
+        return !holds(each, part) && !job.dataset().isRemoved() && job.dataset().isHeldBy(each);
+    }
+
+    /** The receipt's signers come first, then the others in the job's order. */
+    private List<String> ahead() {
+        return ranking.subList(0, ranking.indexOf(site.self()));
+    }
+
+    private int count(List<String> sites, Predicate<String> test) {
+        int count = 0;
+        for (String each : sites) {
+            count += !isGone.test(each) && test.test(each) ? 1 : 0;
+        }
+        return count;
+    }
+}

@@ -1,0 +1,273 @@
+package io.quorate.protocol.custody;
+
+import static com.google.common.base.Preconditions.checkState;
+
+import com.google.protobuf.ByteString;
+import io.quorate.protocol.core.Context;
+import io.quorate.protocol.core.Recovered;
+import io.quorate.protocol.evidence.Requests;
+import io.quorate.protocol.model.Names;
+import io.quorate.protocol.wire.Announcement;
+import io.quorate.protocol.wire.Attempt;
+import io.quorate.protocol.wire.CustodyMessage;
+import io.quorate.protocol.wire.CustodyView;
+import io.quorate.protocol.wire.DamagedInput;
+import io.quorate.protocol.wire.JobBinding;
+import io.quorate.protocol.wire.Ledger;
+import io.quorate.protocol.wire.Proposal;
+import io.quorate.protocol.wire.Specification;
+import io.quorate.protocol.wire.StoreEvent;
+import io.quorate.protocol.wire.Surveyed;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+
+/**
+ * Decides everything about one site's files: which blobs, datasets and output it holds, how it gets
+ * back what it lost, and what it sends to its peers. docs/storage.md has the rules.
+ *
+ * <p>Not thread-safe; reads no clock, disk or socket. Its journal keys start with {@code custody/}.
+ */
+public final class Custody {
+    private final Surroundings site;
+    private final Announcer announcer;
+    private final Fetcher fetcher;
+    private final BlobKeeper blobs;
+    private final InputKeeper inputs;
+    private final Recomputer recomputer;
+    private final OutputKeeper outputs;
+    private final PieceServer server;
+    private final Map<String, Ledger> recoveredLedgers;
+    private final Map<String, Job> jobs = new HashMap<>();
+    private final SortedMap<String, Job> openJobs = new TreeMap<>();
+    private final Agenda.Timer watchingBlobs;
+    private boolean started;
+
+    /** The rest of the site. Its methods are called in the middle of custody's steps. */
+    public interface Host {
+        boolean isSilent(String site);
+
+        /** The tasks that met damaged input are worth running again. */
+        void inputRepaired(String jobId);
+
+        /** The job may have ended. */
+        void incident(String jobId, String plainWords);
+    }
+
+    public Custody(Context context, Host host, Recovered journal, long nowMillis) {
+        site = new Surroundings(context, host, nowMillis);
+        announcer = new Announcer(site, this::heard);
+        fetcher = new Fetcher(site);
+        blobs = new BlobKeeper(site, fetcher);
+        Services services = new Services(site, announcer, fetcher, blobs);
+        inputs = new InputKeeper(services, journal);
+        recomputer = new Recomputer(site, blobs, inputs);
+        outputs = new OutputKeeper(services, recomputer);
+        server = new PieceServer(site, this::job, outputs);
+        recoveredLedgers = journal.readAll(Budget.KEY, Ledger.parser());
+        watchingBlobs = site.agenda().timer(this::watchBlobs);
+    }
+
+    /** Once, when the register has caught up: compares the store with all that is decided, given in any order. */
+    public void start(List<Proposal> decided, long nowMillis) {
+        checkState(!started, "custody was started twice");
+        site.agenda().setTime(nowMillis);
+        List<Proposal> ordered = new ArrayList<>(decided);
+        ordered.sort(Comparator.comparingInt(proposal -> proposal.hasDataset() ? 0 : proposal.hasJob() ? 1 : 2));
+        ordered.forEach(this::take);
+        started = true;
+        ordered.stream().filter(Proposal::hasDataset).forEach(this::checkInputOf);
+        announcer.start();
+        watchBlobs();
+    }
+
+    /** Each later decision: a dataset before its jobs and its removal, a job's binding before its outcome. */
+    public void decided(Proposal proposal, long nowMillis) {
+        checkState(started, "%s was decided before custody started", proposal.getName());
+        site.agenda().setTime(nowMillis);
+        take(proposal);
+        if (proposal.hasDataset() || proposal.hasJob()) {
+            checkInputOf(proposal);
+        }
+    }
+
+    public void onMessage(String from, CustodyMessage message, long nowMillis) {
+        site.agenda().setTime(nowMillis);
+        if (!site.peers().contains(from)) {
+            return;
+        }
+        switch (message.getKindCase()) {
+            case ANNOUNCEMENTS -> announcer.onAnnouncements(from, message.getAnnouncements());
+            case ACKNOWLEDGEMENTS -> announcer.onAcknowledgements(from, message.getAcknowledgements());
+            case FETCH -> server.onFetch(from, message.getFetch());
+            case PIECE -> fetcher.onPiece(from, message.getPiece());
+            case REFUSED -> fetcher.onRefused(from, message.getRefused());
+            case KIND_NOT_SET -> {}
+        }
+    }
+
+    public void onStoreEvent(StoreEvent event, long nowMillis) {
+        site.agenda().setTime(nowMillis);
+        if (event.hasBadCopy()) {
+            outputs.find(event.getBadCopy()).ifPresent(StoredOutput::suspect);
+        } else {
+            site.answered(event);
+        }
+    }
+
+    public void tick(long nowMillis) {
+        site.agenda().setTime(nowMillis);
+        outputs.tick();
+        site.agenda().runDue();
+    }
+
+    /** True if all are verified on this site's disk; otherwise looks for them, there and at peers. Ask again. */
+    public boolean requireBlobs(List<ByteString> digests, long nowMillis) {
+        site.agenda().setTime(nowMillis);
+        return blobs.require(digests);
+    }
+
+    public void blobStored(ByteString digest) {
+        blobs.stored(digest);
+    }
+
+    public void surveyed(Surveyed surveyed, long nowMillis) {
+        site.agenda().setTime(nowMillis);
+        inputs.surveyed(surveyed);
+    }
+
+    /** By this site's own knowledge for itself, and by their statements and announcements for its peers. */
+    public boolean holds(String holder, String dataset) {
+        return inputs.find(dataset)
+                .filter(input -> input.dataset().isHeldBy(holder))
+                .isPresent();
+    }
+
+    /** Why this site must step aside. It ends if the site is refilled. */
+    public Optional<String> cannotServe(String jobId) {
+        return job(jobId).flatMap(job -> inputs.of(job).problem());
+    }
+
+    /** Leads to {@link Host#inputRepaired}, or to a reason in {@link #cannotServe}. */
+    public void inputDamaged(String jobId, DamagedInput damage, long nowMillis) {
+        site.agenda().setTime(nowMillis);
+        job(jobId).ifPresent(job -> inputs.of(job).damaged(job, damage));
+    }
+
+    /** Takes totals, not increments. */
+    public void accrued(String jobId, long agreedIntermediateBytes, int mapsAgreed, long controlBytesSent) {
+        Job job = openJobs.get(jobId);
+        if (job != null && job.budget().accrue(agreedIntermediateBytes, mapsAgreed, controlBytesSent)) {
+            inputs.of(job).budgetGrew(job);
+        }
+    }
+
+    /** Custody's own bytes within the job's bound; the control bytes given to {@link #accrued} are not among them. */
+    public long sentBytes(String jobId) {
+        return job(jobId).map(job -> job.budget().custodyBytes()).orElse(0L);
+    }
+
+    /** Takes the attempts of jobs that have ended. */
+    public void onAttempt(Attempt attempt, long nowMillis) {
+        site.agenda().setTime(nowMillis);
+        recomputer.onAttempt(attempt);
+    }
+
+    public void engineAttached(long nowMillis) {
+        site.agenda().setTime(nowMillis);
+        recomputer.engineAttached();
+    }
+
+    /** The ended jobs that are being recomputed, which the engine must keep. */
+    public Set<String> openEngineJobs() {
+        return recomputer.openJobs();
+    }
+
+    public CustodyView view() {
+        CustodyView.Builder view = CustodyView.newBuilder();
+        inputs.describe(view);
+        outputs.describe(view);
+        server.describe(view);
+        return view.build();
+    }
+
+    private Optional<Job> job(String id) {
+        return Optional.ofNullable(jobs.get(id));
+    }
+
+    private void take(Proposal proposal) {
+        String subject = Names.subjectOf(proposal.getName());
+        switch (proposal.getValueCase()) {
+            case DATASET -> inputs.bound(new Dataset(proposal.getDataset()), !started);
+            case REMOVAL -> {
+                inputs.removed(subject);
+                outputs.inputChanged(subject);
+            }
+            case JOB -> open(subject, proposal.getJob());
+            case COMMITTED, FAILED, CANCELLED -> end(subject, proposal);
+            case VALUE_NOT_SET -> throw new IllegalStateException(proposal.getName() + " was decided without a value");
+        }
+    }
+
+    private void open(String id, JobBinding binding) {
+        Specification specification = Requests.submitOf(binding).getSpecification();
+        Dataset dataset = inputs.find(specification.getDataset())
+                .orElseThrow(() -> new IllegalStateException("job " + id + " was decided before its dataset"))
+                .dataset();
+        Ledger ledger = recoveredLedgers.getOrDefault(id, Ledger.getDefaultInstance());
+        Budget budget = new Budget(site, id, specification, dataset.totalBytes(), ledger);
+        Job job = new Job(id, specification, List.copyOf(binding.getOrderList()), dataset, budget);
+        jobs.put(id, job);
+        openJobs.put(id, job);
+        dataset.opened(job);
+    }
+
+    private void end(String id, Proposal outcome) {
+        Job job = openJobs.remove(id);
+        checkState(job != null, "the outcome of job %s was decided twice, or before its binding", id);
+        job.dataset().ended(job);
+        job.budget().end(outcome.getCommitted().getResult().getIntermediateBytes());
+        if (started) {
+            job.budget().save();
+        }
+        inputs.jobEnded(job, outcome.hasCommitted());
+        if (outcome.hasCommitted()) {
+            outputs.committed(job, outcome.getCommitted(), !started);
+        } else {
+            outputs.abandoned(job, !started);
+        }
+    }
+
+    /** A listing is cheap, and finds a missing file before any task does, also at a standby. */
+    private void checkInputOf(Proposal binding) {
+        String subject = Names.subjectOf(binding.getName());
+        (binding.hasJob() ? inputs.of(jobs.get(subject)) : inputs.find(subject).orElseThrow()).check();
+    }
+
+    private void watchBlobs() {
+        openJobs.values().forEach(job -> blobs.require(job.blobs()));
+        watchingBlobs.after(site.allowances(4));
+    }
+
+    private boolean heard(Announcer.Heard heard) {
+        Announcement announcement = heard.announcement();
+        String subject = Names.subjectOf(announcement.getName());
+        if (announcement.getName().startsWith(Names.OUTCOME)) {
+            Optional<StoredOutput> output = outputs.find(subject);
+            output.ifPresent(each -> each.heard(heard.from(), announcement));
+            return output.isPresent();
+        }
+        Optional<HeldInput> input =
+                inputs.find(subject).filter(each -> announcement.getName().startsWith(Names.DATASET));
+        if (input.isPresent() && input.get().dataset().setHeld(heard.from(), announcement.getHoldsDataset())) {
+            outputs.inputChanged(subject);
+        }
+        return input.isPresent();
+    }
+}

@@ -1,0 +1,95 @@
+package io.quorate.protocol.custody;
+
+import com.google.protobuf.ByteString;
+import io.quorate.protocol.evidence.RequestRules;
+import io.quorate.protocol.evidence.Requests;
+import io.quorate.protocol.model.Digests;
+import io.quorate.protocol.wire.BindDataset;
+import io.quorate.protocol.wire.DatasetBinding;
+import io.quorate.protocol.wire.InputChunk;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.SortedMap;
+import java.util.SortedSet;
+import java.util.TreeMap;
+import java.util.TreeSet;
+
+/** A bound dataset, and which sites hold it. */
+final class Dataset {
+    private final BindDataset binding;
+    private final SortedSet<String> holders = new TreeSet<>();
+    private final SortedMap<String, Job> openJobs = new TreeMap<>();
+    private boolean removed;
+
+    Dataset(DatasetBinding binding) {
+        this.binding = Requests.datasetOf(binding);
+        binding.getStatementsList().forEach(statement -> holders.add(statement.getSigner()));
+    }
+
+    String name() {
+        return binding.getName();
+    }
+
+    String root() {
+        return binding.getRoot();
+    }
+
+    ByteString manifestDigest() {
+        return binding.getManifestDigest();
+    }
+
+    long totalBytes() {
+        return binding.getTotalBytes();
+    }
+
+    boolean isUploaded() {
+        return root().equals(RequestRules.UPLOADS + Digests.hex(manifestDigest()));
+    }
+
+    InputChunk chunk(int file, long chunk) {
+        return InputChunk.newBuilder()
+                .setRoot(root())
+                .setManifestDigest(manifestDigest())
+                .setFile(file)
+                .setChunk(chunk)
+                .build();
+    }
+
+    SortedSet<String> holders() {
+        return Collections.unmodifiableSortedSet(holders);
+    }
+
+    boolean isHeldBy(String site) {
+        return holders.contains(site);
+    }
+
+    /** Returns whether this is news. */
+    boolean setHeld(String site, boolean held) {
+        return held ? holders.add(site) : holders.remove(site);
+    }
+
+    Collection<Job> openJobs() {
+        return Collections.unmodifiableCollection(openJobs.values());
+    }
+
+    void opened(Job job) {
+        openJobs.put(job.id(), job);
+    }
+
+    void ended(Job job) {
+        openJobs.remove(job.id());
+    }
+
+    boolean isRemoved() {
+        return removed;
+    }
+
+    void remove() {
+        removed = true;
+    }
+
+    /** Files stay while a job needs them. */
+    boolean isNeeded() {
+        return !removed || !openJobs.isEmpty();
+    }
+}

@@ -1,0 +1,190 @@
+package io.quorate.protocol.custody;
+
+import io.quorate.protocol.wire.Fetch;
+import io.quorate.protocol.wire.FetchRefused;
+import io.quorate.protocol.wire.FetchedPiece;
+import io.quorate.protocol.wire.StoredItem;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.function.Consumer;
+
+/**
+ * Brings items from peers into the store. The receiver pulls every piece, so no peer can make it
+ * buffer or write what it did not ask for. Each item comes whole from one peer, so that wrong bytes
+ * have one author, and the store names it only once it has the right digest.
+ */
+final class Fetcher {
+    // 2 MiB in flight fills a link of 200 Mbit/s and 80 ms, and holds up a heartbeat by 84 ms at most.
+    static final int WINDOW_PIECES = 32;
+
+    // Ten times a fat jar; it only bounds what a lying peer can make this site write before the digest is checked.
+    static final long MAX_BLOB_BYTES = 2L << 30;
+
+    enum Outcome {
+        STORED,
+        OVER_BUDGET,
+        UNAVAILABLE,
+        STORE_FAILED
+    }
+
+    /**
+     * @param request names the item to a peer
+     * @param item names it to the store
+     * @param lengthBytes empty for a blob, whose length only its holder knows
+     * @param payer empty for a blob
+     * @param sources each is tried once
+     * @param round how often this item was tried before: each round is twice as patient
+     */
+    record Want(
+            Fetch request,
+            StoredItem item,
+            OptionalLong lengthBytes,
+            Optional<Job> payer,
+            List<String> sources,
+            int round) {}
+
+    private final Surroundings site;
+    private final Map<Long, Transfer> transfers = new HashMap<>();
+    private final Map<String, Integer> letdowns = new HashMap<>();
+    // A queue for each kind, so that a job's code or input never waits behind the copying of old output.
+    private final Lane blobs = new Lane(8);
+    private final Lane input = new Lane(16);
+    private final Lane parts = new Lane(8);
+    private long transfersStarted;
+
+    Fetcher(Surroundings site) {
+        this.site = site;
+    }
+
+    /** The outcome comes in a later step, unless the errand is cancelled first. */
+    Errand fetch(Want want, Consumer<Outcome> then) {
+        Lane lane = switch (want.item().getKindCase()) {
+            case BLOB -> blobs;
+            case PART -> parts;
+            default -> input;
+        };
+        Errand errand = new Errand(want, lane, then);
+        lane.waiting.add(errand);
+        lane.admitting.within(0);
+        return errand;
+    }
+
+    void onPiece(String from, FetchedPiece piece) {
+        transferFrom(from, piece.getTransfer()).ifPresent(transfer -> transfer.onPiece(piece));
+    }
+
+    void onRefused(String from, FetchRefused refused) {
+        transferFrom(from, refused.getTransfer()).ifPresent(transfer -> transfer.onRefused(refused));
+    }
+
+    private Optional<Transfer> transferFrom(String peer, long id) {
+        return Optional.ofNullable(transfers.get(id))
+                .filter(transfer -> transfer.peer().equals(peer));
+    }
+
+    private final class Lane {
+        private final int width;
+        private final Set<Errand> waiting = new LinkedHashSet<>();
+        private final Set<Errand> running = new HashSet<>();
+        private final Agenda.Timer admitting = site.agenda().timer(this::admit);
+
+        Lane(int width) {
+            this.width = width;
+        }
+
+        private void admit() {
+            while (running.size() < width && !waiting.isEmpty()) {
+                Errand next = waiting.iterator().next();
+                waiting.remove(next);
+                running.add(next);
+                next.tryNextSource();
+            }
+        }
+    }
+
+    /** One item's way through its sources. */
+    final class Errand {
+        private final Want want;
+        private final Lane lane;
+        private final Consumer<Outcome> then;
+        private final List<String> untried;
+        private Optional<Transfer> current = Optional.empty();
+        private Outcome failure = Outcome.UNAVAILABLE;
+
+        private Errand(Want want, Lane lane, Consumer<Outcome> then) {
+            this.want = want;
+            this.lane = lane;
+            this.then = then;
+            this.untried = new ArrayList<>(want.sources());
+        }
+
+        void cancel() {
+            current.ifPresent(Transfer::abandon);
+            forgetTransfer();
+            lane.waiting.remove(this);
+            lane.running.remove(this);
+            lane.admitting.within(0);
+        }
+
+        private void tryNextSource() {
+            Optional<String> next = untried.stream()
+                    .filter(peer -> !site.host().isSilent(peer))
+                    .min(Comparator.comparingInt(peer -> letdowns.getOrDefault(peer, 0)));
+            if (next.isEmpty()) {
+                finish(failure);
+                return;
+            }
+            untried.remove(next.get());
+            // Counted from the incarnation, so that a piece meant for an earlier life of this site matches nothing.
+            long id = site.incarnation() + ++transfersStarted;
+            Transfer transfer = new Transfer(
+                    site, id, next.get(), want, () -> Math.max(1, WINDOW_PIECES / transfers.size()), this::ended);
+            transfers.put(id, transfer);
+            current = Optional.of(transfer);
+            transfer.start();
+        }
+
+        private void ended(Transfer.End end) {
+            String peer = current.orElseThrow().peer();
+            forgetTransfer();
+            switch (end) {
+                case STORED -> finish(Outcome.STORED);
+                case STORE_FAILED -> finish(Outcome.STORE_FAILED);
+                case OVER_BUDGET -> {
+                    failure = Outcome.OVER_BUDGET;
+                    tryNextSource();
+                }
+                case LACKING -> tryNextSource();
+                case TOO_SLOW, WRONG_BYTES -> {
+                    if (letdowns.merge(peer, 1, Integer::sum) <= 3 && end == Transfer.End.WRONG_BYTES) {
+                        want.payer()
+                                .ifPresent(job -> site.host()
+                                        .incident(
+                                                job.id(),
+                                                "site %s sent a copy that does not match its digest; it was discarded"
+                                                        .formatted(peer)));
+                    }
+                    tryNextSource();
+                }
+            }
+        }
+
+        private void forgetTransfer() {
+            current.ifPresent(transfer -> transfers.remove(transfer.id()));
+            current = Optional.empty();
+        }
+
+        private void finish(Outcome outcome) {
+            cancel();
+            then.accept(outcome);
+        }
+    }
+}

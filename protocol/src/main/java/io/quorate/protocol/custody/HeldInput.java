@@ -1,0 +1,288 @@
+package io.quorate.protocol.custody;
+
+import static io.quorate.protocol.model.Manifests.CHUNK_BYTES;
+
+import io.quorate.protocol.model.Names;
+import io.quorate.protocol.wire.Announcement;
+import io.quorate.protocol.wire.CheckInput;
+import io.quorate.protocol.wire.DamagedInput;
+import io.quorate.protocol.wire.InputChecked;
+import io.quorate.protocol.wire.KnownDamage;
+import io.quorate.protocol.wire.StoreCommand;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+
+/**
+ * This site's copy of one dataset. It is sound, under repair, or lost. A lost copy is announced,
+ * and stays lost until the engine has hashed it again or a check finds nothing wrong any more.
+ */
+final class HeldInput {
+    static final String KEY = "custody/damage/";
+
+    // Each costs a read of up to 256 MiB. Damage beyond them is reported again when its tasks are retried.
+    private static final int MAX_SUSPECTS = 64;
+
+    // A store that fails once may only be restarting.
+    private static final int FAILED_CHECKS_TO_GIVE_UP = 3;
+
+    private final Services services;
+    private final Surroundings site;
+    private final Dataset dataset;
+    private final Set<DamagedInput> suspects = new LinkedHashSet<>();
+    private final SortedMap<String, Job> waiting = new TreeMap<>();
+    private final Agenda.Timer rechecking;
+    private final Backoff retries;
+    private Optional<InputRepair> repair = Optional.empty();
+    private KnownDamage saved;
+    private String loss;
+    private long damagedBytes;
+    private boolean mustAnnounce;
+    private boolean checking;
+    private boolean checkAgain;
+    private int refills;
+    private int failedChecks;
+
+    /** After a restart the site announces even that nothing has changed: its peers may have heard otherwise. */
+    HeldInput(Services services, Dataset dataset, KnownDamage recovered, boolean mustAnnounce) {
+        this.services = services;
+        this.site = services.site();
+        this.dataset = dataset;
+        this.saved = recovered;
+        this.loss = recovered.getLoss();
+        this.mustAnnounce = mustAnnounce;
+        this.rechecking = site.agenda().timer(this::check);
+        this.retries = site.retries();
+        suspects.addAll(recovered.getSuspectsList());
+        if (!loss.isEmpty()) {
+            dataset.setHeld(site.self(), false);
+            this.mustAnnounce = true;
+        }
+    }
+
+    Dataset dataset() {
+        return dataset;
+    }
+
+    /** Empty while the copy is sound, or may yet be repaired. */
+    Optional<String> problem() {
+        return loss.isEmpty()
+                ? Optional.empty()
+                : Optional.of("site %s does not hold dataset %s: %s. %s"
+                        .formatted(
+                                site.self(),
+                                dataset.name(),
+                                loss,
+                                dataset.isRemoved()
+                                        ? "The dataset was removed"
+                                        : dataset.isUploaded()
+                                                ? "Refill it by running `dataset put` again"
+                                                : "Deliver the files again, then run `dataset adopt` again"));
+    }
+
+    /** The engine has just hashed every file, and all match. */
+    void refilled() {
+        refills++;
+        suspects.clear();
+        damagedBytes = 0;
+        loss = "";
+        stopRepair();
+        publish();
+        release();
+    }
+
+    void damaged(Job job, DamagedInput damage) {
+        waiting.put(job.id(), job);
+        if (suspects.size() < MAX_SUSPECTS) {
+            suspects.add(damage);
+        }
+        if (repair.isEmpty() && loss.isEmpty()) {
+            check();
+        }
+    }
+
+    void budgetGrew(Job job) {
+        repair.ifPresent(InputRepair::progressed);
+        if (loss.isEmpty() && damagedBytes > 0 && !isAffordable(job)) {
+            loseToBudget(job);
+        }
+    }
+
+    /** A committed job's budget can still pay for the repair; another's is gone. */
+    void jobEnded(Job job, boolean committed) {
+        waiting.remove(job.id());
+        if (!committed && repair.filter(current -> current.isPaidBy(job)).isPresent()) {
+            stopRepair();
+            check();
+        }
+    }
+
+    void purged() {
+        stopRepair();
+        suspects.clear();
+        loss = "its files were deleted";
+        dataset.setHeld(site.self(), false);
+        mustAnnounce = true;
+        saved = KnownDamage.getDefaultInstance();
+        site.outbox().erase(key());
+    }
+
+    void check() {
+        if (!dataset.isNeeded() || repair.isPresent()) {
+            return;
+        }
+        if (checking) {
+            checkAgain = true;
+            return;
+        }
+        checking = true;
+        services.blobs().whenPresent(dataset.manifestDigest(), () -> {
+            checkAgain = false;
+            CheckInput command = CheckInput.newBuilder()
+                    .setRoot(dataset.root())
+                    .setManifestDigest(dataset.manifestDigest())
+                    .addAllSuspects(suspects)
+                    .build();
+            int refillsBefore = refills;
+            site.call(StoreCommand.newBuilder().setCheckInput(command), event -> {
+                checking = false;
+                rechecking.after(site.timing().scrubMillis());
+                if (refills != refillsBefore) {
+                    check();
+                } else if (event.hasInputChecked()) {
+                    onChecked(command.getSuspectsList(), event.getInputChecked());
+                } else {
+                    onCheckFailed(event.getError());
+                }
+            });
+        });
+    }
+
+    private void onCheckFailed(String error) {
+        services.blobs().suspect(dataset.manifestDigest());
+        rechecking.after(retries.nextMillis());
+        if (++failedChecks >= FAILED_CHECKS_TO_GIVE_UP && loss.isEmpty()) {
+            lose("its store fails (" + error + ")");
+        }
+    }
+
+    private void onChecked(List<DamagedInput> asked, InputChecked found) {
+        failedChecks = 0;
+        retries.reset();
+        asked.forEach(suspects::remove);
+        found.getDamagedList().forEach(file -> suspects.add(InputRepair.firstDamage(file)));
+        damagedBytes = Math.max(found.getMissingBytes(), InputRepair.bytesOf(found.getDamagedList()));
+        boolean sound = damagedBytes == 0 && found.getDamagedCount() == 0;
+        if (sound && suspects.isEmpty()) {
+            loss = "";
+        } else if (!sound && loss.isEmpty()) {
+            respondTo(found);
+        }
+        publish();
+        if (checkAgain) {
+            check();
+        } else if (loss.isEmpty() && repair.isEmpty()) {
+            release();
+        }
+    }
+
+    private void respondTo(InputChecked found) {
+        String path = found.getDamagedCount() > 0 ? found.getDamaged(0).getPath() : found.getMissingPath();
+        String damage = String.format(Locale.ROOT, "%,d bytes are changed or missing, in %s", damagedBytes, path)
+                + (found.getDamagedCount() > 1 ? " and other files" : "");
+        if (waiting.isEmpty() || found.getDamagedCount() == 0) {
+            // No job has met this damage yet. The site stays a holder only if an ordinary job's budget could mend it.
+            if (damagedBytes
+                            > dataset.totalBytes()
+                                    / 100
+                                    * site.peers().size()
+                                    / site.federation().size()
+                    || (found.getMissingBytes() > 0 && !dataset.isHeldBy(site.self()))) {
+                lose(damage);
+            }
+            return;
+        }
+        Job payer = waiting.get(waiting.firstKey());
+        if (!isAffordable(payer)) {
+            lose(damage + ", which the traffic budget of job " + payer.id() + " cannot repair");
+            return;
+        }
+        site.host()
+                .incident(
+                        payer.id(),
+                        "site %s found its input damaged: %s. It fetches them from its peers, checked against the manifest"
+                                .formatted(site.self(), damage));
+        repair = Optional.of(new InputRepair(services, payer, found.getDamagedList(), repaired -> {
+            repair = Optional.empty();
+            if (repaired) {
+                check();
+            } else {
+                lose(damage + ", and no peer could send them within the traffic budget");
+            }
+        }));
+    }
+
+    /** A chunk comes whole from one peer, so what is left of a share below one chunk is of no use. */
+    private boolean isAffordable(Job job) {
+        long unit = Math.max(1, Math.min(damagedBytes, CHUNK_BYTES));
+        long unitsPerPeer = job.budget().projectedPeerBytes() / Budget.costOf(unit);
+        return damagedBytes <= unitsPerPeer * unit * site.peers().size();
+    }
+
+    private void loseToBudget(Job job) {
+        lose(String.format(
+                Locale.ROOT,
+                "%,d bytes are changed or missing, which the traffic budget of job %s cannot repair",
+                damagedBytes,
+                job.id()));
+    }
+
+    private void lose(String reason) {
+        loss = reason;
+        stopRepair();
+        publish();
+        for (Job job : List.copyOf(dataset.openJobs())) {
+            site.host().incident(job.id(), problem().orElseThrow());
+        }
+    }
+
+    private void stopRepair() {
+        repair.ifPresent(InputRepair::cancel);
+        repair = Optional.empty();
+    }
+
+    private void release() {
+        List<String> jobIds = List.copyOf(waiting.keySet());
+        waiting.clear();
+        jobIds.forEach(site.host()::inputRepaired);
+    }
+
+    private void publish() {
+        KnownDamage damage =
+                KnownDamage.newBuilder().addAllSuspects(suspects).setLoss(loss).build();
+        if (!damage.equals(saved)) {
+            saved = damage;
+            site.outbox().save(key(), damage);
+        }
+        if (dataset.setHeld(site.self(), loss.isEmpty()) || mustAnnounce) {
+            mustAnnounce = false;
+            services.announcer()
+                    .announce(Announcement.newBuilder()
+                            .setName(Names.DATASET + dataset.name())
+                            .setHoldsDataset(loss.isEmpty()));
+        }
+    }
+
+    private String key() {
+        return keyOf(dataset);
+    }
+
+    /** Ends in a slash, which no name contains, so that erasing one key by its prefix spares the others. */
+    static String keyOf(Dataset dataset) {
+        return KEY + dataset.name() + "/";
+    }
+}

@@ -1,0 +1,163 @@
+package io.quorate.protocol.custody;
+
+import io.quorate.protocol.core.Recovered;
+import io.quorate.protocol.wire.CustodyView;
+import io.quorate.protocol.wire.KnownDamage;
+import io.quorate.protocol.wire.Purge;
+import io.quorate.protocol.wire.StoreCommand;
+import io.quorate.protocol.wire.Surveyed;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+
+/** This site's copies of all datasets, and their deletion once they are removed and no job needs them. */
+final class InputKeeper {
+    private static final String PURGED = "custody/purged/";
+
+    private final Services services;
+    private final Surroundings site;
+    private final Map<String, KnownDamage> recoveredDamage;
+    private final Set<String> purged;
+    private final SortedMap<String, HeldInput> inputs = new TreeMap<>();
+    private final SortedMap<String, HeldInput> unpurged = new TreeMap<>();
+    private final Map<String, Removal> removals = new HashMap<>();
+
+    InputKeeper(Services services, Recovered journal) {
+        this.services = services;
+        this.site = services.site();
+        this.recoveredDamage = journal.readAll(HeldInput.KEY, KnownDamage.parser());
+        this.purged = new HashSet<>(journal.readAll(PURGED, Purge.parser()).keySet());
+    }
+
+    Optional<HeldInput> find(String name) {
+        return Optional.ofNullable(inputs.get(name));
+    }
+
+    HeldInput of(Job job) {
+        return inputs.get(job.dataset().name());
+    }
+
+    void bound(Dataset dataset, boolean atStart) {
+        KnownDamage damage = recoveredDamage.getOrDefault(dataset.name() + "/", KnownDamage.getDefaultInstance());
+        HeldInput input = new HeldInput(services, dataset, damage, atStart);
+        inputs.put(dataset.name(), input);
+        if (purged.contains(dataset.name())) {
+            dataset.remove();
+            dataset.setHeld(site.self(), false);
+        } else {
+            unpurged.put(dataset.name(), input);
+        }
+    }
+
+    void removed(String name) {
+        find(name).ifPresent(input -> {
+            input.dataset().remove();
+            maybePurge(input.dataset());
+        });
+    }
+
+    void jobEnded(Job job, boolean committed) {
+        of(job).jobEnded(job, committed);
+        maybePurge(job.dataset());
+    }
+
+    void surveyed(Surveyed surveyed) {
+        if (!surveyed.getError().isEmpty()) {
+            return;
+        }
+        for (HeldInput input : List.copyOf(unpurged.values())) {
+            Dataset dataset = input.dataset();
+            if (!dataset.root().equals(surveyed.getRoot())) {
+                continue;
+            }
+            if (dataset.manifestDigest().equals(surveyed.getManifestDigest())) {
+                input.refilled();
+            } else {
+                input.check();
+            }
+            if (dataset.isRemoved()) {
+                // The site has just promised these files again, for a name that is not bound yet.
+                removalOf(dataset).postpone(site.timing().scrubMillis());
+            }
+        }
+    }
+
+    void describe(CustodyView.Builder view) {
+        for (HeldInput input : unpurged.values()) {
+            if (!input.dataset().isRemoved()) {
+                view.addDatasetsBuilder()
+                        .setName(input.dataset().name())
+                        .addAllHolders(input.dataset().holders())
+                        .setProblem(input.problem().orElse(""));
+            }
+        }
+    }
+
+    private void maybePurge(Dataset dataset) {
+        if (!dataset.isNeeded() && !purged.contains(dataset.name())) {
+            // A job or another name for the same files, which raced with the removal, may be bound any moment.
+            removalOf(dataset).postpone(site.allowances(2));
+        }
+    }
+
+    private Removal removalOf(Dataset dataset) {
+        return removals.computeIfAbsent(dataset.name(), name -> new Removal(inputs.get(name)));
+    }
+
+    private final class Removal {
+        private final HeldInput input;
+        private final Agenda.Timer timer = site.agenda().timer(this::purge);
+        private final Backoff retries =
+                new Backoff(site.allowances(2), site.timing().scrubMillis());
+        private long notBeforeMillis = Long.MIN_VALUE;
+
+        Removal(HeldInput input) {
+            this.input = input;
+        }
+
+        void postpone(long delayMillis) {
+            notBeforeMillis = Math.max(notBeforeMillis, site.nowMillis() + delayMillis);
+            timer.after(notBeforeMillis - site.nowMillis());
+        }
+
+        private void purge() {
+            Dataset dataset = input.dataset();
+            if (dataset.isNeeded()) {
+                return;
+            }
+            unpurged.remove(dataset.name());
+            input.purged();
+            List<Dataset> kept = inputs.values().stream()
+                    .map(HeldInput::dataset)
+                    .filter(other -> other.isNeeded() || unpurged.containsKey(other.name()))
+                    .toList();
+            Purge purge = Purge.newBuilder()
+                    .setManifestDigest(dataset.manifestDigest())
+                    .setDeleteUpload(dataset.isUploaded()
+                            && kept.stream().noneMatch(other -> other.root().equals(dataset.root())))
+                    .addAllKeptManifests(kept.stream()
+                            .map(Dataset::manifestDigest)
+                            .distinct()
+                            .toList())
+                    .build();
+            site.call(StoreCommand.newBuilder().setPurge(purge), event -> {
+                if (event.getIntact()) {
+                    purged.add(dataset.name());
+                    removals.remove(dataset.name());
+                    site.outbox()
+                            .save(
+                                    PURGED + dataset.name(),
+                                    purge.toBuilder().clearKeptManifests().build());
+                } else {
+                    unpurged.put(dataset.name(), input);
+                    postpone(retries.nextMillis());
+                }
+            });
+        }
+    }
+}

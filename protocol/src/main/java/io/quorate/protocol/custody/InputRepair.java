@@ -1,0 +1,147 @@
+package io.quorate.protocol.custody;
+
+import static io.quorate.protocol.model.Manifests.CHUNK_BYTES;
+
+import io.quorate.protocol.model.Digests;
+import io.quorate.protocol.wire.DamagedFile;
+import io.quorate.protocol.wire.DamagedInput;
+import io.quorate.protocol.wire.Fetch;
+import io.quorate.protocol.wire.StoredItem;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.Deque;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.function.Consumer;
+
+/** Fetches the damaged chunks that one check found, at one job's expense, waiting for its budget to accrue. */
+final class InputRepair {
+    private static final int ITEMS_AT_ONCE = 16;
+
+    private final Services services;
+    private final Surroundings site;
+    private final Job payer;
+    private final Consumer<Boolean> then;
+    private final Deque<Fetcher.Want> queue = new ArrayDeque<>();
+    private final Map<Fetcher.Want, Fetcher.Errand> running = new LinkedHashMap<>();
+    private final Agenda.Timer pause;
+    private long progressMillis;
+
+    /** Ends with true if every chunk was stored, and with false once nothing has moved for two allowances. */
+    InputRepair(Services services, Job payer, List<DamagedFile> damage, Consumer<Boolean> then) {
+        this.services = services;
+        this.site = services.site();
+        this.payer = payer;
+        this.then = then;
+        this.pause = site.agenda().timer(this::proceed);
+        this.progressMillis = site.nowMillis();
+        damage.forEach(this::enqueue);
+        proceed();
+    }
+
+    static DamagedInput firstDamage(DamagedFile file) {
+        return DamagedInput.newBuilder()
+                .setFile(file.getFile())
+                .setChunk(file.getChunksCount() > 0 ? file.getChunks(0) : 0)
+                .build();
+    }
+
+    /** A file whose digests are lost needs those, and one chunk at least. */
+    static long bytesOf(List<DamagedFile> damage) {
+        long bytes = 0;
+        for (DamagedFile file : damage) {
+            bytes += file.getDigestsLost() ? digestBytes(file) + CHUNK_BYTES : 0;
+            for (long chunk : file.getChunksList()) {
+                bytes += chunkBytes(file, chunk);
+            }
+        }
+        return bytes;
+    }
+
+    boolean isPaidBy(Job job) {
+        return payer.id().equals(job.id());
+    }
+
+    /** A growing budget is progress too: a refusal now may be a piece later. */
+    void progressed() {
+        progressMillis = site.nowMillis();
+    }
+
+    void cancel() {
+        pause.cancel();
+        running.values().forEach(Fetcher.Errand::cancel);
+        running.clear();
+    }
+
+    private static long digestBytes(DamagedFile file) {
+        return (file.getLengthBytes() + CHUNK_BYTES - 1) / CHUNK_BYTES * Digests.BYTES;
+    }
+
+    private static long chunkBytes(DamagedFile file, long chunk) {
+        return Math.min(CHUNK_BYTES, file.getLengthBytes() - chunk * CHUNK_BYTES);
+    }
+
+    private void enqueue(DamagedFile file) {
+        Dataset dataset = payer.dataset();
+        if (file.getDigestsLost()) {
+            enqueue(
+                    Fetch.newBuilder().setChunkDigests(file.getFile()),
+                    StoredItem.newBuilder().setChunkDigests(dataset.chunk(file.getFile(), 0)),
+                    digestBytes(file));
+        }
+        for (long chunk : file.getChunksList()) {
+            enqueue(
+                    Fetch.newBuilder()
+                            .setChunk(DamagedInput.newBuilder()
+                                    .setFile(file.getFile())
+                                    .setChunk(chunk)),
+                    StoredItem.newBuilder().setChunk(dataset.chunk(file.getFile(), chunk)),
+                    chunkBytes(file, chunk));
+        }
+    }
+
+    private void enqueue(Fetch.Builder request, StoredItem.Builder item, long lengthBytes) {
+        // Every peer is asked in the end: one that has lost other files may still have this chunk.
+        List<String> sources = new ArrayList<>(site.peers());
+        Collections.rotate(sources, queue.size());
+        sources.sort(Comparator.comparing(peer -> !payer.dataset().isHeldBy(peer)));
+        queue.add(new Fetcher.Want(
+                request.setJobId(payer.id()).build(),
+                item.build(),
+                OptionalLong.of(lengthBytes),
+                Optional.of(payer),
+                sources,
+                0));
+    }
+
+    private void proceed() {
+        while (!pause.isSet() && running.size() < ITEMS_AT_ONCE && !queue.isEmpty()) {
+            Fetcher.Want want = queue.remove();
+            if (!running.containsKey(want)) {
+                running.put(want, services.fetcher().fetch(want, outcome -> fetched(want, outcome)));
+            }
+        }
+        if (running.isEmpty() && queue.isEmpty()) {
+            then.accept(true);
+        }
+    }
+
+    private void fetched(Fetcher.Want want, Fetcher.Outcome outcome) {
+        running.remove(want);
+        if (outcome == Fetcher.Outcome.STORED) {
+            progressed();
+            proceed();
+        } else if (site.nowMillis() - progressMillis >= site.allowances(2)) {
+            cancel();
+            then.accept(false);
+        } else {
+            queue.add(want);
+            pause.within(2 * site.timing().heartbeatMillis());
+        }
+    }
+}

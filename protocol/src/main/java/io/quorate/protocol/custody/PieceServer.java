@@ -1,0 +1,181 @@
+package io.quorate.protocol.custody;
+
+import static io.quorate.protocol.model.Manifests.CHUNK_BYTES;
+
+import com.google.protobuf.ByteString;
+import io.quorate.protocol.model.Digests;
+import io.quorate.protocol.wire.CustodyMessage;
+import io.quorate.protocol.wire.CustodyView;
+import io.quorate.protocol.wire.Fetch;
+import io.quorate.protocol.wire.FetchRefused;
+import io.quorate.protocol.wire.FetchedPiece;
+import io.quorate.protocol.wire.ReadPiece;
+import io.quorate.protocol.wire.StoreCommand;
+import io.quorate.protocol.wire.StoreEvent;
+import io.quorate.protocol.wire.StoredItem;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Function;
+
+/**
+ * Answers peers' requests for pieces. It alone sends bulk bytes, and decides by this site's own
+ * ledger and knowledge, never by what the request claims.
+ */
+final class PieceServer {
+    // Four times what a correct peer keeps in flight.
+    private static final int MAX_READS_PER_PEER = 4 * Fetcher.WINDOW_PIECES;
+
+    // About 30 KB. A refusal that is not sent costs its receiver a timeout, and nothing else.
+    private static final int REFUSALS_PER_PERIOD = 512;
+
+    // Room for a transfer that is cut off and starts again, with some pieces repeated.
+    private static final int COPIES_PER_PERIOD = 3;
+
+    private final Surroundings site;
+    private final Function<String, Optional<Job>> jobs;
+    private final OutputKeeper outputs;
+    private final Map<String, Customer> customers = new HashMap<>();
+    private long blobBytesSent;
+    private long rescueBytesSent;
+
+    PieceServer(Surroundings site, Function<String, Optional<Job>> jobs, OutputKeeper outputs) {
+        this.site = site;
+        this.jobs = jobs;
+        this.outputs = outputs;
+    }
+
+    void onFetch(String from, Fetch fetch) {
+        customers.computeIfAbsent(from, Customer::new).serve(fetch);
+    }
+
+    void describe(CustodyView.Builder view) {
+        view.setBlobBytesSent(blobBytesSent).setRescueBytesSent(rescueBytesSent);
+    }
+
+    private Optional<StoredItem> itemOf(Fetch fetch) {
+        StoredItem.Builder item = StoredItem.newBuilder();
+        Optional<Dataset> dataset = jobs.apply(fetch.getJobId()).map(Job::dataset);
+        return switch (fetch.getItemCase()) {
+            case BLOB ->
+                Optional.of(fetch.getBlob())
+                        .filter(digest -> digest.size() == Digests.BYTES)
+                        .map(digest -> item.setBlob(digest).build());
+            case PART ->
+                outputs.find(fetch.getJobId())
+                        .flatMap(output -> output.heldPart(fetch.getPart()))
+                        .map(part -> item.setPart(part).build());
+            case CHUNK ->
+                dataset.map(input -> item.setChunk(input.chunk(
+                                fetch.getChunk().getFile(), fetch.getChunk().getChunk()))
+                        .build());
+            case CHUNK_DIGESTS ->
+                dataset.map(input -> item.setChunkDigests(input.chunk(fetch.getChunkDigests(), 0))
+                        .build());
+            case ITEM_NOT_SET -> Optional.empty();
+        };
+    }
+
+    private final class Customer {
+        private final String peer;
+        private final Set<Fetch> reading = new HashSet<>();
+        private final Ration refusals = new Ration(site);
+        private final Map<ByteString, Ration> blobRations = new HashMap<>();
+        private final Map<String, Ration> rescueRations = new HashMap<>();
+
+        Customer(String peer) {
+            this.peer = peer;
+        }
+
+        void serve(Fetch fetch) {
+            if (reading.size() >= MAX_READS_PER_PEER || reading.contains(fetch)) {
+                return;
+            }
+            Optional<StoredItem> item = itemOf(fetch);
+            if (item.isEmpty() || fetch.getOffsetBytes() < 0) {
+                refuse(fetch, false);
+            } else if (!fetch.hasBlob() && !mightPay(fetch, item.get())) {
+                refuse(fetch, true);
+            } else {
+                reading.add(fetch);
+                ReadPiece.Builder read =
+                        ReadPiece.newBuilder().setItem(item.get()).setOffsetBytes(fetch.getOffsetBytes());
+                site.call(StoreCommand.newBuilder().setRead(read), event -> onRead(fetch, event));
+            }
+        }
+
+        /** Spares the disk a read that could not be sent. Only a part's length is known beforehand. */
+        private boolean mightPay(Fetch fetch, StoredItem item) {
+            return fits(fetch, item.getPart().getPart().getLengthBytes()) || isRescue(fetch);
+        }
+
+        /** The rest of the item must fit, not just this piece: half a copy would spend the budget for nothing. */
+        private boolean fits(Fetch fetch, long lengthBytes) {
+            return Budget.costOf(Math.max(0, lengthBytes - fetch.getOffsetBytes()))
+                    <= budgetOf(fetch).availableBytes();
+        }
+
+        private boolean isRescue(Fetch fetch) {
+            return fetch.hasPart() && outputOf(fetch).needsRescue(fetch.getPart());
+        }
+
+        private void onRead(Fetch fetch, StoreEvent event) {
+            reading.remove(fetch);
+            if (!event.hasPiece()) {
+                if (fetch.hasPart() && event.hasIntact()) {
+                    outputOf(fetch).suspect();
+                }
+                refuse(fetch, false);
+            } else if (pay(fetch, event.getPiece())) {
+                site.send(
+                        peer,
+                        CustodyMessage.newBuilder()
+                                .setPiece(event.getPiece().toBuilder().setTransfer(fetch.getTransfer())));
+            } else {
+                refuse(fetch, true);
+            }
+        }
+
+        private boolean pay(Fetch fetch, FetchedPiece piece) {
+            long cost = Budget.costOf(piece.getData().size());
+            if (fetch.hasBlob()) {
+                boolean granted = blobRations
+                        .computeIfAbsent(fetch.getBlob(), digest -> new Ration(site))
+                        .take(cost, COPIES_PER_PERIOD * Budget.costOf(piece.getLengthBytes() + CHUNK_BYTES));
+                blobBytesSent += granted ? cost : 0;
+                return granted;
+            }
+            if (fits(fetch, piece.getLengthBytes())) {
+                budgetOf(fetch).spend(cost);
+                return true;
+            }
+            boolean granted = isRescue(fetch)
+                    && rescueRations
+                            .computeIfAbsent(fetch.getJobId(), id -> new Ration(site))
+                            .take(cost, COPIES_PER_PERIOD * outputOf(fetch).costOfAll());
+            rescueBytesSent += granted ? cost : 0;
+            return granted;
+        }
+
+        private void refuse(Fetch fetch, boolean overBudget) {
+            if (refusals.take(1, REFUSALS_PER_PERIOD)) {
+                site.send(
+                        peer,
+                        CustodyMessage.newBuilder()
+                                .setRefused(FetchRefused.newBuilder()
+                                        .setTransfer(fetch.getTransfer())
+                                        .setOverBudget(overBudget)));
+            }
+        }
+
+        private Budget budgetOf(Fetch fetch) {
+            return jobs.apply(fetch.getJobId()).orElseThrow().budget();
+        }
+
+        private StoredOutput outputOf(Fetch fetch) {
+            return outputs.find(fetch.getJobId()).orElseThrow();
+        }
+    }
+}

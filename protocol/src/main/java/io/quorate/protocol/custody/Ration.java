@@ -1,0 +1,35 @@
+package io.quorate.protocol.custody;
+
+/**
+ * Limits what a peer can draw from this site outside the budget. A peer that keeps using up its
+ * ration waits twice as long each time, so a flood gains little, yet nobody is shut out for ever.
+ */
+final class Ration {
+    private final Agenda agenda;
+    private final Backoff periods;
+    private long periodEndMillis = Long.MIN_VALUE;
+    private long used;
+    private boolean exhausted;
+
+    Ration(Surroundings site) {
+        this.agenda = site.agenda();
+        this.periods = new Backoff(site.allowances(4), site.timing().scrubMillis());
+    }
+
+    boolean take(long amount, long limit) {
+        if (agenda.nowMillis() >= periodEndMillis) {
+            if (!exhausted) {
+                periods.reset();
+            }
+            periodEndMillis = agenda.nowMillis() + periods.nextMillis();
+            used = 0;
+            exhausted = false;
+        }
+        if (amount > limit - used) {
+            exhausted = true;
+            return false;
+        }
+        used += amount;
+        return true;
+    }
+}

@@ -1,0 +1,198 @@
+package io.quorate.protocol.custody;
+
+import com.google.common.collect.Iterables;
+import io.quorate.protocol.model.TaskLayout;
+import io.quorate.protocol.wire.Attempt;
+import io.quorate.protocol.wire.EngineCommand;
+import io.quorate.protocol.wire.FailureKind;
+import io.quorate.protocol.wire.JobResult;
+import io.quorate.protocol.wire.OpenJob;
+import io.quorate.protocol.wire.RunTasks;
+import java.util.BitSet;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.SortedSet;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+
+/**
+ * Runs committed jobs again on this site's engine, one at a time, to remake lost parts. Nothing is
+ * voted on: the receipt already says what each part must be.
+ */
+final class Recomputer {
+    // Trouble and failures in one run, beyond which the engine is unlikely to get through it.
+    private static final int MAX_SETBACKS = 16;
+
+    // Twenty minutes by default: twice what the engine lets a task hang before it reports it.
+    private static final int ALLOWANCES_WITHOUT_ATTEMPT = 150;
+
+    private final Surroundings site;
+    private final BlobKeeper blobs;
+    private final InputKeeper inputs;
+    private final Map<String, Run> queue = new LinkedHashMap<>();
+    private final Set<String> shunned = new TreeSet<>();
+    private final Agenda.Timer starting;
+    private final Agenda.Timer watchdog;
+    private Optional<Run> open = Optional.empty();
+    private int wrongRuns;
+
+    Recomputer(Surroundings site, BlobKeeper blobs, InputKeeper inputs) {
+        this.site = site;
+        this.blobs = blobs;
+        this.inputs = inputs;
+        this.starting = site.agenda().timer(this::startNext);
+        this.watchdog = site.agenda().timer(() -> open.ifPresent(run -> run.fail("its engine reports nothing")));
+    }
+
+    /** Ends, unless it is cancelled, with the reason of its failure or with none. */
+    void recompute(Job job, JobResult result, BitSet parts, Consumer<Optional<String>> then) {
+        queue.put(job.id(), new Run(job, result, parts, then));
+        starting.within(0);
+    }
+
+    void cancel(String jobId) {
+        queue.remove(jobId);
+        if (openJobs().contains(jobId)) {
+            open = Optional.empty();
+            watchdog.cancel();
+            site.outbox().command(EngineCommand.newBuilder().setCloseJob(jobId).build());
+            starting.within(0);
+        }
+    }
+
+    Set<String> openJobs() {
+        return open.map(run -> Set.of(run.job.id())).orElse(Set.of());
+    }
+
+    void engineAttached() {
+        open.ifPresent(Run::ask);
+    }
+
+    void onAttempt(Attempt attempt) {
+        open.filter(run -> run.job.id().equals(attempt.getJobId())).ifPresent(run -> run.onAttempt(attempt));
+    }
+
+    private void startNext() {
+        if (open.isPresent() || queue.isEmpty()) {
+            return;
+        }
+        open = queue.values().stream()
+                .limit(8)
+                .filter(run -> blobs.require(run.job.blobs()))
+                .findFirst();
+        if (open.isPresent()) {
+            open.get().ask();
+        } else {
+            // To the back, so that a job whose code is lost everywhere holds up no other.
+            String first = queue.keySet().iterator().next();
+            queue.put(first, queue.remove(first));
+            starting.after(site.timing().heartbeatMillis());
+        }
+    }
+
+    private final class Run {
+        private final Job job;
+        private final JobResult result;
+        private final TaskLayout layout;
+        private final int firstPartTask;
+        private final BitSet missing;
+        private final Consumer<Optional<String>> then;
+        private final SortedSet<String> machines = new TreeSet<>();
+        private int setbacks;
+
+        Run(Job job, JobResult result, BitSet parts, Consumer<Optional<String>> then) {
+            this.job = job;
+            this.result = result;
+            this.layout = new TaskLayout(job.specification());
+            this.firstPartTask = layout.first(layout.lastRound());
+            this.missing = (BitSet) parts.clone();
+            this.then = then;
+        }
+
+        void ask() {
+            site.outbox()
+                    .command(EngineCommand.newBuilder()
+                            .setOpenJob(OpenJob.newBuilder()
+                                    .setJobId(job.id())
+                                    .setSpecification(job.specification())
+                                    .setDatasetRoot(job.dataset().root()))
+                            .build());
+            run(
+                    IntStream.concat(
+                            IntStream.range(0, firstPartTask), missing.stream().map(part -> firstPartTask + part)),
+                    shunned);
+            watchdog.after(site.allowances(ALLOWANCES_WITHOUT_ATTEMPT));
+        }
+
+        private void run(IntStream tasks, Collection<String> avoided) {
+            RunTasks.Builder command = RunTasks.newBuilder().setJobId(job.id()).addAllAvoidMachines(avoided);
+            tasks.forEach(command::addTasks);
+            site.outbox()
+                    .command(EngineCommand.newBuilder().setRunTasks(command).build());
+        }
+
+        void onAttempt(Attempt attempt) {
+            if (!layout.contains(attempt.getTask())) {
+                return;
+            }
+            watchdog.after(site.allowances(ALLOWANCES_WITHOUT_ATTEMPT));
+            machines.add(attempt.getMachine());
+            int part = attempt.getTask() - firstPartTask;
+            if (attempt.getTrouble().hasDamagedInput()) {
+                inputs.of(job).damaged(job, attempt.getTrouble().getDamagedInput());
+                fail("its input is damaged");
+            } else if (!attempt.hasResult() || attempt.getResult().getFailure() != FailureKind.FAILURE_KIND_NONE) {
+                retry(attempt);
+            } else if (part >= 0 && missing.get(part)) {
+                onPart(part, attempt);
+            }
+        }
+
+        private void retry(Attempt attempt) {
+            if (++setbacks > MAX_SETBACKS) {
+                fail("%s keeps failing %s"
+                        .formatted(
+                                layout.describe(attempt.getTask()),
+                                attempt.getTrouble().getDescription()));
+                return;
+            }
+            site.outbox()
+                    .command(EngineCommand.newBuilder()
+                            .setRunTasks(RunTasks.newBuilder()
+                                    .setJobId(job.id())
+                                    .addTasks(attempt.getTask())
+                                    .setAgain(true)
+                                    .addAvoidMachines(attempt.getMachine()))
+                            .build());
+        }
+
+        private void onPart(int part, Attempt attempt) {
+            if (attempt.getResult().getPartSha256().equals(result.getParts(part).getSha256())) {
+                missing.clear(part);
+                if (missing.isEmpty()) {
+                    end(Optional.empty());
+                }
+                return;
+            }
+            // A receipt has one digest for a whole round, so a bad machine upstream is found by leaving each out in
+            // turn.
+            boolean inputWasRight = attempt.getConsumed().equals(result.getRoundDigests(layout.lastRound() - 1));
+            shunned.clear();
+            shunned.add(inputWasRight ? attempt.getMachine() : Iterables.get(machines, wrongRuns++ % machines.size()));
+            fail("part %s came out unlike the receipt's, on machine %s".formatted(part, attempt.getMachine()));
+        }
+
+        void fail(String reason) {
+            end(Optional.of(reason));
+        }
+
+        private void end(Optional<String> failure) {
+            cancel(job.id());
+            then.accept(failure);
+        }
+    }
+}

@@ -1,0 +1,197 @@
+package io.quorate.protocol.custody;
+
+import io.quorate.protocol.wire.Fetch;
+import io.quorate.protocol.wire.JobResult;
+import io.quorate.protocol.wire.StoredItem;
+import io.quorate.protocol.wire.StoredPart;
+import java.util.BitSet;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.SortedMap;
+import java.util.TreeMap;
+
+/**
+ * Gets this site the parts of one job that it should hold: by copying while that may fit the
+ * budget, and by recomputing when it does not. When it cannot recompute it keeps asking, since the
+ * holders send beyond their budget what nobody can recompute.
+ */
+final class Restoration {
+    private static final int PARTS_AT_ONCE = 8;
+
+    // So many parts that no source would send end a pass, and spare the others the asking.
+    private static final int FAILURES_PER_PASS = 16;
+
+    // One pass may fail only because the holders have not learned of the commit yet.
+    private static final int FAILED_PASSES_TO_RECOMPUTE = 2;
+    private static final int FAILED_RUNS_TO_REST = 3;
+
+    private final Services services;
+    private final Surroundings site;
+    private final Recomputer recomputer;
+    private final Job job;
+    private final JobResult result;
+    private final Copies copies;
+    private final StoredOutput output;
+    private final Agenda.Timer resting;
+    private final Backoff retries;
+    private final SortedMap<Integer, Fetcher.Errand> copying = new TreeMap<>();
+    private BitSet toCopy = new BitSet();
+    private boolean needed;
+    private boolean recomputing;
+    private boolean awaitingScrub;
+    private boolean overBudget;
+    private int lastCopied = -1;
+    private int copied;
+    private int failures;
+    private int failedPasses;
+    private int failedRuns;
+    private long failedRunMillis;
+
+    Restoration(
+            Services services, Recomputer recomputer, Job job, JobResult result, Copies copies, StoredOutput output) {
+        this.services = services;
+        this.site = services.site();
+        this.recomputer = recomputer;
+        this.job = job;
+        this.result = result;
+        this.copies = copies;
+        this.output = output;
+        this.resting = site.agenda().timer(output::review);
+        this.retries =
+                new Backoff(2 * site.timing().heartbeatMillis(), site.timing().scrubMillis());
+    }
+
+    StoredPart storedPart(int index) {
+        return StoredPart.newBuilder()
+                .setJobId(job.id())
+                .setIndex(index)
+                .setPart(result.getParts(index))
+                .build();
+    }
+
+    long costOf(BitSet parts) {
+        return parts.stream()
+                .mapToLong(part -> Budget.costOf(result.getParts(part).getLengthBytes()))
+                .sum();
+    }
+
+    /** Whether other sites may wait for this one. */
+    boolean isPromising() {
+        return needed && (canRecompute() || failedPasses == 0);
+    }
+
+    /** Something has changed, so what failed before is worth trying again. */
+    void hurry() {
+        resting.cancel();
+    }
+
+    void scrubbed() {
+        awaitingScrub = false;
+    }
+
+    /**
+     * @param neededParts those that have too few copies
+     * @param slackParts those that are copied only if the budget allows
+     */
+    void pursue(BitSet neededParts, BitSet slackParts) {
+        needed = !neededParts.isEmpty();
+        BitSet wanted = needed ? neededParts : slackParts;
+        if (recomputing && !(needed && canRecompute())) {
+            recomputer.cancel(job.id());
+            recomputing = false;
+        }
+        toCopy.and(wanted);
+        if (wanted.isEmpty()) {
+            overBudget = false;
+            failedPasses = 0;
+            retries.reset();
+            resting.cancel();
+        } else if (!recomputing && !awaitingScrub && copying.isEmpty() && !resting.isSet()) {
+            if (needed && canRecompute() && !isWorthCopying(wanted)) {
+                recompute(wanted);
+            } else {
+                toCopy = wanted;
+                copied = 0;
+                failures = 0;
+                copyMore();
+            }
+        }
+    }
+
+    private boolean canRecompute() {
+        boolean rested = failedRuns < FAILED_RUNS_TO_REST
+                || site.nowMillis() - failedRunMillis >= site.timing().scrubMillis();
+        return rested && !job.dataset().isRemoved() && job.dataset().isHeldBy(site.self());
+    }
+
+    private boolean isWorthCopying(BitSet parts) {
+        int sources = parts.stream().map(copies::count).min().orElseThrow();
+        return !overBudget
+                && failedPasses < FAILED_PASSES_TO_RECOMPUTE
+                && costOf(parts) <= sources * job.budget().projectedPeerBytes();
+    }
+
+    private void copyMore() {
+        while (copying.size() < PARTS_AT_ONCE && failures < FAILURES_PER_PASS && !toCopy.isEmpty()) {
+            // Each pass goes on where the last one stopped, so that a few hopeless parts cannot block the rest.
+            int next = toCopy.nextSetBit(lastCopied + 1);
+            int part = next >= 0 ? next : toCopy.nextSetBit(0);
+            lastCopied = part;
+            toCopy.clear(part);
+            Fetcher.Want want = new Fetcher.Want(
+                    Fetch.newBuilder().setJobId(job.id()).setPart(part).build(),
+                    StoredItem.newBuilder().setPart(storedPart(part)).build(),
+                    OptionalLong.of(result.getParts(part).getLengthBytes()),
+                    Optional.of(job),
+                    copies.sources(part),
+                    failedPasses);
+            copying.put(part, services.fetcher().fetch(want, outcome -> onCopied(part, outcome)));
+        }
+    }
+
+    private void onCopied(int part, Fetcher.Outcome outcome) {
+        copying.remove(part);
+        if (outcome == Fetcher.Outcome.STORED) {
+            copied++;
+            output.gained(part);
+        } else {
+            failures++;
+            overBudget |= outcome == Fetcher.Outcome.OVER_BUDGET;
+        }
+        copyMore();
+        if (!copying.isEmpty()) {
+            return;
+        }
+        if (needed && copied > 0) {
+            incident("copied %s part(s) of the output from its peers, checked against the receipt".formatted(copied));
+        }
+        if (failures > 0) {
+            failedPasses++;
+            resting.after(retries.nextMillis());
+        }
+        output.review();
+    }
+
+    private void recompute(BitSet parts) {
+        recomputing = true;
+        incident(
+                "recomputes %s part(s) of the output, which have too few copies and cannot be copied within the traffic budget"
+                        .formatted(parts.cardinality()));
+        recomputer.recompute(job, result, parts, failure -> {
+            recomputing = false;
+            failedRuns = failure.isPresent() ? failedRuns + 1 : 0;
+            failure.ifPresent(reason -> {
+                failedRunMillis = site.nowMillis();
+                incident("could not recompute the output: " + reason);
+            });
+            // Only the scrub's word makes a part held. If it finds none, the rest keeps this from spinning.
+            resting.after(retries.nextMillis());
+            awaitingScrub = true;
+            output.sweep();
+        });
+    }
+
+    private void incident(String deed) {
+        site.host().incident(job.id(), "site " + site.self() + " " + deed);
+    }
+}

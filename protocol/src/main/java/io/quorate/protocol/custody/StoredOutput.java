@@ -1,0 +1,263 @@
+package io.quorate.protocol.custody;
+
+import com.google.protobuf.ByteString;
+import io.quorate.protocol.model.Names;
+import io.quorate.protocol.wire.Announcement;
+import io.quorate.protocol.wire.JobResult;
+import io.quorate.protocol.wire.OutputCustody;
+import io.quorate.protocol.wire.Scrub;
+import io.quorate.protocol.wire.StoredPart;
+import java.util.BitSet;
+import java.util.Comparator;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.function.Consumer;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
+
+/** One committed job's output at this site: what scrubbing found, what is announced, and what the site should get. */
+final class StoredOutput implements Scrubber.Subject {
+    // A store that fails once may only be restarting.
+    private static final int FAILED_SCRUBS_TO_GIVE_UP = 3;
+
+    private final Services services;
+    private final Surroundings site;
+    private final Job job;
+    private final JobResult result;
+    private final Copies copies;
+    private final Consumer<Optional<OutputCustody>> reportShortage;
+    private final Restoration restoration;
+    private final Agenda.Timer reviewing;
+    private final Backoff newsDelays;
+    private final long costOfAll;
+    private final long knownSinceMillis;
+    private final BitSet gainedDuringScrub = new BitSet();
+    private Optional<Scrubber.Schedule> scrubs = Optional.empty();
+    private OptionalLong unattendedSinceMillis = OptionalLong.empty();
+    private OptionalLong doubtfulSinceMillis = OptionalLong.empty();
+    private long newsMillis;
+    private boolean hasNews;
+    private boolean scrubbed;
+    private boolean mustAnnounce;
+    private int failedScrubs;
+
+    StoredOutput(
+            Services services,
+            Recomputer recomputer,
+            Job job,
+            JobResult result,
+            Copies copies,
+            Consumer<Optional<OutputCustody>> reportShortage) {
+        this.services = services;
+        this.site = services.site();
+        this.job = job;
+        this.result = result;
+        this.copies = copies;
+        this.reportShortage = reportShortage;
+        this.restoration = new Restoration(services, recomputer, job, result, copies, this);
+        this.reviewing = site.agenda().timer(this::review);
+        this.newsDelays = new Backoff(site.timing().heartbeatMillis(), site.allowances(8));
+        this.costOfAll = restoration.costOf(where(part -> true));
+        this.knownSinceMillis = site.nowMillis();
+    }
+
+    void start(Scrubber scrubber, boolean atStart) {
+        mustAnnounce = atStart;
+        scrubs = Optional.of(scrubber.schedule(this, !atStart));
+    }
+
+    Optional<StoredPart> heldPart(int index) {
+        return index >= 0 && copies.holds(site.self(), index)
+                ? Optional.of(restoration.storedPart(index))
+                : Optional.empty();
+    }
+
+    long costOfAll() {
+        return costOfAll;
+    }
+
+    /**
+     * Whether the part is sent beyond the budget: when nobody can recompute it, or when those who
+     * say that they can have had two whole scrub periods. One peer's word cannot bring either about.
+     */
+    boolean needsRescue(int part) {
+        if (copies.isBeyondRecomputing(part)
+                && (copies.isShort(part) || job.dataset().isRemoved())) {
+            return copies.isDoubtful(part);
+        }
+        return copies.isDoubtful(part)
+                && doubtfulSinceMillis.isPresent()
+                && site.nowMillis() - doubtfulSinceMillis.getAsLong()
+                        >= 2 * site.timing().scrubMillis();
+    }
+
+    void suspect() {
+        scrubs.orElseThrow().suspect();
+    }
+
+    void sweep() {
+        scrubs.orElseThrow().sweep();
+    }
+
+    void heard(String peer, Announcement announcement) {
+        if (copies.set(peer, copies.partsIn(announcement.getStoredParts()), announcement.getRestoring())) {
+            reconsider();
+        }
+    }
+
+    /** News that keeps coming is acted on ever more slowly, so that a peer cannot stir up traffic by changing its mind. */
+    void reconsider() {
+        if (site.nowMillis() - newsMillis > site.allowances(8)) {
+            newsDelays.reset();
+        }
+        newsMillis = site.nowMillis();
+        if (!hasNews) {
+            hasNews = true;
+            reviewing.within(newsDelays.nextMillis());
+        }
+    }
+
+    void gained(int part) {
+        BitSet own = copies.own();
+        own.set(part);
+        gainedDuringScrub.set(part);
+        copies.set(site.self(), own, false);
+    }
+
+    @Override
+    public Scrub begin(boolean thorough) {
+        gainedDuringScrub.clear();
+        Scrub.Builder scrub = Scrub.newBuilder().setJobId(job.id()).addAllParts(result.getPartsList());
+        if (!thorough && scrubbed) {
+            scrub.setTrustedParts(ByteString.copyFrom(copies.own().toByteArray()));
+        }
+        return scrub.build();
+    }
+
+    @Override
+    public void scrubbed(Optional<ByteString> intactParts) {
+        failedScrubs = intactParts.isPresent() ? 0 : failedScrubs + 1;
+        if (intactParts.isEmpty() && failedScrubs < FAILED_SCRUBS_TO_GIVE_UP) {
+            return;
+        }
+        BitSet intact = copies.partsIn(intactParts.orElse(ByteString.EMPTY));
+        intact.or(gainedDuringScrub);
+        BitSet lost = copies.own();
+        lost.andNot(intact);
+        if (!lost.isEmpty()) {
+            hasNews = true;
+            site.host()
+                    .incident(
+                            job.id(),
+                            "site %s found %s stored part(s) of the output damaged or missing, part %s first"
+                                    .formatted(site.self(), lost.cardinality(), lost.nextSetBit(0)));
+        }
+        copies.set(site.self(), intact, false);
+        scrubbed = true;
+        restoration.scrubbed();
+        review();
+    }
+
+    void review() {
+        if (!scrubbed) {
+            return;
+        }
+        if (hasNews) {
+            hasNews = false;
+            restoration.hurry();
+        }
+        BitSet needed = neededNow();
+        // A store that cannot be read would waste its peers' budget on copies that it cannot keep.
+        boolean able = failedScrubs == 0;
+        restoration.pursue(able ? needed : new BitSet(), able && needed.isEmpty() ? slack() : new BitSet());
+        announce();
+        reportShortage.accept(shortage());
+    }
+
+    /** The parts that it is this site's turn to restore. Sets the timer for those whose turn is still to come. */
+    private BitSet neededNow() {
+        BitSet doubtful = where(copies::isDoubtful);
+        doubtfulSinceMillis = since(doubtfulSinceMillis, doubtful);
+        doubtful.andNot(copies.own());
+        BitSet unattended = lacking(copies::isUnattended);
+        unattendedSinceMillis = since(unattendedSinceMillis, unattended);
+
+        BitSet needed = new BitSet();
+        if (isDue(unattended, unattendedSinceMillis, 0)) {
+            needed.or(unattended);
+        }
+        if (isDue(doubtful, doubtfulSinceMillis, site.timing().scrubMillis())) {
+            needed.or(doubtful);
+        }
+        return needed;
+    }
+
+    private OptionalLong since(OptionalLong sinceMillis, BitSet parts) {
+        return parts.isEmpty() ? OptionalLong.empty() : OptionalLong.of(sinceMillis.orElse(site.nowMillis()));
+    }
+
+    private boolean isDue(BitSet parts, OptionalLong sinceMillis, long waitMillis) {
+        if (parts.isEmpty()) {
+            return false;
+        }
+        int turn = parts.stream().map(copies::turn).min().orElseThrow();
+        return hasCome(sinceMillis.orElseThrow() + waitMillis + site.allowances(turn));
+    }
+
+    private boolean hasCome(long dueMillis) {
+        if (dueMillis > site.nowMillis()) {
+            reviewing.within(dueMillis - site.nowMillis());
+        }
+        return dueMillis <= site.nowMillis();
+    }
+
+    /** An output is small if one sender's share pays for all of it. The wait lets the holders learn of the commit. */
+    private BitSet slack() {
+        BitSet slack = costOfAll <= job.budget().projectedPeerBytes() ? lacking(copies::wantsSlack) : new BitSet();
+        return slack.isEmpty() || hasCome(knownSinceMillis + 2 * site.timing().heartbeatMillis())
+                ? slack
+                : new BitSet();
+    }
+
+    private void announce() {
+        String name = Names.OUTCOME + job.id();
+        boolean restoring = restoration.isPromising();
+        if (mustAnnounce
+                || restoring
+                || !copies.isAsSigned()
+                || services.announcer().hasAnnounced(name)) {
+            long cost = services.announcer()
+                    .announce(Announcement.newBuilder()
+                            .setName(name)
+                            .setStoredParts(ByteString.copyFrom(copies.own().toByteArray()))
+                            .setRestoring(restoring));
+            // What a site says at its start belongs to catching up.
+            job.budget().count(mustAnnounce ? 0 : cost);
+            mustAnnounce = false;
+        }
+    }
+
+    private Optional<OutputCustody> shortage() {
+        BitSet parts = where(copies::isShort);
+        return parts.stream()
+                .map(copies::count)
+                .boxed()
+                .min(Comparator.naturalOrder())
+                .map(fewest -> OutputCustody.newBuilder()
+                        .setJobId(job.id())
+                        .setShortParts(parts.cardinality())
+                        .setCopies(fewest)
+                        .setRestoring(restoration.isPromising())
+                        .build());
+    }
+
+    private BitSet lacking(IntPredicate test) {
+        return where(part -> !copies.holds(site.self(), part) && test.test(part));
+    }
+
+    private BitSet where(IntPredicate test) {
+        BitSet parts = new BitSet();
+        IntStream.range(0, result.getPartsCount()).filter(test).forEach(parts::set);
+        return parts;
+    }
+}

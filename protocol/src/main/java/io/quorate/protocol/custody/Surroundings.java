@@ -1,0 +1,93 @@
+package io.quorate.protocol.custody;
+
+import io.quorate.protocol.core.Context;
+import io.quorate.protocol.core.Outbox;
+import io.quorate.protocol.core.Timing;
+import io.quorate.protocol.model.Federation;
+import io.quorate.protocol.wire.CustodyMessage;
+import io.quorate.protocol.wire.PeerMessage;
+import io.quorate.protocol.wire.StoreCommand;
+import io.quorate.protocol.wire.StoreEvent;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+
+/** What every part of custody works with: the site, its timers, and calls to its store. */
+final class Surroundings {
+    private final Context context;
+    private final Custody.Host host;
+    private final Agenda agenda;
+    private final List<String> peers;
+    private final Map<Long, Consumer<StoreEvent>> awaited = new HashMap<>();
+    private long lastCommand;
+
+    Surroundings(Context context, Custody.Host host, long nowMillis) {
+        this.context = context;
+        this.host = host;
+        this.agenda = new Agenda(nowMillis);
+        this.peers = context.peers();
+    }
+
+    String self() {
+        return context.self();
+    }
+
+    List<String> peers() {
+        return peers;
+    }
+
+    long incarnation() {
+        return context.incarnation();
+    }
+
+    Federation federation() {
+        return context.federation();
+    }
+
+    Timing timing() {
+        return context.timing();
+    }
+
+    Outbox outbox() {
+        return context.outbox();
+    }
+
+    Custody.Host host() {
+        return host;
+    }
+
+    Agenda agenda() {
+        return agenda;
+    }
+
+    long nowMillis() {
+        return agenda.nowMillis();
+    }
+
+    /** Custody's waits are multiples of the allowance, so that one setting makes a site more or less patient. */
+    long allowances(int count) {
+        return count * timing().allowanceMillis();
+    }
+
+    /** For asking again after a failure that will probably pass. */
+    Backoff retries() {
+        return new Backoff(2 * timing().heartbeatMillis(), allowances(4));
+    }
+
+    void send(String peer, CustodyMessage.Builder message) {
+        outbox().send(peer, PeerMessage.newBuilder().setCustody(message).build());
+    }
+
+    void call(StoreCommand.Builder command, Consumer<StoreEvent> then) {
+        awaited.put(++lastCommand, then);
+        outbox().command(command.setId(lastCommand).build());
+    }
+
+    void answered(StoreEvent event) {
+        Consumer<StoreEvent> then = awaited.remove(event.getId());
+        if (then != null) {
+            then.accept(event);
+        }
+    }
+}
