@@ -179,6 +179,11 @@ public final class Register {
         return decision(name).map(Register::proposalOf);
     }
 
+    /** Every decided value, in order of name. */
+    public List<Proposal> values() {
+        return decisions("").stream().map(Register::proposalOf).toList();
+    }
+
     /** In order of name. */
     public List<Decision> decisions(String namePrefix) {
         return site.log().startingWith(namePrefix);

@@ -1,0 +1,104 @@
+package io.quorate.protocol.site;
+
+import io.quorate.protocol.core.Context;
+import io.quorate.protocol.custody.Custody;
+import io.quorate.protocol.evidence.Evidence;
+import io.quorate.protocol.evidence.Requests;
+import io.quorate.protocol.evidence.Verdict;
+import io.quorate.protocol.model.Names;
+import io.quorate.protocol.register.Register;
+import io.quorate.protocol.voting.Jobs;
+import io.quorate.protocol.voting.SiteOrder;
+import io.quorate.protocol.wire.Proposal;
+import io.quorate.protocol.wire.Request;
+import io.quorate.protocol.wire.SubmitJob;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Decides which values this site supports in the register, and takes clients' proposals there. */
+final class Admission {
+    /** Offers wait only while their code is checked or fetched, and a client repeats one that was dropped. */
+    private static final int MAX_WAITING_OFFERS = 64;
+
+    private static final long MAX_WAIT_MILLIS = 30_000;
+
+    private record WaitingOffer(Proposal proposal, long untilMillis) {}
+
+    private final Context context;
+    private final Register register;
+    private final Custody custody;
+    private final SiteOrder order;
+    private final Evidence evidence;
+    private final List<WaitingOffer> waiting = new ArrayList<>();
+
+    Admission(Context context, Register register, Custody custody, SiteOrder order) {
+        this.context = context;
+        this.register = register;
+        this.custody = custody;
+        this.order = order;
+        this.evidence = new Evidence(context.notary());
+    }
+
+    Verdict judge(Proposal proposal, long nowMillis) {
+        Verdict verdict = evidence.check(proposal, register::value);
+        if (verdict instanceof Verdict.Valid && proposal.hasJob() && !hasCode(proposal, nowMillis)) {
+            return new Verdict.Waiting("the job's code is not at site " + context.self() + " yet");
+        }
+        return verdict;
+    }
+
+    private boolean hasCode(Proposal job, long nowMillis) {
+        return custody.requireBlobs(Jobs.codeOf(Requests.submitOf(job.getJob()).getSpecification()), nowMillis);
+    }
+
+    SiteCore.Answer offer(Proposal offered, long nowMillis) {
+        if (register.decision(offered.getName()).isPresent()) {
+            return new SiteCore.Taken();
+        }
+        Proposal proposal = offered;
+        if (offered.hasJob()) {
+            SubmitJob job = context.notary()
+                    .openFromClient(offered.getJob().getRequest(), Request.getDefaultInstance())
+                    .orElse(Request.getDefaultInstance())
+                    .getSubmitJob();
+            String dataset = job.getSpecification().getDataset();
+            if (register.decision(Names.REMOVAL + dataset).isPresent()) {
+                return new SiteCore.Refused("dataset " + dataset + " was removed; put it again under a new name");
+            }
+            Proposal.Builder ordered = offered.toBuilder();
+            ordered.getJobBuilder().clearOrder().addAllOrder(order.choose(job, site -> custody.holds(site, dataset)));
+            proposal = ordered.build();
+        }
+        return admit(proposal, nowMillis);
+    }
+
+    private SiteCore.Answer admit(Proposal proposal, long nowMillis) {
+        Verdict verdict = judge(proposal, nowMillis);
+        if (verdict instanceof Verdict.Invalid invalid) {
+            return new SiteCore.Refused(invalid.reason());
+        }
+        if (verdict instanceof Verdict.Needs needs) {
+            return new SiteCore.NotYet("site " + context.self() + " has not heard of " + needs.name());
+        }
+        if (verdict instanceof Verdict.Waiting delay) {
+            waiting.removeIf(offer -> offer.proposal().getName().equals(proposal.getName()));
+            if (waiting.size() == MAX_WAITING_OFFERS) {
+                return new SiteCore.NotYet(delay.reason());
+            }
+            waiting.add(new WaitingOffer(proposal, nowMillis + MAX_WAIT_MILLIS));
+        } else {
+            register.offer(proposal, nowMillis);
+        }
+        return new SiteCore.Taken();
+    }
+
+    void advance(long nowMillis) {
+        waiting.removeIf(offer -> {
+            boolean ready = hasCode(offer.proposal(), nowMillis);
+            if (ready) {
+                register.offer(offer.proposal(), nowMillis);
+            }
+            return ready || nowMillis > offer.untilMillis();
+        });
+    }
+}

@@ -1,0 +1,308 @@
+package io.quorate.protocol.site;
+
+import com.google.protobuf.ByteString;
+import io.quorate.protocol.core.Context;
+import io.quorate.protocol.core.Effects;
+import io.quorate.protocol.core.Recovered;
+import io.quorate.protocol.custody.Custody;
+import io.quorate.protocol.evidence.Requests;
+import io.quorate.protocol.evidence.Verdict;
+import io.quorate.protocol.model.Names;
+import io.quorate.protocol.register.Register;
+import io.quorate.protocol.voting.Heartbeats;
+import io.quorate.protocol.voting.Jobs;
+import io.quorate.protocol.voting.Presence;
+import io.quorate.protocol.voting.SiteOrder;
+import io.quorate.protocol.voting.Surroundings;
+import io.quorate.protocol.voting.Trust;
+import io.quorate.protocol.wire.Blame;
+import io.quorate.protocol.wire.DamagedInput;
+import io.quorate.protocol.wire.Decision;
+import io.quorate.protocol.wire.EngineEvent;
+import io.quorate.protocol.wire.JobView;
+import io.quorate.protocol.wire.PeerMessage;
+import io.quorate.protocol.wire.PeerView;
+import io.quorate.protocol.wire.Proposal;
+import io.quorate.protocol.wire.SiteView;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+
+/**
+ * Joins a site's three state machines: the {@link Register} binds names, {@link Jobs} votes on
+ * tasks, and {@link Custody} looks after files. The last two start when the first has caught up.
+ */
+public final class Site implements SiteCore {
+    private final Context context;
+    private final SteadyClock clock;
+    private final Presence presence;
+    private final Heartbeats heartbeats;
+    private final Trust trust;
+    private final Register register;
+    private final Custody custody;
+    private final Jobs jobs;
+    private final Admission admission;
+    private final DecisionQueue decisions;
+    private Optional<String> engineAbsence = Optional.of("it is starting");
+    private boolean started;
+
+    public Site(Context context, Recovered journal, long nowMillis) {
+        this.context = context;
+        Wiring wiring = new Wiring();
+        clock = new SteadyClock(nowMillis);
+        presence = new Presence(context, nowMillis);
+        heartbeats = new Heartbeats(context, presence, nowMillis);
+        trust = new Trust(context, journal);
+        register = new Register(context, wiring, journal, nowMillis);
+        custody = new Custody(context, wiring, journal, nowMillis);
+        jobs = new Jobs(context, presence, trust, wiring, journal);
+        admission = new Admission(context, register, custody, new SiteOrder(context.federation(), presence, trust));
+        decisions = new DecisionQueue(register::value);
+        register.values().forEach(decisions::add);
+    }
+
+    @Override
+    public void handle(Event event, long nowMillis) {
+        setTime(nowMillis);
+        if (event instanceof Event.FromPeer peer) {
+            onMessage(peer.from(), peer.message());
+        } else if (event instanceof Event.FromEngine engine) {
+            onEngineEvent(engine.event());
+        } else if (event instanceof Event.FromStore store) {
+            custody.onStoreEvent(store.event(), clock.millis());
+        } else if (event instanceof Event.EngineDetached detached) {
+            engineAbsence = Optional.of(detached.reason());
+            trust.machinesAlive(List.of());
+        } else if (event instanceof Event.EngineAttached) {
+            engineAbsence = Optional.empty();
+            if (started) {
+                greetEngine();
+            }
+        }
+    }
+
+    private void onMessage(String from, PeerMessage message) {
+        if (from.equals(context.self()) || !context.federation().siteKeys().containsKey(from)) {
+            return;
+        }
+        presence.heard(from);
+        switch (message.getKindCase()) {
+            case HEARTBEAT -> jobs.onHeartbeat(from, message.getHeartbeat());
+            case VOTING -> jobs.onMessage(from, message.getVoting(), clock.millis());
+            case REGISTER -> register.onMessage(from, message.getRegister(), clock.millis());
+            case CUSTODY -> custody.onMessage(from, message.getCustody(), clock.millis());
+            case KIND_NOT_SET -> {}
+        }
+    }
+
+    private void onEngineEvent(EngineEvent event) {
+        if (event.hasAttempt() && jobs.isOpen(event.getAttempt().getJobId())) {
+            jobs.onAttempt(event.getAttempt(), clock.millis());
+        } else if (event.hasAttempt() && started) {
+            custody.onAttempt(event.getAttempt(), clock.millis());
+        } else if (event.hasMended()) {
+            jobs.onMended(event.getMended());
+        } else if (event.hasMachines()) {
+            trust.machinesAlive(event.getMachines().getNamesList());
+        } else if (event.hasSurveyed()) {
+            custody.surveyed(event.getSurveyed(), clock.millis());
+        }
+    }
+
+    @Override
+    public Effects advance(long nowMillis) {
+        setTime(nowMillis);
+        admission.advance(clock.millis());
+        register.tick(clock.millis());
+        followDecisions();
+        jobs.advance(clock.millis(), engineAbsence.isEmpty());
+        // A lone site decides an outcome as soon as it offers one.
+        followDecisions();
+        custody.tick(clock.millis());
+        heartbeats.advance(clock.millis(), impediment(), jobs);
+        return context.outbox().take();
+    }
+
+    private void setTime(long nowMillis) {
+        clock.advanceTo(nowMillis);
+        presence.advanceTo(clock.millis());
+    }
+
+    private void followDecisions() {
+        if (!register.isCaughtUp()) {
+            return;
+        }
+        List<Proposal> ready = decisions.takeReady();
+        ready.forEach(this::tellJobs);
+        if (started) {
+            ready.forEach(decision -> custody.decided(decision, clock.millis()));
+            return;
+        }
+        started = true;
+        custody.start(ready, clock.millis());
+        if (engineAbsence.isEmpty()) {
+            greetEngine();
+        }
+    }
+
+    private void tellJobs(Proposal decision) {
+        if (decision.getName().startsWith(Names.OUTCOME)) {
+            jobs.end(basisOf(decision).getJob(), decision);
+        } else if (decision.hasJob()
+                && register.decision(Names.OUTCOME + Names.subjectOf(decision.getName()))
+                        .isEmpty()) {
+            jobs.begin(
+                    decision.getJob(),
+                    Requests.datasetOf(basisOf(decision).getDataset()).getRoot(),
+                    clock.millis());
+        }
+    }
+
+    private Proposal basisOf(Proposal decision) {
+        return DecisionQueue.basisOf(decision).flatMap(register::value).orElseThrow();
+    }
+
+    private void greetEngine() {
+        jobs.engineAttached();
+        custody.engineAttached(clock.millis());
+    }
+
+    private Optional<String> impediment() {
+        if (!started) {
+            return Optional.of("it is catching up: " + register.catchUpStatus());
+        }
+        if (engineAbsence.isPresent()) {
+            return Optional.of("its engine is not running: " + engineAbsence.get());
+        }
+        if (!trust.hasMachine()) {
+            return Optional.of("its engine has no machine");
+        }
+        // Its heartbeats may still get out, but it would never see a task agreed.
+        boolean deaf = context.peers().size() - presence.silent().size()
+                < context.federation().faults();
+        return deaf ? Optional.of("it hears too few other sites") : Optional.empty();
+    }
+
+    @Override
+    public boolean isCaughtUp() {
+        return started;
+    }
+
+    @Override
+    public Answer offer(Proposal proposal, long nowMillis) {
+        setTime(nowMillis);
+        return started
+                ? admission.offer(proposal, clock.millis())
+                : new NotYet("site " + context.self() + " is catching up");
+    }
+
+    @Override
+    public Optional<Decision> decision(String name) {
+        return register.decision(name);
+    }
+
+    @Override
+    public List<Decision> decisions(String namePrefix) {
+        return register.decisions(namePrefix);
+    }
+
+    @Override
+    public Optional<JobView> jobView(String jobId, boolean withIncidents) {
+        return jobs.view(jobId, withIncidents);
+    }
+
+    @Override
+    public SiteView view() {
+        SiteView.Builder view = SiteView.newBuilder()
+                .setName(context.self())
+                .setCaughtUp(started)
+                .setImpediment(impediment().orElse(""))
+                .addAllMachines(trust.machines())
+                .setCustody(custody.view());
+        for (String peer : context.peers()) {
+            List<Blame> demerits = trust.demeritsOf(peer);
+            view.addPeers(PeerView.newBuilder()
+                    .setName(peer)
+                    .setSilent(presence.isSilent(peer))
+                    .setDemerits(demerits.size())
+                    .setLastDemerit(
+                            demerits.isEmpty()
+                                    ? ""
+                                    : demerits.get(demerits.size() - 1).getReason()));
+        }
+        return view.build();
+    }
+
+    @Override
+    public boolean release(String machine) {
+        return trust.release(machine);
+    }
+
+    @Override
+    public void blobStored(ByteString digest) {
+        custody.blobStored(digest);
+    }
+
+    /** How the three reach one another, so that none of them depends on another's class. */
+    private final class Wiring implements Register.Host, Custody.Host, Surroundings {
+        @Override
+        public Verdict judge(Proposal proposal) {
+            return admission.judge(proposal, clock.millis());
+        }
+
+        @Override
+        public boolean isSilent(String site) {
+            return presence.isSilent(site);
+        }
+
+        @Override
+        public void decided(Proposal proposal) {
+            decisions.add(proposal);
+        }
+
+        @Override
+        public void inputRepaired(String jobId) {
+            jobs.inputRepaired(jobId);
+        }
+
+        @Override
+        public void incident(String jobId, String plainWords) {
+            jobs.note(jobId, plainWords);
+        }
+
+        @Override
+        public boolean requireBlobs(List<ByteString> digests) {
+            return custody.requireBlobs(digests, clock.millis());
+        }
+
+        @Override
+        public Optional<String> cannotServe(String jobId) {
+            return custody.cannotServe(jobId);
+        }
+
+        @Override
+        public void inputDamaged(String jobId, DamagedInput damage) {
+            custody.inputDamaged(jobId, damage, clock.millis());
+        }
+
+        @Override
+        public void accrued(String jobId, long intermediateBytes, int mapsAgreed, long controlBytesSent) {
+            custody.accrued(jobId, intermediateBytes, mapsAgreed, controlBytesSent);
+        }
+
+        @Override
+        public long bulkBytesSent(String jobId) {
+            return custody.sentBytes(jobId);
+        }
+
+        @Override
+        public Set<String> recomputingJobs() {
+            return custody.openEngineJobs();
+        }
+
+        @Override
+        public void offerOutcome(Proposal outcome) {
+            register.offer(outcome, clock.millis());
+        }
+    }
+}

@@ -1,0 +1,27 @@
+package io.quorate.protocol.site;
+
+/**
+ * Time that stands still while this site does. After a pause of its own a site would otherwise find
+ * every peer silent and every task overdue, before it had read the messages that were waiting.
+ */
+final class SteadyClock {
+    /** Twenty ticks. A longer gap between two calls means that the process was not running. */
+    private static final long MAX_STEP_MILLIS = 1_000;
+
+    private long shellMillis;
+    private long steadyMillis;
+
+    SteadyClock(long shellMillis) {
+        this.shellMillis = shellMillis;
+        this.steadyMillis = shellMillis;
+    }
+
+    void advanceTo(long newShellMillis) {
+        steadyMillis += Math.min(newShellMillis - shellMillis, MAX_STEP_MILLIS);
+        shellMillis = newShellMillis;
+    }
+
+    long millis() {
+        return steadyMillis;
+    }
+}

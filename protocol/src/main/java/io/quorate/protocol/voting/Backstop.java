@@ -1,0 +1,93 @@
+package io.quorate.protocol.voting;
+
+import java.util.ArrayDeque;
+import java.util.BitSet;
+import java.util.Deque;
+import java.util.OptionalInt;
+
+/**
+ * The timers that believe nobody's claims of progress. The k-th standby acts on whatever is still
+ * open k allowances after it should have been settled.
+ */
+final class Backstop {
+    /** No vote has shown yet how long a task takes, so silence about all of them is given longer. */
+    private static final int ALLOWANCES_WITHOUT_ANY_VOTE = 8;
+
+    /**
+     * @param rank k, counted from 1
+     * @param shiftMillis when the last standby ahead took over; its run is timed from then
+     */
+    record Patience(int rank, long shiftMillis) {}
+
+    private record Watch(int task, long sinceMillis, boolean afterDispute) {}
+
+    private final JobClock clock;
+    private final Tally tally;
+    private final Deque<Watch> watches = new ArrayDeque<>();
+    private final BitSet disputed = new BitSet();
+    private long progressAtMillis;
+
+    Backstop(JobClock clock, Tally tally) {
+        this.clock = clock;
+        this.tally = tally;
+    }
+
+    void firstVote(int task) {
+        watches.add(new Watch(task, clock.millis(), false));
+        progressed();
+    }
+
+    void progressed() {
+        progressAtMillis = clock.millis();
+    }
+
+    long millisWithoutProgress() {
+        return clock.millis() - progressAtMillis;
+    }
+
+    /** A dispute restarts the task's timer, once, so that the cheaper remedies can finish. */
+    void dispute(int task) {
+        if (!disputed.get(task)) {
+            disputed.set(task);
+            watches.add(new Watch(task, clock.millis(), true));
+        }
+    }
+
+    boolean isDisputed(int task) {
+        return disputed.get(task);
+    }
+
+    /** Returns each overdue task once. Watches expire in the order that they began, so only the oldest is looked at. */
+    OptionalInt takeOverdue(Patience patience) {
+        while (!watches.isEmpty()) {
+            Watch oldest = watches.peek();
+            boolean obsolete =
+                    tally.agreed(oldest.task()).isPresent() || oldest.afterDispute() != disputed.get(oldest.task());
+            if (!obsolete
+                    && !hasPassed(patience, oldest.sinceMillis(), clock.allowanceMillisAt(oldest.sinceMillis()))) {
+                break;
+            }
+            watches.remove();
+            if (!obsolete) {
+                return OptionalInt.of(oldest.task());
+            }
+        }
+        return OptionalInt.empty();
+    }
+
+    /** The last agreement is the last progress, so statements are timed from it. */
+    boolean areStatementsOverdue(Patience patience) {
+        return tally.isAllAgreed() && hasPassed(patience, progressAtMillis, clock.allowanceMillisAt(progressAtMillis));
+    }
+
+    boolean isIdle(Patience patience) {
+        return hasPassed(
+                patience,
+                progressAtMillis,
+                Math.max(ALLOWANCES_WITHOUT_ANY_VOTE * clock.allowanceMillisAt(0), progressAtMillis));
+    }
+
+    private boolean hasPassed(Patience patience, long sinceMillis, long allowanceMillis) {
+        return clock.millis() > sinceMillis + patience.shiftMillis() + patience.rank() * allowanceMillis;
+    }
+}

@@ -1,0 +1,109 @@
+package io.quorate.protocol.voting;
+
+import io.quorate.protocol.core.Context;
+import io.quorate.protocol.model.Federation;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalInt;
+
+/** Says why a job is stalled, and what would help. It decides nothing: a stalled job keeps trying. */
+final class Diagnosis {
+    private static final int TASKS_NAMED = 3;
+
+    /** One wrong attempt and a right one make two votes; a third shows that a site cannot repeat itself. */
+    private static final int VOTES_THAT_SHOW_RANDOMNESS = 3;
+
+    private final Federation federation;
+    private final BoundJob job;
+    private final JobClock clock;
+    private final Tally tally;
+    private final Presence presence;
+    private final Lineup lineup;
+    private final Backstop backstop;
+    private OptionalInt randomTask = OptionalInt.empty();
+
+    Diagnosis(
+            Context context,
+            BoundJob job,
+            JobClock clock,
+            Tally tally,
+            Presence presence,
+            Lineup lineup,
+            Backstop backstop) {
+        this.federation = context.federation();
+        this.job = job;
+        this.clock = clock;
+        this.tally = tally;
+        this.presence = presence;
+        this.lineup = lineup;
+        this.backstop = backstop;
+    }
+
+    /** Whether 2f+1 sites have each given the task several results, no two of them alike. */
+    boolean showsNondeterminism(int task) {
+        Ballot ballot = tally.ballot(task);
+        boolean shows = tally.settled(task).isEmpty()
+                && ballot.voters().stream()
+                                .filter(site -> ballot.votesOf(site).size() >= VOTES_THAT_SHOW_RANDOMNESS)
+                                .count()
+                        >= federation.correctMajority();
+        if (shows && nondeterministicTask().isEmpty()) {
+            randomTask = OptionalInt.of(task);
+        }
+        return shows;
+    }
+
+    private OptionalInt nondeterministicTask() {
+        return randomTask.stream().filter(task -> tally.settled(task).isEmpty()).findFirst();
+    }
+
+    Optional<String> stallReason() {
+        if (tally.conflict().isPresent()) {
+            return Optional.of(
+                    "the job is nondeterministic: %s has two different results, each computed by %d sites. Cancel it, mend it, and submit it under a new ID"
+                            .formatted(job.layout().describe(tally.conflict().getAsInt()), federation.witnesses()));
+        }
+        List<String> silent = presence.silent();
+        if (federation.size() - silent.size() < federation.quorum()) {
+            return Optional.of(
+                    "a result needs %d of the %d sites, and these are silent: %s. The job goes on by itself when enough are back"
+                            .formatted(federation.quorum(), federation.size(), Texts.list(silent)));
+        }
+        if (lineup.present(job.order()).size() < federation.witnesses()) {
+            return Optional.of("fewer than %d sites can compute: %s. The job goes on by itself when enough are mended"
+                    .formatted(federation.witnesses(), lineup.describeAbsences(job.order())));
+        }
+        if (nondeterministicTask().isPresent()) {
+            return Optional.of(
+                    ("the job looks nondeterministic: %s gives a new result on every attempt at every site. Look for random"
+                                    + " numbers, clocks and identity hashes in it. If it has none, every site has bad machines; it is retried meanwhile")
+                            .formatted(
+                                    job.layout().describe(nondeterministicTask().getAsInt())));
+        }
+        return backstop.millisWithoutProgress() > clock.allowanceMillisAt(0) ? disagreement() : Optional.empty();
+    }
+
+    /** Only tasks on which every site that can has voted: until then a standby is still on its way. */
+    private Optional<String> disagreement() {
+        List<String> present = lineup.present(job.order());
+        BitSet unagreed = tally.unagreed();
+        List<String> tasks = unagreed.stream()
+                .filter(task ->
+                        backstop.isDisputed(task) && tally.ballot(task).voters().containsAll(present))
+                .mapToObj(job.layout()::describe)
+                .toList();
+        if (tasks.isEmpty()) {
+            return Optional.empty();
+        }
+        String absences = lineup.describeAbsences(job.order());
+        return Optional.of(
+                "no %d sites agree on %s%s: sites %s computed different results%s. It is retried; mend the machines of those sites"
+                        .formatted(
+                                federation.witnesses(),
+                                Texts.list(tasks.subList(0, Math.min(TASKS_NAMED, tasks.size()))),
+                                tasks.size() > TASKS_NAMED ? " and " + (tasks.size() - TASKS_NAMED) + " more" : "",
+                                Texts.list(present),
+                                absences.isEmpty() ? "" : ", and " + absences));
+    }
+}

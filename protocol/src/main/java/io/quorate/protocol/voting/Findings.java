@@ -1,0 +1,99 @@
+package io.quorate.protocol.voting;
+
+import io.quorate.protocol.wire.Attempt;
+import io.quorate.protocol.wire.FailureKind;
+import io.quorate.protocol.wire.TaskResult;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.SortedSet;
+
+/** Turns what goes wrong in one job into blame, and into sentences for {@code quorate explain}. */
+final class Findings {
+    private final BoundJob job;
+    private final JobClock clock;
+    private final Trust trust;
+    private final History history;
+    private final BitSet disputed = new BitSet();
+    private final Map<String, BitSet> lost = new HashMap<>();
+    private boolean blameless;
+
+    Findings(BoundJob job, JobClock clock, Trust trust, History history) {
+        this.job = job;
+        this.clock = clock;
+        this.trust = trust;
+        this.history = history;
+    }
+
+    void ofJob(String sentence) {
+        history.note(job.id(), clock.millis(), sentence);
+    }
+
+    void ofTask(int task, String predicate) {
+        String name = job.layout().describe(task);
+        history.noteOfTask(
+                job.id(), clock.millis(), Character.toUpperCase(name.charAt(0)) + name.substring(1) + " " + predicate);
+    }
+
+    void countDispute(int task) {
+        disputed.set(task);
+    }
+
+    int disputes() {
+        return disputed.cardinality();
+    }
+
+    void siteLost(String site, int task, TaskResult agreed, SortedSet<String> winners) {
+        BitSet tasks = lost.computeIfAbsent(site, any -> new BitSet());
+        if (tasks.get(task)) {
+            return;
+        }
+        tasks.set(task);
+        countDispute(task);
+        ofTask(
+                task,
+                "is agreed as %s by sites %s. Site %s voted otherwise, and is outvoted."
+                        .formatted(Texts.digest(agreed.getDigest()), Texts.list(winners), site));
+        demerit(site, "lost the vote on " + job.layout().describe(task));
+    }
+
+    /** The attempt read the agreed input and still gave another result. */
+    void attemptLost(Attempt attempt, TaskResult agreed) {
+        FailureKind failure = attempt.getResult().getFailure();
+        // Running out of memory or time shows a machine to be weak, not wrong.
+        if (failure == FailureKind.FAILURE_KIND_NONE || failure == FailureKind.FAILURE_KIND_EXCEPTION) {
+            machineAtFault(
+                    attempt.getMachine(),
+                    attempt.getTask(),
+                    "gave %s on machine %s, not the agreed %s."
+                            .formatted(
+                                    Texts.digest(attempt.getResult().getDigest()),
+                                    attempt.getMachine(),
+                                    Texts.digest(agreed.getDigest())));
+        }
+    }
+
+    void machineAtFault(String machine, int task, String predicate) {
+        String consequence = blameless
+                ? ""
+                : " "
+                        + trust.quarantine(
+                                machine, job.id(), "spoiled " + job.layout().describe(task));
+        ofTask(task, predicate + consequence);
+    }
+
+    void demerit(String site, String reason) {
+        if (!blameless) {
+            trust.demerit(site, job.id(), reason);
+        }
+    }
+
+    void nondeterministic(int task) {
+        if (!blameless) {
+            blameless = true;
+            trust.forgive(job.id());
+            ofJob("The job looks nondeterministic: " + job.layout().describe(task)
+                    + " does not repeat itself at any site. No site or machine is blamed.");
+        }
+    }
+}

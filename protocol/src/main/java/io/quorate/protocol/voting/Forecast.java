@@ -1,0 +1,61 @@
+package io.quorate.protocol.voting;
+
+import java.util.Optional;
+
+/** Estimates how long one whole run takes, from the pace of the first vote on each task. It serves the deadline. */
+final class Forecast {
+    /** The maps' share of a run, from the settlement job's profile. */
+    private static final double MAP_SHARE = 0.7;
+
+    /** Before this, cold caches say more than the job does. */
+    private static final double LEAST_PROGRESS = 0.1;
+
+    /** A standby starts cold, and the estimate may be low. */
+    private static final double SAFETY_FACTOR = 1.25;
+
+    /** Statements and the register, after the last task. */
+    private static final long COMMIT_MILLIS = 1_000;
+
+    private final BoundJob job;
+    private final JobClock clock;
+    private long firstVoteAtMillis;
+    private long lastVoteAtMillis;
+    private double progress;
+
+    Forecast(BoundJob job, JobClock clock) {
+        this.job = job;
+        this.clock = clock;
+    }
+
+    void firstVote(int task) {
+        if (progress == 0) {
+            firstVoteAtMillis = clock.millis();
+        }
+        lastVoteAtMillis = clock.millis();
+        progress += task < job.layout().maps()
+                ? MAP_SHARE / job.layout().maps()
+                : (1 - MAP_SHARE) / job.layout().reduces();
+    }
+
+    private long runMillis() {
+        if (progress < LEAST_PROGRESS) {
+            return clock.millis();
+        }
+        return firstVoteAtMillis + (long) ((lastVoteAtMillis - firstVoteAtMillis) / progress);
+    }
+
+    /** Whether a standby that starts any later would miss the deadline. */
+    boolean isLastMomentForStandby() {
+        return job.deadlineMillis() > 0
+                && clock.millis() + (long) (runMillis() * SAFETY_FACTOR) + COMMIT_MILLIS >= job.deadlineMillis();
+    }
+
+    Optional<String> warning() {
+        long finishMillis = Math.max(runMillis(), clock.millis());
+        if (job.deadlineMillis() <= 0 || finishMillis <= job.deadlineMillis()) {
+            return Optional.empty();
+        }
+        return Optional.of("the deadline of " + Texts.seconds(job.deadlineMillis())
+                + " cannot be met at this pace; the job runs on");
+    }
+}

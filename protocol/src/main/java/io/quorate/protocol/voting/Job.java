@@ -1,0 +1,395 @@
+package io.quorate.protocol.voting;
+
+import com.google.protobuf.ByteString;
+import io.quorate.protocol.core.Context;
+import io.quorate.protocol.core.Recovered;
+import io.quorate.protocol.model.TaskLayout;
+import io.quorate.protocol.wire.Attempt;
+import io.quorate.protocol.wire.JobProgress;
+import io.quorate.protocol.wire.JobRecord;
+import io.quorate.protocol.wire.JobView;
+import io.quorate.protocol.wire.Mended;
+import io.quorate.protocol.wire.Reveal;
+import io.quorate.protocol.wire.TaskResult;
+import io.quorate.protocol.wire.Trouble;
+import io.quorate.protocol.wire.VotingMessage;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.SortedSet;
+
+/**
+ * One running job at one site. It holds no rule of its own, but passes each event to the parts that
+ * do: the {@link Tally} counts, the {@link Voter} speaks for this site, {@link Recovery} chooses what
+ * the engine runs, the {@link Standby} when to begin, and the {@link StatementBook} when it is over.
+ */
+final class Job {
+    /** What all of a site's jobs share. */
+    record Site(Context context, Presence presence, Trust trust, History history, Surroundings surroundings) {}
+
+    private final Site site;
+    private final String self;
+    private final BoundJob job;
+    private final TaskLayout layout;
+    private final VoteLog log;
+    private final JobClock clock;
+    private final Tally tally;
+    private final Findings findings;
+    private final LocalResults results;
+    private final EngineRequests engine;
+    private final Recovery recovery;
+    private final StatementBook statements;
+    private final Announcer announcer;
+    private final Voter voter;
+    private final VoteIntake intake;
+    private final Lineup lineup;
+    private final Exchange exchange;
+    private final Backstop backstop;
+    private final Forecast forecast;
+    private final Standby standby;
+    private final Diagnosis diagnosis;
+    private boolean running;
+    private boolean statementsChanged = true;
+    private boolean offered;
+    private boolean hasBlobs;
+    private int attempts;
+
+    Job(Site site, BoundJob job, String datasetRoot, Recovered journal, long nowMillis) {
+        Context context = site.context();
+        this.site = site;
+        this.job = job;
+        self = context.self();
+        layout = job.layout();
+        log = new VoteLog(context.outbox(), job.id());
+        JobRecord record = log.readRecord(journal);
+        clock = new JobClock(context.timing(), nowMillis, record.getElapsedMillis());
+        tally = new Tally(job, context.federation());
+        findings = new Findings(job, clock, site.trust(), site.history());
+        results = new LocalResults(layout, tally, findings);
+        engine = new EngineRequests(job, datasetRoot, context.outbox());
+        recovery = new Recovery(job, context.federation(), clock, tally, results, engine, findings);
+        statements = new StatementBook(context, job);
+        announcer = new Announcer(context, job, clock, tally, log);
+        voter = new Voter(context, job, clock, tally, results, statements, announcer);
+        intake = new VoteIntake(context, job, tally, log);
+        lineup = new Lineup(job, site.presence());
+        exchange = new Exchange(context, job, clock, tally, lineup, announcer);
+        backstop = new Backstop(clock, tally);
+        forecast = new Forecast(job, clock);
+        standby = new Standby(context, job, tally, lineup, backstop, forecast);
+        diagnosis = new Diagnosis(context, job, clock, tally, site.presence(), lineup, backstop);
+        running = record.getRunning() || job.active().contains(self);
+        attempts = record.getAttempts();
+        replay(journal, record);
+    }
+
+    private void replay(Recovered journal, JobRecord record) {
+        var entries = log.readEntries(journal);
+        for (VotingMessage entry : entries) {
+            intake.fromJournal(self, entry);
+        }
+        for (var change = tally.takeChange(); change.isPresent(); change = tally.takeChange()) {
+            keepTrack(change.get());
+        }
+        log.discardNext();
+        backstop.progressed();
+        if (!entries.isEmpty()) {
+            announcer.resume(record.getSentBytes());
+        }
+    }
+
+    void onMessage(String from, VotingMessage message, long nowMillis) {
+        clock.advanceTo(nowMillis);
+        if (message.hasResend()) {
+            exchange.answer(from, message.getResend(), statements);
+            return;
+        }
+        exchange.received(from, message);
+        intake.fromPeer(from, message);
+        followTally();
+        message.getDisputedList().stream().filter(layout::contains).forEach(task -> disputedBy(from, task));
+        statementsChanged |= message.hasResultStatement() && statements.addResult(message.getResultStatement());
+        statementsChanged |= message.hasFailureStatement() && statements.addFailure(message.getFailureStatement());
+    }
+
+    void onProgress(String from, JobProgress claim) {
+        lineup.claimed(from, claim, clock.millis());
+    }
+
+    void onAttempt(Attempt attempt, long nowMillis) {
+        clock.advanceTo(nowMillis);
+        int task = attempt.getTask();
+        attempts += attempt.getRepeated() ? 0 : 1;
+        TaskState state = results.state(task);
+        boolean hadTrouble = state.trouble().isPresent();
+        state.record(attempt);
+        if (attempt.hasTrouble()) {
+            onTrouble(attempt, hadTrouble);
+        } else {
+            takeStance(task);
+        }
+        recovery.answered(attempt, hadTrouble);
+        if (engine.isRoundAnswered(layout.roundOf(task))) {
+            announcer.hurry();
+        }
+        followTally();
+    }
+
+    private void onTrouble(Attempt attempt, boolean hadTrouble) {
+        Trouble trouble = attempt.getTrouble();
+        String predicate = "met trouble on machine " + attempt.getMachine() + ": " + trouble.getDescription() + ".";
+        if (trouble.hasDamagedInput()) {
+            site.surroundings().inputDamaged(job.id(), trouble.getDamagedInput());
+        }
+        if (trouble.getMachineAtFault()) {
+            findings.machineAtFault(attempt.getMachine(), attempt.getTask(), predicate);
+        } else if (!hadTrouble) {
+            findings.ofTask(attempt.getTask(), predicate);
+        }
+    }
+
+    void onMended(Mended mended) {
+        String predicate = "has a damaged segment, and is run again: " + mended.getDescription() + ".";
+        if (mended.getMachineAtFault().isEmpty()) {
+            findings.ofTask(mended.getTask(), predicate);
+        } else {
+            findings.machineAtFault(mended.getMachineAtFault(), mended.getTask(), predicate);
+        }
+    }
+
+    void engineReplaced() {
+        recovery.engineReplaced();
+    }
+
+    void inputRepaired() {
+        recovery.releaseStuck();
+    }
+
+    void note(String sentence) {
+        findings.ofJob(sentence);
+    }
+
+    /** Called when this site's result for the task, or what is agreed about its input, may have changed. */
+    private void takeStance(int task) {
+        voter.vote(task);
+        judge(task);
+        maybeDispute(task);
+    }
+
+    private void judge(int task) {
+        results.judge(task);
+        int round = layout.roundOf(task);
+        if (round < layout.lastRound() && results.roundMatches(round)) {
+            recovery.reviewRound(round + 1);
+        }
+    }
+
+    private void maybeDispute(int task) {
+        if (lineup.disputesOf(self).get(task)) {
+            recovery.review(task);
+            return;
+        }
+        voter.opponents(task).ifPresent(opponents -> {
+            findings.ofTask(
+                    task,
+                    "is disputed: the result of site " + self + " does not open the vote of site "
+                            + Texts.list(opponents) + ".");
+            announcer.dispute(task);
+            recovery.dispute(task);
+            disputedBy(self, task);
+        });
+    }
+
+    private void disputedBy(String announcingSite, int task) {
+        lineup.disputesOf(announcingSite).set(task);
+        if (tally.agreed(task).isEmpty()) {
+            findings.countDispute(task);
+            standby.dispute(task);
+        }
+    }
+
+    private void followTally() {
+        for (var next = tally.takeChange(); next.isPresent(); next = tally.takeChange()) {
+            Tally.Change change = next.get();
+            keepTrack(change);
+            if (change instanceof Tally.Voted voted) {
+                onVoted(voted.site(), voted.task());
+            } else if (change instanceof Tally.Settled settled) {
+                onSettled(settled.task(), settled.result());
+            } else if (change instanceof Tally.RoundAgreed agreed) {
+                onRoundAgreed(agreed.round());
+            }
+        }
+    }
+
+    /** The part of following the tally that is repeated when the journal is replayed. */
+    private void keepTrack(Tally.Change change) {
+        if (change instanceof Tally.Voted voted && voted.firstOnTask()) {
+            backstop.firstVote(voted.task());
+            forecast.firstVote(voted.task());
+        } else if (change instanceof Tally.Settled) {
+            backstop.progressed();
+        } else if (change instanceof Tally.RoundAgreed && tally.isAllAgreed()) {
+            statements.allAgreed(tally.result());
+            statementsChanged = true;
+        }
+    }
+
+    private void onVoted(String voter, int task) {
+        Optional<TaskResult> agreed = tally.agreed(task);
+        if (agreed.isPresent()) {
+            blameLosers(task, agreed.get());
+            return;
+        }
+        if (!voter.equals(self)) {
+            maybeDispute(task);
+        }
+        if (diagnosis.showsNondeterminism(task)) {
+            findings.nondeterministic(task);
+        }
+    }
+
+    private void onSettled(int task, TaskResult result) {
+        Reveal reveal = Reveal.newBuilder().setTask(task).setResult(result).build();
+        log.next().addReveals(reveal);
+        SortedSet<String> supporters = tally.ballot(task).supporters(result);
+        if (supporters.contains(self)) {
+            announcer.reveal(reveal, supporters);
+        }
+        if (Tally.isFailure(result)) {
+            findings.ofTask(task, "failed alike at sites " + Texts.list(supporters) + ".");
+            statementsChanged = true;
+            announcer.hurry();
+            return;
+        }
+        if (backstop.isDisputed(task)) {
+            announcer.hurry();
+        }
+        blameLosers(task, result);
+        judge(task);
+        recovery.agreed(task);
+    }
+
+    private void blameLosers(int task, TaskResult agreed) {
+        Ballot ballot = tally.ballot(task);
+        ballot.against(agreed).forEach(loser -> findings.siteLost(loser, task, agreed, ballot.supporters(agreed)));
+    }
+
+    private void onRoundAgreed(int round) {
+        announcer.hurry();
+        if (round < layout.lastRound()) {
+            for (int task = layout.first(round + 1); task < layout.end(round + 1); task++) {
+                takeStance(task);
+            }
+            recovery.reviewRound(round + 1);
+        }
+    }
+
+    void advance(long nowMillis, boolean engineAttached) {
+        clock.advanceTo(nowMillis);
+        statementsChanged |= voter.state(recovery.isDone());
+        if (!running && !offered) {
+            standBy();
+        }
+        if (statementsChanged) {
+            statementsChanged = false;
+            followStatements();
+        }
+        if (engineAttached && recovery.wantsAnything() && hasWhatTasksRead()) {
+            recovery.askEngine();
+        }
+        announcer.flush();
+        exchange.askForWhatIsMissing(site.presence());
+        site.surroundings().accrued(job.id(), tally.intermediateBytes(), tally.mapsAgreed(), announcer.sentBytes());
+        log.save(JobRecord.newBuilder()
+                .setRunning(running)
+                .setAttempts(attempts)
+                .setSentBytes(announcer.sentBytes())
+                .setElapsedMillis(clock.millis())
+                .build());
+    }
+
+    private void standBy() {
+        BitSet tieBreaks = standby.takeTieBreaks();
+        standby.takeover(statements, tieBreaks).ifPresent(takeover -> {
+            running = true;
+            statementsChanged = true;
+            findings.ofJob("Site " + self + " takes over from its own input: " + takeover.reason() + ".");
+            if (!site.presence().seemsCutOff()) {
+                takeover.suspects().forEach(suspect -> findings.demerit(suspect, "had to be replaced"));
+            }
+        });
+        tieBreaks.stream()
+                .forEach(task -> findings.ofTask(task, "is run at standby site " + self + " to break the tie."));
+        recovery.want(tieBreaks);
+    }
+
+    private void followStatements() {
+        if (running) {
+            recovery.want(statements.stillNeeded());
+        }
+        if (!offered) {
+            statements.outcome(tally).ifPresent(outcome -> {
+                offered = true;
+                site.surroundings().offerOutcome(outcome);
+            });
+        }
+    }
+
+    private boolean hasWhatTasksRead() {
+        if (!hasBlobs) {
+            List<ByteString> blobs = new ArrayList<>(Jobs.codeOf(job.specification()));
+            blobs.add(job.specification().getManifestDigest());
+            hasBlobs = site.surroundings().requireBlobs(blobs);
+        }
+        return hasBlobs
+                && (engine.isOpened()
+                        || site.surroundings().cannotServe(job.id()).isEmpty());
+    }
+
+    boolean contains(int task) {
+        return layout.contains(task);
+    }
+
+    /** This site's claims, which it also holds against itself when it explains a stall. */
+    JobProgress progress() {
+        JobProgress progress = announcer.announced().toBuilder()
+                .setAttempts(attempts)
+                .setRunning(running)
+                .setSteppedAside(Texts.fromPeer(site.surroundings()
+                        .cannotServe(job.id())
+                        .or(recovery::reasonToStepAside)
+                        .orElse("")))
+                .setDeadlocked(recovery.isDeadlocked())
+                .build();
+        lineup.claimed(self, progress, clock.millis());
+        return progress;
+    }
+
+    /** Holds it against the active sites that are dark as the job ends, which every site can see for itself. */
+    void blameTheSilent() {
+        if (!site.presence().seemsCutOff()) {
+            job.active().stream()
+                    .filter(site.presence()::isSilent)
+                    .forEach(dark -> findings.demerit(dark, "went dark"));
+        }
+    }
+
+    JobView view() {
+        progress();
+        JobView.Builder view = JobView.newBuilder()
+                .setJobId(job.id())
+                .setStallReason(diagnosis.stallReason().orElse(""))
+                .addAllActiveSites(lineup.running())
+                .setMapsAgreed(tally.mapsAgreed())
+                .setReducesAgreed(tally.reducesAgreed())
+                .setDisputes(findings.disputes())
+                .setIntermediateBytes(tally.intermediateBytes())
+                .setSentBytes(announcer.sentBytes())
+                .addAllCounters(results.counterTotals());
+        job.order().forEach(each -> view.putAttempts(each, lineup.claimOf(each).getAttempts()));
+        forecast.warning().ifPresent(view::addWarnings);
+        return view.build();
+    }
+}

@@ -1,0 +1,39 @@
+package io.quorate.protocol.voting;
+
+import io.quorate.protocol.core.Timing;
+
+/** The time since this site learned of a job's binding, less the time that it was down. */
+final class JobClock {
+    /**
+     * A site 20% slower than its peer is late by a fifth of the time so far; twice that is slack. A
+     * trickling site then costs one run, this share of it, and the standby's run: 2.4 runs.
+     */
+    private static final double ALLOWANCE_SHARE = 0.4;
+
+    private final Timing timing;
+    private final long originMillis;
+    private long elapsedMillis;
+
+    JobClock(Timing timing, long nowMillis, long elapsedMillis) {
+        this.timing = timing;
+        this.originMillis = nowMillis - elapsedMillis;
+        this.elapsedMillis = elapsedMillis;
+    }
+
+    void advanceTo(long nowMillis) {
+        elapsedMillis = nowMillis - originMillis;
+    }
+
+    long millis() {
+        return elapsedMillis;
+    }
+
+    /** How long a site may take to match what its peer did at the given time. */
+    long allowanceMillisAt(long atMillis) {
+        return Math.max(timing.allowanceMillis(), (long) (atMillis * ALLOWANCE_SHARE));
+    }
+
+    long allowanceMillis() {
+        return allowanceMillisAt(elapsedMillis);
+    }
+}

@@ -1,0 +1,161 @@
+package io.quorate.protocol.voting;
+
+import com.google.protobuf.ByteString;
+import io.quorate.protocol.core.Context;
+import io.quorate.protocol.core.Recovered;
+import io.quorate.protocol.wire.Attempt;
+import io.quorate.protocol.wire.EngineCommand;
+import io.quorate.protocol.wire.Heartbeat;
+import io.quorate.protocol.wire.JobBinding;
+import io.quorate.protocol.wire.JobIds;
+import io.quorate.protocol.wire.JobProgress;
+import io.quorate.protocol.wire.JobView;
+import io.quorate.protocol.wire.Mended;
+import io.quorate.protocol.wire.Proposal;
+import io.quorate.protocol.wire.Specification;
+import io.quorate.protocol.wire.VotingMessage;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.TreeSet;
+
+/** A site's jobs, from their binding to their outcome, and what it remembers of them afterwards. */
+public final class Jobs {
+    private final Job.Site site;
+    private final Context context;
+    private final History history;
+    private final Recovered votes;
+    private final SortedMap<String, Job> open = new TreeMap<>();
+    private final EarlyMessages early = new EarlyMessages();
+
+    public Jobs(Context context, Presence presence, Trust trust, Surroundings surroundings, Recovered journal) {
+        this.context = context;
+        history = new History(context.outbox(), journal);
+        site = new Job.Site(context, presence, trust, history, surroundings);
+        votes = new Recovered(
+                new TreeMap<>(journal.entries().subMap(VoteLog.PREFIX, VoteLog.PREFIX + Character.MAX_VALUE)));
+    }
+
+    /** The blobs that a site must have before it supports the job's binding. */
+    public static List<ByteString> codeOf(Specification specification) {
+        List<ByteString> blobs = new ArrayList<>(List.of(specification.getCodeDigest()));
+        specification.getFilesList().forEach(file -> blobs.add(file.getDigest()));
+        return blobs;
+    }
+
+    /** Starts the job, or resumes it from the journal. */
+    public void begin(JobBinding binding, String datasetRoot, long nowMillis) {
+        BoundJob bound = BoundJob.of(binding, context.federation());
+        Job job = new Job(site, bound, datasetRoot, votes, nowMillis);
+        forgetRecoveredVotes(bound.id());
+        open.put(bound.id(), job);
+        early.deliver(bound.id(), (from, message) -> job.onMessage(from, message, nowMillis));
+    }
+
+    /** Also for a job that ended while this site was away. */
+    public void end(JobBinding binding, Proposal outcome) {
+        BoundJob bound = BoundJob.of(binding, context.federation());
+        if (history.lastView(bound.id()).isPresent()) {
+            return;
+        }
+        Optional<Job> job = Optional.ofNullable(open.remove(bound.id()));
+        JobView.Builder view = job
+                .map(Job::view)
+                .orElseGet(() -> JobView.newBuilder()
+                        .setJobId(bound.id())
+                        .addAllActiveSites(bound.active())
+                        .build())
+                .toBuilder()
+                .setEnded(true)
+                .clearStallReason();
+        if (outcome.hasCommitted()) {
+            view.setMapsAgreed(bound.layout().maps())
+                    .setReducesAgreed(bound.layout().reduces())
+                    .setIntermediateBytes(outcome.getCommitted().getResult().getIntermediateBytes());
+        }
+        history.ended(view.build());
+        job.ifPresent(Job::blameTheSilent);
+        site.trust().jobEnded(bound.id());
+        forgetRecoveredVotes(bound.id());
+        context.outbox().erase(VoteLog.prefixOf(bound.id()));
+        context.outbox()
+                .command(EngineCommand.newBuilder().setCloseJob(bound.id()).build());
+    }
+
+    private void forgetRecoveredVotes(String jobId) {
+        String prefix = VoteLog.prefixOf(jobId);
+        votes.entries().subMap(prefix, prefix + Character.MAX_VALUE).clear();
+    }
+
+    public boolean isOpen(String jobId) {
+        return open.containsKey(jobId);
+    }
+
+    public void onMessage(String from, VotingMessage message, long nowMillis) {
+        if (isOpen(message.getJobId())) {
+            open.get(message.getJobId()).onMessage(from, message, nowMillis);
+        } else if (history.lastView(message.getJobId()).isEmpty()) {
+            early.keep(from, message);
+        }
+    }
+
+    public void onHeartbeat(String from, Heartbeat heartbeat) {
+        site.presence().claimed(from, heartbeat.getImpediment());
+        heartbeat.getJobsList().forEach(claim -> find(claim.getJobId()).ifPresent(job -> job.onProgress(from, claim)));
+    }
+
+    public void onAttempt(Attempt attempt, long nowMillis) {
+        find(attempt.getJobId())
+                .filter(job -> job.contains(attempt.getTask()))
+                .ifPresent(job -> job.onAttempt(attempt, nowMillis));
+    }
+
+    public void onMended(Mended mended) {
+        find(mended.getJobId()).filter(job -> job.contains(mended.getTask())).ifPresent(job -> job.onMended(mended));
+    }
+
+    public void inputRepaired(String jobId) {
+        find(jobId).ifPresent(Job::inputRepaired);
+    }
+
+    /** Adds to what {@code quorate explain} tells of the job. */
+    public void note(String jobId, String sentence) {
+        find(jobId).ifPresentOrElse(job -> job.note(sentence), () -> history.noteAfterEnd(jobId, sentence));
+    }
+
+    /** Whatever the engine still holds is reported again when it is asked for, so nothing is assumed of it. */
+    public void engineAttached() {
+        var kept = new TreeSet<>(open.keySet());
+        kept.addAll(site.surroundings().recomputingJobs());
+        context.outbox()
+                .command(EngineCommand.newBuilder()
+                        .setKeepJobs(JobIds.newBuilder().addAllIds(kept))
+                        .build());
+        site.trust().tellEngine();
+        open.values().forEach(Job::engineReplaced);
+    }
+
+    public void advance(long nowMillis, boolean engineAttached) {
+        open.values().forEach(job -> job.advance(nowMillis, engineAttached));
+    }
+
+    List<JobProgress> progress() {
+        return open.values().stream().map(Job::progress).toList();
+    }
+
+    public Optional<JobView> view(String jobId, boolean withIncidents) {
+        return find(jobId)
+                .map(Job::view)
+                .or(() -> history.lastView(jobId))
+                .map(view -> view.toBuilder()
+                        .setSentBytes(view.getSentBytes() + site.surroundings().bulkBytesSent(jobId))
+                        .addAllIncidents(withIncidents ? history.incidentsOf(jobId) : List.of())
+                        .build());
+    }
+
+    private Optional<Job> find(String jobId) {
+        return Optional.ofNullable(open.get(jobId));
+    }
+}

@@ -1,0 +1,74 @@
+package io.quorate.protocol.voting;
+
+import io.quorate.protocol.wire.JobProgress;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/** The sites in one job's order, with what each claims about itself. */
+final class Lineup {
+    private final BoundJob job;
+    private final Presence presence;
+    private final Map<String, JobProgress> claims = new HashMap<>();
+    private final Map<String, Long> runningSinceMillis = new HashMap<>();
+    private final Map<String, BitSet> disputes = new HashMap<>();
+
+    Lineup(BoundJob job, Presence presence) {
+        this.job = job;
+        this.presence = presence;
+        job.active().forEach(site -> runningSinceMillis.put(site, 0L));
+    }
+
+    void claimed(String site, JobProgress claim, long atMillis) {
+        claims.put(
+                site,
+                claim.toBuilder()
+                        .setSteppedAside(Texts.fromPeer(claim.getSteppedAside()))
+                        .build());
+        if (claim.getRunning()) {
+            runningSinceMillis.putIfAbsent(site, atMillis);
+        }
+    }
+
+    JobProgress claimOf(String site) {
+        return claims.getOrDefault(site, JobProgress.getDefaultInstance());
+    }
+
+    /** When the site was first known to run the whole job. */
+    Optional<Long> runningSinceMillis(String site) {
+        return Optional.ofNullable(runningSinceMillis.get(site));
+    }
+
+    List<String> running() {
+        return job.order().stream().filter(runningSinceMillis::containsKey).toList();
+    }
+
+    /** The tasks for which the site has announced a dispute. */
+    BitSet disputesOf(String site) {
+        return disputes.computeIfAbsent(site, any -> new BitSet());
+    }
+
+    /** Why the site cannot be counted on for this job, in words that follow its name. */
+    Optional<String> absence(String site) {
+        String steppedAside = claimOf(site).getSteppedAside();
+        return presence.absence(site)
+                .or(() -> steppedAside.isEmpty()
+                        ? Optional.empty()
+                        : Optional.of("stepped aside (" + steppedAside + ")"));
+    }
+
+    List<String> present(List<String> sites) {
+        return sites.stream().filter(site -> absence(site).isEmpty()).toList();
+    }
+
+    /** Such as "site a is silent; site b stepped aside (...)". Empty if all are present. */
+    String describeAbsences(List<String> sites) {
+        return String.join(
+                "; ",
+                sites.stream()
+                        .flatMap(site -> absence(site).map(why -> "site " + site + " " + why).stream())
+                        .toList());
+    }
+}

@@ -1,0 +1,131 @@
+package io.quorate.protocol.voting;
+
+import io.quorate.protocol.model.TaskLayout;
+import io.quorate.protocol.wire.Attempt;
+import io.quorate.protocol.wire.Counter;
+import io.quorate.protocol.wire.TaskResult;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.SortedMap;
+import java.util.TreeMap;
+
+/** What this site computed for one job, and how that compares with what is agreed. */
+final class LocalResults {
+    /** So that a machine's bad moment is not taken for the job's failure. */
+    static final int FAILURES_BEFORE_VOTE = 3;
+
+    private final TaskLayout layout;
+    private final Tally tally;
+    private final Findings findings;
+    private final TaskState[] states;
+    private final BitSet matching = new BitSet();
+    private final int[] matchingInRound;
+    private final BitSet confirmed = new BitSet();
+    private final SortedMap<String, Long> counters = new TreeMap<>();
+
+    LocalResults(TaskLayout layout, Tally tally, Findings findings) {
+        this.layout = layout;
+        this.tally = tally;
+        this.findings = findings;
+        states = new TaskState[layout.tasks()];
+        matchingInRound = new int[layout.lastRound() + 1];
+    }
+
+    TaskState state(int task) {
+        if (states[task] == null) {
+            states[task] = new TaskState();
+        }
+        return states[task];
+    }
+
+    boolean readAgreedInput(Attempt attempt) {
+        int round = layout.roundOf(attempt.getTask());
+        return round == 0
+                || tally.lineage(round - 1)
+                        .filter(attempt.getConsumed()::equals)
+                        .isPresent();
+    }
+
+    /** The attempt that this site stands behind: from agreed input, and if a failure, a repeated one. */
+    Optional<Attempt> votable(int task) {
+        return state(task)
+                .latest()
+                .filter(this::readAgreedInput)
+                .filter(attempt ->
+                        !Tally.isFailure(attempt.getResult()) || state(task).timesAlike() >= FAILURES_BEFORE_VOTE);
+    }
+
+    /** Compares the task's attempts with its agreed result, once both that and its input are known. */
+    void judge(int task) {
+        Optional<TaskResult> agreed = tally.agreed(task);
+        int round = layout.roundOf(task);
+        if (agreed.isEmpty() || (round > 0 && tally.lineage(round - 1).isEmpty())) {
+            return;
+        }
+        for (Attempt attempt : state(task).takeUnjudged()) {
+            if (!readAgreedInput(attempt)) {
+                continue;
+            }
+            if (!attempt.getResult().equals(agreed.get())) {
+                findings.attemptLost(attempt, agreed.get());
+            } else if (!confirmed.get(task)) {
+                confirmed.set(task);
+                attempt.getCountersList()
+                        .forEach(counter -> counters.merge(counter.getName(), counter.getValue(), Long::sum));
+            }
+        }
+        setMatching(
+                task,
+                votable(task)
+                        .filter(attempt -> attempt.getResult().equals(agreed.get()))
+                        .isPresent());
+    }
+
+    private void setMatching(int task, boolean matches) {
+        if (matching.get(task) != matches) {
+            matching.set(task, matches);
+            matchingInRound[layout.roundOf(task)] += matches ? 1 : -1;
+        }
+    }
+
+    /** Whether the output that the engine holds now is the agreed one. */
+    boolean matches(int task) {
+        return matching.get(task);
+    }
+
+    boolean roundMatches(int round) {
+        return matchingInRound[round] == layout.size(round);
+    }
+
+    /** The tasks that this site has at some time computed with the agreed result from the agreed input. */
+    BitSet confirmed() {
+        return (BitSet) confirmed.clone();
+    }
+
+    int confirmedCount() {
+        return confirmed.cardinality();
+    }
+
+    void forgetOutputs() {
+        for (int task = 0; task < states.length; task++) {
+            if (states[task] != null) {
+                states[task].forgetOutput();
+                setMatching(task, false);
+            }
+        }
+    }
+
+    /** Empty unless every task is confirmed. */
+    List<Counter> counterTotals() {
+        if (confirmedCount() < layout.tasks()) {
+            return List.of();
+        }
+        return counters.entrySet().stream()
+                .map(total -> Counter.newBuilder()
+                        .setName(total.getKey())
+                        .setValue(total.getValue())
+                        .build())
+                .toList();
+    }
+}

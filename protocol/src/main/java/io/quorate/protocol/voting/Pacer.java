@@ -1,0 +1,53 @@
+package io.quorate.protocol.voting;
+
+/**
+ * Decides when a site's gathered announcements go out. A message costs about 250 bytes a peer before
+ * its first vote, so one for each task would break the traffic bound. Messages are earned instead,
+ * by votes and by intermediate data, and a site that has earned none waits longer.
+ */
+final class Pacer {
+    private static final long INTERVAL_MILLIS = 100;
+
+    /** Some 70 KB for three sites in all, of a small job's floor of 256 KB. */
+    private static final int FREE_MESSAGES = 24;
+
+    /** Kept for what others are waiting for: a round's last vote, a dispute, a statement. */
+    private static final int URGENT_MESSAGES = 16;
+
+    private static final int ITEMS_PER_MESSAGE = 16;
+
+    /** Keeps messages' own cost under 0.02% of the intermediate data. */
+    private static final long INTERMEDIATE_BYTES_PER_MESSAGE = 10 << 20;
+
+    /** Unearned messages wait this share of an allowance, so that waiting never looks like lagging. */
+    private static final int WAITS_PER_ALLOWANCE = 4;
+
+    private static final long UNEARNED_URGENT_MILLIS = 500;
+
+    private final JobClock clock;
+    private long sentAtMillis = -INTERVAL_MILLIS;
+    private long messages;
+    private long items;
+
+    Pacer(JobClock clock) {
+        this.clock = clock;
+    }
+
+    boolean isDue(int waitingItems, boolean urgent, long intermediateBytes) {
+        long credit = FREE_MESSAGES
+                + (items + waitingItems) / ITEMS_PER_MESSAGE
+                + intermediateBytes / INTERMEDIATE_BYTES_PER_MESSAGE
+                - messages;
+        long waitMillis = credit > 0 ? INTERVAL_MILLIS : clock.allowanceMillis() / WAITS_PER_ALLOWANCE;
+        if (urgent) {
+            waitMillis = credit + URGENT_MESSAGES > 0 ? 0 : UNEARNED_URGENT_MILLIS;
+        }
+        return clock.millis() - sentAtMillis >= waitMillis;
+    }
+
+    void sent(int sentItems) {
+        sentAtMillis = clock.millis();
+        messages++;
+        items += sentItems;
+    }
+}

@@ -1,0 +1,265 @@
+package io.quorate.protocol.voting;
+
+import io.quorate.protocol.model.Federation;
+import io.quorate.protocol.model.TaskLayout;
+import io.quorate.protocol.wire.Attempt;
+import java.util.BitSet;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.PriorityQueue;
+
+/**
+ * Decides which tasks this site's engine runs. One rule: redo any task whose result, or whose
+ * consumed input, differs from the agreed one.
+ *
+ * <p>A task that its first redos do not mend is <em>stuck</em>. Only the lowest stuck tasks are
+ * tried again, ever more rarely, so a stalled job costs next to nothing and every site probes the
+ * same task. When a probe succeeds, all the stuck tasks get their redos back.
+ */
+final class Recovery {
+    private static final int REDOS_BEFORE_STUCK = LocalResults.FAILURES_BEFORE_VOTE - 1;
+    private static final long FIRST_PROBE_MILLIS = 2_000;
+    private static final long MAX_PROBE_MILLIS = 30_000;
+
+    /** Trouble often passes, and should not use up a task's redos in an instant. */
+    private static final long TROUBLE_PAUSE_MILLIS = 500;
+
+    private record Reminder(long atMillis, int task) {}
+
+    private final TaskLayout layout;
+    private final Federation federation;
+    private final JobClock clock;
+    private final Tally tally;
+    private final LocalResults results;
+    private final EngineRequests engine;
+    private final Findings findings;
+    private final BitSet wanted = new BitSet();
+    private final BitSet toReview = new BitSet();
+    private final BitSet disputed = new BitSet();
+    private final BitSet awaitingTieBreak = new BitSet();
+    private final BitSet paused = new BitSet();
+    private final BitSet stuck = new BitSet();
+    private final PriorityQueue<Reminder> reminders =
+            new PriorityQueue<>(Comparator.comparingLong(Reminder::atMillis).thenComparingInt(Reminder::task));
+    private final Backoff probes = new Backoff(FIRST_PROBE_MILLIS, MAX_PROBE_MILLIS);
+
+    Recovery(
+            BoundJob job,
+            Federation federation,
+            JobClock clock,
+            Tally tally,
+            LocalResults results,
+            EngineRequests engine,
+            Findings findings) {
+        this.layout = job.layout();
+        this.federation = federation;
+        this.clock = clock;
+        this.tally = tally;
+        this.results = results;
+        this.engine = engine;
+        this.findings = findings;
+    }
+
+    /** What is wanted only grows: no suspicion ever stops a run. */
+    void want(BitSet tasks) {
+        BitSet added = (BitSet) tasks.clone();
+        added.andNot(wanted);
+        wanted.or(added);
+        toReview.or(added);
+    }
+
+    boolean wantsAnything() {
+        return !wanted.isEmpty();
+    }
+
+    /** Whether this site has reduces to run, and has confirmed them all. */
+    boolean isDone() {
+        if (!tally.isAllAgreed() || wanted.length() <= layout.maps()) {
+            return false;
+        }
+        BitSet left = (BitSet) wanted.clone();
+        left.andNot(results.confirmed());
+        return left.nextSetBit(layout.maps()) < 0;
+    }
+
+    void review(int task) {
+        toReview.set(task);
+    }
+
+    void reviewRound(int round) {
+        toReview.set(layout.first(round), layout.end(round));
+    }
+
+    /** A peer's vote does not open with this site's result. */
+    void dispute(int task) {
+        disputed.set(task);
+        review(task);
+        if (task < layout.maps()) {
+            awaitingTieBreak.set(task);
+            remind(task, clock.allowanceMillis());
+        }
+    }
+
+    void agreed(int task) {
+        disputed.clear(task);
+        if (stuck.get(task) && results.matches(task)) {
+            releaseStuck();
+        }
+        stuck.clear(task);
+        results.state(task).resetRedos();
+        review(task);
+    }
+
+    void answered(Attempt attempt, boolean endsTrouble) {
+        int task = attempt.getTask();
+        engine.answered(task);
+        review(task);
+        if (attempt.hasTrouble()) {
+            paused.set(task);
+            remind(task, TROUBLE_PAUSE_MILLIS);
+        } else if (stuck.get(task) && (endsTrouble || results.matches(task))) {
+            releaseStuck();
+        }
+    }
+
+    void releaseStuck() {
+        stuck.stream().forEach(task -> results.state(task).resetRedos());
+        toReview.or(stuck);
+        stuck.clear();
+        probes.reset();
+    }
+
+    void engineReplaced() {
+        engine.connectionLost();
+        results.forgetOutputs();
+        toReview.or(wanted);
+    }
+
+    void askEngine() {
+        while (!reminders.isEmpty() && reminders.peek().atMillis() <= clock.millis()) {
+            int task = reminders.poll().task();
+            paused.clear(task);
+            awaitingTieBreak.clear(task);
+            review(task);
+        }
+        if (!toReview.isEmpty() && !isDone()) {
+            toReview.and(wanted);
+            toReview.stream()
+                    .filter(task -> !engine.isUnanswered(task) && !paused.get(task))
+                    .forEach(this::decide);
+            toReview.clear();
+        }
+        if (!stuck.isEmpty() && probes.isDue(clock.millis()) && !isDone()) {
+            probes.startWait(clock.millis());
+            probe(stuck.nextSetBit(0));
+            stuck.stream()
+                    .filter(task -> tally.settled(task).isEmpty())
+                    .findFirst()
+                    .ifPresent(this::probe);
+        }
+        engine.flush();
+    }
+
+    private void decide(int task) {
+        TaskState state = results.state(task);
+        Optional<Attempt> latest = state.latest();
+        if (state.trouble().isPresent()) {
+            // Damaged input stays damaged until it is repaired, which releases the stuck tasks.
+            redo(task, !state.trouble().get().getTrouble().hasDamagedInput());
+        } else if (latest.isEmpty()) {
+            engine.ask(task, false, List.of());
+        } else if (!results.readAgreedInput(latest.get())) {
+            followUpstream(task);
+        } else if (tally.agreed(task).isPresent()) {
+            if (!results.matches(task)) {
+                redo(task, true);
+            }
+        } else if (results.votable(task).isEmpty()) {
+            redo(task, true);
+        } else if (Tally.isFailure(latest.get().getResult())) {
+            // Voted. If too few others fail alike, the cause may be here, and may pass.
+            redo(task, false);
+        } else if (disputed.get(task) && !awaitsTieBreak(task)) {
+            // After the same result twice, it is the other site's turn to change its mind.
+            redo(task, state.timesAlike() < 2);
+        }
+    }
+
+    private void followUpstream(int task) {
+        if (!results.roundMatches(layout.roundOf(task) - 1)) {
+            return;
+        }
+        if (results.state(task).firstAskForAgreedInput()) {
+            engine.ask(task, false, List.of());
+        } else {
+            redo(task, true);
+        }
+    }
+
+    /** A standby can run a map alone, so a disputed map waits for its vote. A reduce would need every map. */
+    private boolean awaitsTieBreak(int task) {
+        return awaitingTieBreak.get(task) && tally.ballot(task).voters().size() <= federation.witnesses();
+    }
+
+    private void redo(int task, boolean worthwhileNow) {
+        if (stuck.get(task)) {
+            return;
+        }
+        if (worthwhileNow && results.state(task).redos() < REDOS_BEFORE_STUCK) {
+            runAgain(task);
+        } else {
+            if (stuck.isEmpty()) {
+                probes.startWait(clock.millis());
+            }
+            stuck.set(task);
+        }
+    }
+
+    private void probe(int task) {
+        if (!engine.isUnanswered(task)) {
+            runAgain(task);
+        }
+    }
+
+    private void runAgain(int task) {
+        TaskState state = results.state(task);
+        boolean wrong = state.latest().filter(results::readAgreedInput).isPresent() && !results.matches(task);
+        if (wrong && state.redos() == 0) {
+            findings.ofTask(
+                    task, "is run again, if possible on another machine than " + Texts.list(state.suspects()) + ".");
+        }
+        state.countRedo();
+        engine.ask(task, wrong, state.suspects());
+    }
+
+    private void remind(int task, long afterMillis) {
+        reminders.add(new Reminder(clock.millis() + afterMillis, task));
+    }
+
+    /** Why a standby should take this site's place: it keeps losing a vote, or cannot run a task. */
+    Optional<String> reasonToStepAside() {
+        for (int task = stuck.nextSetBit(0); task >= 0; task = stuck.nextSetBit(task + 1)) {
+            Optional<Attempt> trouble = results.state(task).trouble();
+            if (trouble.isPresent() && !trouble.get().getTrouble().hasDamagedInput()) {
+                return Optional.of("it cannot run " + layout.describe(task) + ": "
+                        + trouble.get().getTrouble().getDescription());
+            }
+            if (trouble.isEmpty() && tally.agreed(task).isPresent()) {
+                return Optional.of("it keeps getting " + layout.describe(task) + " wrong");
+            }
+        }
+        return Optional.empty();
+    }
+
+    /** Whether running a disputed reduce again has failed to settle it, so that only a takeover can. */
+    boolean isDeadlocked() {
+        for (int task = disputed.nextSetBit(layout.maps()); task >= 0; task = disputed.nextSetBit(task + 1)) {
+            TaskState state = results.state(task);
+            if (state.hasWavered() || state.timesAlike() > REDOS_BEFORE_STUCK) {
+                return true;
+            }
+        }
+        return false;
+    }
+}

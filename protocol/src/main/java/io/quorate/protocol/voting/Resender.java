@@ -1,0 +1,93 @@
+package io.quorate.protocol.voting;
+
+import io.quorate.protocol.core.Context;
+import io.quorate.protocol.voting.VoteBatches.Sealed;
+import io.quorate.protocol.wire.Resend;
+import io.quorate.protocol.wire.Reveal;
+import io.quorate.protocol.wire.Signed;
+import io.quorate.protocol.wire.TaskResult;
+import io.quorate.protocol.wire.VotingMessage;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+
+/** Builds the answer to one {@link Resend} from the tally as it is now, so no sent message need be kept. */
+final class Resender {
+    /** Well under the transport's limit, and 40 ms on a link. */
+    private static final int MAX_BACKING_BYTES_PER_PAGE = 1 << 20;
+
+    private static final int MAX_TASKS_PER_PAGE = VoteBatches.MAX_VOTES_PER_BATCH / Ballot.MAX_VOTES_PER_SITE;
+
+    private final Context context;
+    private final BoundJob job;
+    private final Tally tally;
+    private final List<VotingMessage.Builder> pages = new ArrayList<>();
+    private final List<Sealed> votes = new ArrayList<>();
+    private final Set<Signed> backing = new HashSet<>();
+    private VotingMessage.Builder page = VotingMessage.newBuilder();
+    private int backingBytes;
+    private int tasksOnPage;
+
+    Resender(Context context, BoundJob job, Tally tally) {
+        this.context = context;
+        this.job = job;
+        this.tally = tally;
+    }
+
+    List<VotingMessage.Builder> answer(Resend request, BitSet ownDisputes, StatementBook statements) {
+        statements.ownResult().ifPresent(page::setResultStatement);
+        statements.ownFailure().ifPresent(page::setFailureStatement);
+        BitSet tasks = BitSet.valueOf(request.getTasks().asReadOnlyByteBuffer());
+        for (int task = tasks.nextSetBit(0); job.layout().contains(task); task = tasks.nextSetBit(task + 1)) {
+            if (tasksOnPage == MAX_TASKS_PER_PAGE || backingBytes > MAX_BACKING_BYTES_PER_PAGE) {
+                turnPage();
+            }
+            add(task, request.getWithBacking(), ownDisputes.get(task));
+        }
+        turnPage();
+        for (int number = 0; number < pages.size(); number++) {
+            pages.get(number).setPage(number).setPages(pages.size());
+        }
+        return pages;
+    }
+
+    private void add(int task, boolean withBacking, boolean disputed) {
+        List<Ballot.Vote> own = tally.ballot(task).votesOf(context.self());
+        own.forEach(vote -> votes.add(new Sealed(task, vote.seal())));
+        if (disputed && tally.agreed(task).isEmpty()) {
+            page.addDisputed(task);
+        }
+        if (!own.isEmpty() || (withBacking && tally.settled(task).isPresent())) {
+            tasksOnPage++;
+            tally.settled(task).ifPresent(result -> reveal(task, result, withBacking));
+        }
+    }
+
+    private void reveal(int task, TaskResult result, boolean withBacking) {
+        page.addReveals(Reveal.newBuilder().setTask(task).setResult(result));
+        if (withBacking) {
+            tally.ballot(task).openedBy(result).stream()
+                    .filter(vote -> !vote.site().equals(context.self()))
+                    .flatMap(vote -> vote.batch().stream())
+                    .filter(backing::add)
+                    .forEach(batch -> {
+                        page.addBatches(batch);
+                        backingBytes += batch.getSerializedSize();
+                    });
+        }
+    }
+
+    private void turnPage() {
+        if (!votes.isEmpty()) {
+            page.addBatches(new VoteBatches(context, job).sign(votes));
+        }
+        pages.add(page);
+        page = VotingMessage.newBuilder();
+        votes.clear();
+        backing.clear();
+        backingBytes = 0;
+        tasksOnPage = 0;
+    }
+}

@@ -1,0 +1,130 @@
+package io.quorate.protocol.voting;
+
+import io.quorate.protocol.core.Context;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalInt;
+
+/**
+ * Decides when a standby breaks a tie, and when it takes over. Each standby decides alone, from its
+ * place in the job's order, and the worst that a wrong decision does is add work.
+ */
+final class Standby {
+    /** With more disputed maps than this and than a quarter of all, some site will not get its reduces right. */
+    private static final int TIE_BREAKS_WITHOUT_TAKEOVER = 8;
+
+    private final Context context;
+    private final BoundJob job;
+    private final Tally tally;
+    private final Lineup lineup;
+    private final Backstop backstop;
+    private final Forecast forecast;
+    private final List<String> ahead;
+    private final BitSet openDisputes = new BitSet();
+    private int tieBreaks;
+
+    /** @param suspects the sites whose fault the takeover seems to be */
+    record Takeover(String reason, List<String> suspects) {}
+
+    Standby(Context context, BoundJob job, Tally tally, Lineup lineup, Backstop backstop, Forecast forecast) {
+        this.context = context;
+        this.job = job;
+        this.tally = tally;
+        this.lineup = lineup;
+        this.backstop = backstop;
+        this.forecast = forecast;
+        ahead = job.order().subList(0, job.order().indexOf(context.self()));
+    }
+
+    void dispute(int task) {
+        backstop.dispute(task);
+        if (task < job.layout().maps()) {
+            openDisputes.set(task);
+        }
+    }
+
+    /** The disputed maps that are now this site's turn: every standby ahead has tried, or cannot. */
+    BitSet takeTieBreaks() {
+        BitSet turn = (BitSet) openDisputes.clone();
+        standbysAhead().forEach(site -> turn.and(lineup.disputesOf(site)));
+        openDisputes.andNot(turn);
+        turn.stream()
+                .filter(task -> tally.agreed(task).isPresent())
+                .boxed()
+                .toList()
+                .forEach(turn::clear);
+        tieBreaks += turn.cardinality();
+        return turn;
+    }
+
+    /** Adds overdue disputed maps to {@code tieBreaks}; any other overdue task is a reason to take over. */
+    Optional<Takeover> takeover(StatementBook statements, BitSet tieBreaks) {
+        if (lineup.present(ahead).size() < context.federation().witnesses()) {
+            return because(
+                    lineup.describeAbsences(ahead),
+                    ahead.stream()
+                            .filter(site -> lineup.absence(site).isPresent())
+                            .toList());
+        }
+        List<String> standbys = standbysAhead();
+        if (ahead.stream().anyMatch(this::isDeadlocked) && standbys.stream().allMatch(this::isDeadlocked)) {
+            return because("a reduce is still disputed after it was run again", List.of());
+        }
+        if (this.tieBreaks > Math.max(TIE_BREAKS_WITHOUT_TAKEOVER, job.layout().maps() / 4)) {
+            return because(this.tieBreaks + " maps were disputed", List.of());
+        }
+        if (standbys.isEmpty() && forecast.isLastMomentForStandby()) {
+            return because("there is only just time left to meet the deadline if another site fails", List.of());
+        }
+        long shiftMillis = standbys.stream()
+                .flatMap(site -> lineup.runningSinceMillis(site).stream())
+                .max(Long::compare)
+                .orElse(0L);
+        return overdue(new Backstop.Patience(standbys.size() + 1, shiftMillis), statements, tieBreaks);
+    }
+
+    private Optional<Takeover> overdue(Backstop.Patience patience, StatementBook statements, BitSet tieBreaks) {
+        for (OptionalInt next = backstop.takeOverdue(patience);
+                next.isPresent();
+                next = backstop.takeOverdue(patience)) {
+            int task = next.getAsInt();
+            if (task < job.layout().maps() && backstop.isDisputed(task)) {
+                tieBreaks.set(task);
+            } else {
+                var voters = tally.ballot(task).voters();
+                return because(
+                        job.layout().describe(task) + " is still not agreed, with votes from " + Texts.list(voters)
+                                + " only",
+                        job.active().stream()
+                                .filter(site -> !voters.contains(site))
+                                .toList());
+            }
+        }
+        if (backstop.areStatementsOverdue(patience)) {
+            return because(
+                    "every task is agreed, but statements are missing",
+                    job.active().stream()
+                            .filter(site -> !statements.hasStated(site))
+                            .toList());
+        }
+        if (backstop.isIdle(patience)) {
+            return because(
+                    "no site has voted on a new task for " + Texts.seconds(backstop.millisWithoutProgress()),
+                    List.of());
+        }
+        return Optional.empty();
+    }
+
+    private static Optional<Takeover> because(String reason, List<String> suspects) {
+        return Optional.of(new Takeover(reason, suspects));
+    }
+
+    private boolean isDeadlocked(String site) {
+        return lineup.claimOf(site).getDeadlocked();
+    }
+
+    private List<String> standbysAhead() {
+        return lineup.present(ahead.subList(Math.min(job.replicas(), ahead.size()), ahead.size()));
+    }
+}

@@ -1,0 +1,190 @@
+package io.quorate.protocol.voting;
+
+import com.google.protobuf.ByteString;
+import io.quorate.protocol.core.Context;
+import io.quorate.protocol.evidence.Evidence;
+import io.quorate.protocol.evidence.Statements;
+import io.quorate.protocol.model.Digests;
+import io.quorate.protocol.model.Names;
+import io.quorate.protocol.model.TaskLayout;
+import io.quorate.protocol.wire.Attempt;
+import io.quorate.protocol.wire.Committed;
+import io.quorate.protocol.wire.Failed;
+import io.quorate.protocol.wire.FailureStatement;
+import io.quorate.protocol.wire.JobResult;
+import io.quorate.protocol.wire.Proposal;
+import io.quorate.protocol.wire.ResultStatement;
+import io.quorate.protocol.wire.Signed;
+import io.quorate.protocol.wire.TaskResult;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.SortedMap;
+import java.util.TreeMap;
+
+/** Each site's best statement on one job, and the outcome that they add up to. */
+final class StatementBook {
+    /** A stack trace's top says what matters, and a small job's whole traffic floor is 256 KB. */
+    private static final int MAX_DETAIL_CHARACTERS = 4_000;
+
+    private static final int MAX_INPUT_CHARACTERS = 300;
+
+    /** @param tasks the reduces that the statement vouches for: computed, and in the last round also stored */
+    private record OnResult(Signed signed, ByteString resultDigest, BitSet tasks) {}
+
+    private record OnFailure(Signed signed, FailureStatement statement) {}
+
+    private final Context context;
+    private final BoundJob job;
+    private final TaskLayout layout;
+    private final SortedMap<String, OnResult> onResult = new TreeMap<>();
+    private final SortedMap<String, OnFailure> onFailure = new TreeMap<>();
+    private JobResult result;
+    private ByteString resultDigest;
+
+    StatementBook(Context context, BoundJob job) {
+        this.context = context;
+        this.job = job;
+        this.layout = job.layout();
+    }
+
+    void allAgreed(JobResult result) {
+        this.result = result;
+        this.resultDigest = Digests.of(result);
+    }
+
+    /** False unless the statement is genuine and says more than its signer's last. */
+    boolean addResult(Signed signed) {
+        Optional<ResultStatement> opened =
+                Statements.openResult(context.notary(), signed, job.id(), job.specification());
+        if (opened.isEmpty()) {
+            return false;
+        }
+        BitSet computed = BitSet.valueOf(opened.get().getComputed().toByteArray());
+        BitSet stored = BitSet.valueOf(opened.get().getStored().toByteArray());
+        int firstPart = layout.first(layout.lastRound());
+        BitSet tasks = new BitSet();
+        computed.stream()
+                .map(reduce -> layout.maps() + reduce)
+                .filter(task -> task < firstPart || stored.get(task - firstPart))
+                .forEach(tasks::set);
+        OnResult old = onResult.get(signed.getSigner());
+        if (tasks.cardinality() <= (old == null ? 0 : old.tasks().cardinality())) {
+            return false;
+        }
+        onResult.put(signed.getSigner(), new OnResult(signed, opened.get().getJobResultDigest(), tasks));
+        return true;
+    }
+
+    /** Each site's lowest failing task is kept, since that is the one on which all correct sites converge. */
+    boolean addFailure(Signed signed) {
+        Optional<FailureStatement> opened = Statements.openFailure(
+                        context.notary(), signed, job.id(), job.specification())
+                .filter(statement -> isLowerFailure(signed.getSigner(), statement.getTask()));
+        opened.ifPresent(statement -> onFailure.put(signed.getSigner(), new OnFailure(signed, statement)));
+        return opened.isPresent();
+    }
+
+    private boolean isLowerFailure(String site, int task) {
+        return !onFailure.containsKey(site)
+                || task < onFailure.get(site).statement().getTask();
+    }
+
+    /** Signs for the confirmed reduces, unless that adds nothing. A part is stored before its attempt is reported. */
+    Optional<Signed> signResult(BitSet confirmed) {
+        Signed signed = context.signer()
+                .sign(statementOf(
+                        resultDigest,
+                        confirmed.get(layout.maps(), layout.tasks()),
+                        confirmed.get(layout.first(layout.lastRound()), layout.tasks())));
+        return addResult(signed) ? Optional.of(signed) : Optional.empty();
+    }
+
+    Optional<Signed> signFailure(Attempt attempt) {
+        if (!isLowerFailure(context.self(), attempt.getTask())) {
+            return Optional.empty();
+        }
+        Signed signed = context.signer()
+                .sign(failureOf(attempt.getTask(), attempt.getResult(), attempt.getInput(), attempt.getDetail()));
+        return addFailure(signed) ? Optional.of(signed) : Optional.empty();
+    }
+
+    private ResultStatement statementOf(ByteString digest, BitSet computed, BitSet stored) {
+        return ResultStatement.newBuilder()
+                .setJobId(job.id())
+                .setJobResultDigest(digest)
+                .setComputed(ByteString.copyFrom(computed.toByteArray()))
+                .setStored(ByteString.copyFrom(stored.toByteArray()))
+                .build();
+    }
+
+    private FailureStatement failureOf(int task, TaskResult failure, String input, String detail) {
+        return FailureStatement.newBuilder()
+                .setJobId(job.id())
+                .setSpecificationDigest(job.specificationDigest())
+                .setTask(task)
+                .setKindValue(failure.getFailureValue())
+                .setDigest(failure.getDigest())
+                .setInput(Texts.cut(input, MAX_INPUT_CHARACTERS))
+                .setDetail(Texts.cut(detail, MAX_DETAIL_CHARACTERS))
+                .build();
+    }
+
+    Optional<Signed> ownResult() {
+        return Optional.ofNullable(onResult.get(context.self())).map(OnResult::signed);
+    }
+
+    Optional<Signed> ownFailure() {
+        return Optional.ofNullable(onFailure.get(context.self())).map(OnFailure::signed);
+    }
+
+    private List<OnResult> onAgreedResult() {
+        return onResult.values().stream()
+                .filter(each -> each.resultDigest().equals(resultDigest))
+                .toList();
+    }
+
+    boolean hasStated(String site) {
+        return onResult.containsKey(site) && onResult.get(site).resultDigest().equals(resultDigest);
+    }
+
+    /** The reduces that still lack f+1 statements, and every task upstream of them. */
+    BitSet stillNeeded() {
+        List<OnResult> statements = onAgreedResult();
+        BitSet needed = new BitSet();
+        for (int task = layout.maps(); task < layout.tasks(); task++) {
+            int witnesses = 0;
+            for (OnResult statement : statements) {
+                witnesses += statement.tasks().get(task) ? 1 : 0;
+            }
+            needed.set(task, witnesses < context.federation().witnesses());
+        }
+        if (!needed.isEmpty()) {
+            needed.set(0, layout.first(layout.roundOf(needed.length() - 1)));
+        }
+        return needed;
+    }
+
+    /** The outcome that the statements prove, if any. */
+    Optional<Proposal> outcome(Tally tally) {
+        Proposal.Builder proposal = Proposal.newBuilder().setName(Names.OUTCOME + job.id());
+        if (result != null && stillNeeded().isEmpty()) {
+            Committed.Builder committed = Committed.newBuilder().setResult(result);
+            onAgreedResult().forEach(statement -> committed.addStatements(statement.signed()));
+            return Optional.of(proposal.setCommitted(committed).build());
+        }
+        for (OnFailure claim : onFailure.values()) {
+            int task = claim.statement().getTask();
+            List<Signed> alike = onFailure.values().stream()
+                    .filter(other -> Statements.match(other.statement(), claim.statement()))
+                    .map(OnFailure::signed)
+                    .toList();
+            if (tally.failures().containsKey(task)
+                    && alike.size() >= Evidence.witnessesFor(claim.statement().getKind(), context.federation())) {
+                return Optional.of(proposal.setFailed(Failed.newBuilder().addAllStatements(alike))
+                        .build());
+            }
+        }
+        return Optional.empty();
+    }
+}

@@ -1,0 +1,208 @@
+package io.quorate.protocol.voting;
+
+import com.google.common.hash.Hashing;
+import com.google.protobuf.ByteString;
+import io.quorate.protocol.evidence.Evidence;
+import io.quorate.protocol.model.Digests;
+import io.quorate.protocol.model.Federation;
+import io.quorate.protocol.model.TaskLayout;
+import io.quorate.protocol.wire.FailureKind;
+import io.quorate.protocol.wire.JobResult;
+import io.quorate.protocol.wire.Part;
+import io.quorate.protocol.wire.TaskResult;
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Collections;
+import java.util.Optional;
+import java.util.OptionalInt;
+import java.util.Queue;
+import java.util.SortedMap;
+import java.util.TreeMap;
+
+/**
+ * One site's count of the votes on one job. A task is agreed when one result opens the votes of f+1
+ * distinct sites. It is settled when it is agreed, or when enough sites voted that it fails.
+ */
+final class Tally {
+    sealed interface Change {}
+
+    record Voted(String site, int task, boolean firstOnTask) implements Change {}
+
+    record Settled(int task, TaskResult result) implements Change {}
+
+    record RoundAgreed(int round) implements Change {}
+
+    private final BoundJob job;
+    private final TaskLayout layout;
+    private final Federation federation;
+    private final Queue<Change> changes = new ArrayDeque<>();
+    private final Ballot[] ballots;
+    private final TaskResult[] agreed;
+    private final BitSet unagreed = new BitSet();
+    private final int[] agreedInRound;
+    private final ByteString[] lineages;
+    private final SortedMap<Integer, TaskResult> failures = new TreeMap<>();
+    private OptionalInt conflict = OptionalInt.empty();
+    private long intermediateBytes;
+    private int settlements;
+    private int fingerprint;
+
+    Tally(BoundJob job, Federation federation) {
+        this.job = job;
+        this.layout = job.layout();
+        this.federation = federation;
+        ballots = new Ballot[layout.tasks()];
+        agreed = new TaskResult[layout.tasks()];
+        agreedInRound = new int[layout.lastRound() + 1];
+        lineages = new ByteString[layout.lastRound() + 1];
+        unagreed.set(0, layout.tasks());
+    }
+
+    Ballot ballot(int task) {
+        if (ballots[task] == null) {
+            ballots[task] = new Ballot(job, task);
+        }
+        return ballots[task];
+    }
+
+    /** False if the vote was known. */
+    boolean add(int task, Ballot.Vote vote) {
+        boolean first = ballot(task).voters().isEmpty();
+        if (!ballot(task).add(vote)) {
+            return false;
+        }
+        changes.add(new Voted(vote.site(), task, first));
+        ballot(task).candidates().forEach(candidate -> count(task, candidate));
+        return true;
+    }
+
+    /** Tries a result that this site computed, or that a peer revealed, against the votes. */
+    void propose(String site, int task, TaskResult result) {
+        if (!result.equals(agreed[task])) {
+            ballot(task).propose(site, result);
+            count(task, result);
+        }
+    }
+
+    private void count(int task, TaskResult result) {
+        boolean failure = isFailure(result);
+        int needed = failure ? Evidence.witnessesFor(result.getFailure(), federation) : federation.witnesses();
+        if (result.equals(agreed[task]) || ballot(task).openedBy(result).size() < needed) {
+            return;
+        }
+        if (agreed[task] != null) {
+            if (!failure && conflict.isEmpty()) {
+                conflict = OptionalInt.of(task);
+            }
+        } else if (!failure) {
+            agree(task, result);
+        } else if (failures.putIfAbsent(task, result) == null) {
+            noteSettlement(~task, 1);
+            changes.add(new Settled(task, result));
+        }
+    }
+
+    private void agree(int task, TaskResult result) {
+        agreed[task] = result;
+        unagreed.clear(task);
+        ballot(task).dropCandidates();
+        // A task that f+1 sites finished does not fail, whatever happened to it earlier.
+        if (failures.remove(task) != null) {
+            noteSettlement(~task, -1);
+        }
+        noteSettlement(task, 2);
+        int round = layout.roundOf(task);
+        if (round < layout.lastRound()) {
+            intermediateBytes += result.getOutputBytes();
+        }
+        changes.add(new Settled(task, result));
+        if (++agreedInRound[round] == layout.size(round)) {
+            changes.add(new RoundAgreed(round));
+            lineages[round] = Digests.lineage(Arrays.stream(agreed, layout.first(round), layout.end(round))
+                    .map(TaskResult::getDigest)
+                    .toList());
+        }
+    }
+
+    /** An agreement weighs more than the failure that it may replace, so that the count only grows. */
+    private void noteSettlement(int mark, int weight) {
+        settlements += weight;
+        fingerprint ^= Hashing.murmur3_32_fixed().hashInt(mark).asInt();
+    }
+
+    /** The oldest change that has not been taken yet. */
+    Optional<Change> takeChange() {
+        return Optional.ofNullable(changes.poll());
+    }
+
+    static boolean isFailure(TaskResult result) {
+        return result.getFailure() != FailureKind.FAILURE_KIND_NONE;
+    }
+
+    Optional<TaskResult> agreed(int task) {
+        return Optional.ofNullable(agreed[task]);
+    }
+
+    Optional<TaskResult> settled(int task) {
+        return agreed(task).or(() -> Optional.ofNullable(failures.get(task)));
+    }
+
+    SortedMap<Integer, TaskResult> failures() {
+        return Collections.unmodifiableSortedMap(failures);
+    }
+
+    /** What a reduce of the next round must have consumed. Empty until the whole round is agreed. */
+    Optional<ByteString> lineage(int round) {
+        return Optional.ofNullable(lineages[round]);
+    }
+
+    BitSet unagreed() {
+        return (BitSet) unagreed.clone();
+    }
+
+    boolean isAllAgreed() {
+        return unagreed.isEmpty();
+    }
+
+    int mapsAgreed() {
+        return agreedInRound[0];
+    }
+
+    int reducesAgreed() {
+        return Arrays.stream(agreedInRound).sum() - mapsAgreed();
+    }
+
+    /** With {@link #fingerprint()}, lets two sites see that one knows what the other does not. */
+    int settlements() {
+        return settlements;
+    }
+
+    int fingerprint() {
+        return fingerprint;
+    }
+
+    long intermediateBytes() {
+        return intermediateBytes;
+    }
+
+    /** A task with two agreed results. Neither can be trusted, so this site signs no statement. */
+    OptionalInt conflict() {
+        return conflict;
+    }
+
+    /** Only when every task is agreed. */
+    JobResult result() {
+        JobResult.Builder result = JobResult.newBuilder()
+                .setJobId(job.id())
+                .setSpecificationDigest(job.specificationDigest())
+                .addAllRoundDigests(Arrays.asList(lineages))
+                .setIntermediateBytes(intermediateBytes);
+        for (int task = layout.first(layout.lastRound()); task < layout.tasks(); task++) {
+            result.addParts(Part.newBuilder()
+                    .setSha256(agreed[task].getPartSha256())
+                    .setLengthBytes(agreed[task].getOutputBytes()));
+        }
+        return result.build();
+    }
+}

@@ -1,0 +1,114 @@
+package io.quorate.protocol.voting;
+
+import io.quorate.protocol.wire.Attempt;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+
+/** What this site's engine has done about one task. */
+final class TaskState {
+    /** Enough for three failures alike, and for the attempts that a dispute can cause before it is settled. */
+    private static final int MAX_UNJUDGED = 6;
+
+    private Attempt latest;
+    private Attempt trouble;
+    private final List<Attempt> unjudged = new ArrayList<>(1);
+    private boolean askedForAgreedInput;
+    private int redos;
+
+    void record(Attempt attempt) {
+        if (attempt.hasTrouble()) {
+            trouble = attempt;
+            return;
+        }
+        trouble = null;
+        latest = attempt;
+        // A repeated report is no new evidence, unless it is the first or now names other input.
+        boolean known = attempt.getRepeated()
+                && unjudged.stream()
+                        .anyMatch(old -> old.getResult().equals(attempt.getResult())
+                                && old.getConsumed().equals(attempt.getConsumed()));
+        if (!known) {
+            if (unjudged.size() == MAX_UNJUDGED) {
+                unjudged.remove(0);
+            }
+            unjudged.add(attempt);
+        }
+    }
+
+    /** The engine may be a new one, which holds no output. */
+    void forgetOutput() {
+        latest = null;
+        trouble = null;
+        askedForAgreedInput = false;
+    }
+
+    Optional<Attempt> latest() {
+        return Optional.ofNullable(latest);
+    }
+
+    /** Present while the last attempt ended in trouble. */
+    Optional<Attempt> trouble() {
+        return Optional.ofNullable(trouble);
+    }
+
+    /** The attempts that have not yet been compared with an agreed result, oldest first. */
+    List<Attempt> takeUnjudged() {
+        List<Attempt> taken = List.copyOf(unjudged);
+        unjudged.clear();
+        return taken;
+    }
+
+    /** How many attempts in a row, up to the latest, gave the same result from the same input. */
+    int timesAlike() {
+        int count = 0;
+        for (int index = unjudged.size() - 1; index >= 0 && isAlike(unjudged.get(index)); index--) {
+            count++;
+        }
+        return count;
+    }
+
+    /** Whether the same input has given this site two results. */
+    boolean hasWavered() {
+        return latest != null
+                && unjudged.stream().anyMatch(old -> old.getConsumed().equals(latest.getConsumed()) && !isAlike(old));
+    }
+
+    private boolean isAlike(Attempt attempt) {
+        return latest != null
+                && attempt.getResult().equals(latest.getResult())
+                && attempt.getConsumed().equals(latest.getConsumed());
+    }
+
+    /** The machines of the last two tries, which the next should avoid. */
+    List<String> suspects() {
+        List<String> machines = new ArrayList<>();
+        trouble().or(this::latest).ifPresent(last -> machines.add(last.getMachine()));
+        if (unjudged.size() > 1) {
+            machines.add(unjudged.get(unjudged.size() - 2).getMachine());
+        }
+        return machines.stream()
+                .filter(machine -> !machine.isEmpty())
+                .distinct()
+                .toList();
+    }
+
+    /** True the first time only: following a change upstream is not held against the task. */
+    boolean firstAskForAgreedInput() {
+        boolean first = !askedForAgreedInput;
+        askedForAgreedInput = true;
+        return first;
+    }
+
+    int redos() {
+        return redos;
+    }
+
+    void countRedo() {
+        redos++;
+    }
+
+    void resetRedos() {
+        redos = 0;
+    }
+}
