@@ -55,13 +55,16 @@ final class Fetcher {
     private final Map<Long, Transfer> transfers = new HashMap<>();
     private final Map<String, Integer> letdowns = new HashMap<>();
     // A queue for each kind, so that a job's code or input never waits behind the copying of old output.
-    private final Lane blobs = new Lane(8);
-    private final Lane input = new Lane(16);
-    private final Lane parts = new Lane(8);
+    private final Lane blobs;
+    private final Lane input;
+    private final Lane parts;
     private long transfersStarted;
 
     Fetcher(Surroundings site) {
         this.site = site;
+        blobs = new Lane(8);
+        input = new Lane(16);
+        parts = new Lane(8);
     }
 
     /** The outcome comes in a later step, unless the errand is cancelled first. */
