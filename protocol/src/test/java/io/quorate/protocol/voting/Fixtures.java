@@ -1,0 +1,53 @@
+package io.quorate.protocol.voting;
+
+import com.google.common.collect.ImmutableList;
+import com.google.common.collect.ImmutableSortedMap;
+import com.google.protobuf.ByteString;
+import io.quorate.protocol.core.Context;
+import io.quorate.protocol.core.Outbox;
+import io.quorate.protocol.core.Timing;
+import io.quorate.protocol.model.Digests;
+import io.quorate.protocol.model.Ed25519;
+import io.quorate.protocol.model.Federation;
+import io.quorate.protocol.model.Notary;
+import io.quorate.protocol.model.TaskLayout;
+import io.quorate.protocol.wire.Specification;
+import io.quorate.protocol.wire.TaskResult;
+
+/** Four sites, and a job of three maps and one reduce. */
+final class Fixtures {
+    static final ImmutableList<String> SITES = ImmutableList.of("a", "b", "c", "d");
+    static final Federation FEDERATION = new Federation(
+            digest("federation"),
+            1,
+            SITES.stream()
+                    .collect(ImmutableSortedMap.toImmutableSortedMap(
+                            String::compareTo, site -> site, site -> Ed25519.publicKeyOf(digest(site)))),
+            ImmutableSortedMap.of());
+
+    private Fixtures() {}
+
+    static Context context(String site) {
+        Notary notary = new Notary(FEDERATION, new Ed25519());
+        return new Context(site, 1, notary, notary.signer(site, digest(site)), Timing.DEFAULT, new Outbox());
+    }
+
+    static BoundJob job(String id) {
+        Specification specification =
+                Specification.newBuilder().setMaps(3).addPartitions(1).build();
+        ByteString digest = Digests.of(specification);
+        return new BoundJob(
+                id, specification, digest, Digests.jobKey(id, digest), new TaskLayout(specification), SITES, 2, 0);
+    }
+
+    static TaskResult result(String text) {
+        return TaskResult.newBuilder()
+                .setDigest(digest(text))
+                .setOutputBytes(text.length())
+                .build();
+    }
+
+    static ByteString digest(String text) {
+        return Digests.sha256(ByteString.copyFromUtf8(text));
+    }
+}
