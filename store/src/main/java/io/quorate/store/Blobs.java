@@ -32,6 +32,15 @@ public final class Blobs {
         }
     }
 
+    public long lengthBytes(ByteString digest) throws IOException {
+        return volume.lengthBytes(StorePaths.blob(digest));
+    }
+
+    /** Only for a receiver that verifies the whole blob itself. */
+    public ByteString readUnverified(ByteString digest, long position, int length) throws IOException {
+        return volume.read(StorePaths.blob(digest), position, length);
+    }
+
     public Manifest readManifest(ByteString digest) throws IOException {
         return Manifest.parseFrom(read(digest));
     }

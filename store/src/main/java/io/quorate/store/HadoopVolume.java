@@ -48,6 +48,11 @@ final class HadoopVolume implements Volume {
     }
 
     @Override
+    public long lengthBytes(String path) throws IOException {
+        return fileSystem.getFileStatus(resolve(path)).getLen();
+    }
+
+    @Override
     public Sink create(String path) throws IOException {
         Path file = resolve(path);
         // hsync() covers only the block that is being written; SYNC_BLOCK covers those before it.

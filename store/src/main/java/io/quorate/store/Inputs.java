@@ -9,10 +9,18 @@ import io.quorate.protocol.wire.ManifestFile;
 import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.SortedSet;
+import java.util.TreeSet;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
 /** Datasets' files: taking them in, hashing them, and reading them checked. A root is a folder of the store. */
 public final class Inputs {
+    private static final Pattern REPAIR = Pattern.compile("([0-9a-f]{64})/([0-9]{1,18})");
+
     private final Volume volume;
 
     Inputs(Volume volume) {
@@ -89,6 +97,19 @@ public final class Inputs {
             throw new WrongBytesException("the digests sent for " + file.getPath() + " are not those of its chunks");
         }
         ChunkIndex.write(volume, ChunkSums.ofDigests(chunkDigests));
+    }
+
+    /** The numbers of the chunks that have a repair, by the digests of their files. */
+    public Map<ByteString, SortedSet<Long>> listRepairs() throws IOException {
+        Map<ByteString, SortedSet<Long>> repairs = new HashMap<>();
+        for (StoredFile file : volume.list(StorePaths.REPAIRS)) {
+            Matcher name = REPAIR.matcher(file.path());
+            if (name.matches()) {
+                repairs.computeIfAbsent(ByteString.fromHex(name.group(1)), digest -> new TreeSet<>())
+                        .add(Long.parseLong(name.group(2)));
+            }
+        }
+        return repairs;
     }
 
     /** Takes one of a manifest's files, for {@link StorePaths#uploadRoot}. It replaces a damaged one. */

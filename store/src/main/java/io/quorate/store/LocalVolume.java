@@ -52,6 +52,11 @@ final class LocalVolume implements Volume {
     }
 
     @Override
+    public long lengthBytes(String path) throws IOException {
+        return Files.size(base.resolve(path));
+    }
+
+    @Override
     public Sink create(String path) throws IOException {
         Path file = base.resolve(path);
         Files.createDirectories(file.getParent());

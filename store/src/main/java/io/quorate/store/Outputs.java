@@ -11,6 +11,7 @@ import java.security.MessageDigest;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -64,6 +65,26 @@ public final class Outputs {
     /** Trust nothing that was read until the stream has ended: a damaged copy throws in place of its end. */
     public InputStream open(Copy copy) throws IOException {
         return new VerifiedStream(volume, copy.path(), copy.sha256());
+    }
+
+    /** Only for a receiver that verifies the whole part itself. */
+    public ByteString readUnverified(Copy copy, long position, int length) throws IOException {
+        return volume.read(copy.path(), position, length);
+    }
+
+    /** The first copy that reads as this part. */
+    public Optional<Copy> findIntact(String jobId, int index, Part part) throws IOException {
+        for (Copy copy : list(jobId)) {
+            if (copy.index() == index && copy.claimsToBe(part) && isIntact(copy)) {
+                return Optional.of(copy);
+            }
+        }
+        return Optional.empty();
+    }
+
+    /** For a job whose output nobody may ever ask for. */
+    public void deleteAll(String jobId) throws IOException {
+        volume.delete(StorePaths.outputs(jobId));
     }
 
     public void delete(Copy copy) throws IOException {

@@ -14,7 +14,7 @@ public final class StorePaths {
     private static final String BLOBS = "blobs";
     private static final String INDEXES = "indexes";
     private static final String OUTPUTS = "outputs";
-    private static final String REPAIRS = "repairs";
+    static final String REPAIRS = "repairs";
     private static final String UPLOADS = "uploads";
     private static final List<String> RESERVED = List.of(DRAFTS, BLOBS, INDEXES, OUTPUTS, REPAIRS);
 

@@ -1,5 +1,6 @@
 package io.quorate.store;
 
+import com.google.protobuf.ByteString;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -9,6 +10,16 @@ import java.util.List;
 interface Volume extends Closeable {
     /** Throws {@link java.io.FileNotFoundException} if there is no such file. */
     Source open(String path) throws IOException;
+
+    long lengthBytes(String path) throws IOException;
+
+    /** Shorter than asked at the end of the file. */
+    default ByteString read(String path, long position, int length) throws IOException {
+        byte[] bytes = new byte[length];
+        try (Source source = open(path)) {
+            return ByteString.copyFrom(bytes, 0, source.read(position, bytes, 0, length));
+        }
+    }
 
     Sink create(String path) throws IOException;
 

@@ -35,6 +35,9 @@ import java.util.TreeMap;
  * <p>Not thread-safe; reads no clock, disk or socket. Its journal keys start with {@code custody/}.
  */
 public final class Custody {
+    /** Several times a fat jar. It bounds what a lying peer can make a site write before the digest is checked. */
+    public static final long MAX_BLOB_BYTES = 1L << 30;
+
     private final Surroundings site;
     private final Announcer announcer;
     private final Fetcher fetcher;

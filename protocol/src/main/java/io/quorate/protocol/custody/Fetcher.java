@@ -25,9 +25,6 @@ final class Fetcher {
     // 2 MiB in flight fills a link of 200 Mbit/s and 80 ms, and holds up a heartbeat by 84 ms at most.
     static final int WINDOW_PIECES = 32;
 
-    // Ten times a fat jar; it only bounds what a lying peer can make this site write before the digest is checked.
-    static final long MAX_BLOB_BYTES = 2L << 30;
-
     enum Outcome {
         STORED,
         OVER_BUDGET,

@@ -90,7 +90,7 @@ final class Transfer {
         long length = piece.getLengthBytes();
         boolean plausibleLength = lengthBytes.isPresent()
                 ? length == lengthBytes.getAsLong()
-                : length >= 0 && length <= Fetcher.MAX_BLOB_BYTES;
+                : length >= 0 && length <= Custody.MAX_BLOB_BYTES;
         if (!plausibleLength
                 || piece.getOffsetBytes() != number * CHUNK_BYTES
                 || piece.getData().size() != Math.min(CHUNK_BYTES, length - piece.getOffsetBytes())) {

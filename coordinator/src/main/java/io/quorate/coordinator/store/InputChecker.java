@@ -1,0 +1,101 @@
+package io.quorate.coordinator.store;
+
+import static io.quorate.protocol.model.Manifests.CHUNK_BYTES;
+
+import com.google.protobuf.ByteString;
+import io.quorate.protocol.wire.CheckInput;
+import io.quorate.protocol.wire.DamagedFile;
+import io.quorate.protocol.wire.DamagedInput;
+import io.quorate.protocol.wire.InputChecked;
+import io.quorate.protocol.wire.Manifest;
+import io.quorate.protocol.wire.ManifestFile;
+import io.quorate.store.InputFile;
+import io.quorate.store.Inputs;
+import io.quorate.store.Store;
+import java.io.IOException;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.SortedSet;
+import java.util.TreeMap;
+import java.util.TreeSet;
+
+/** Compares this site's copy of a dataset with its manifest: all by a listing, and near each suspect by reading. */
+final class InputChecker {
+    // 256 MiB: more than a split by default, and a fraction of a second to read.
+    private static final int CHUNKS_PER_SUSPECT = 4_096;
+
+    private final Inputs inputs;
+    private final ManifestCache manifests;
+
+    InputChecker(Store store, ManifestCache manifests) {
+        this.inputs = store.inputs();
+        this.manifests = manifests;
+    }
+
+    InputChecked check(CheckInput command) throws IOException {
+        Manifest manifest = manifests.read(command.getManifestDigest());
+        InputChecked.Builder found = InputChecked.newBuilder();
+        findMissing(command.getRoot(), manifest, found);
+
+        SortedMap<Integer, SortedSet<Long>> suspects = new TreeMap<>();
+        for (DamagedInput suspect : command.getSuspectsList()) {
+            if (suspect.getFile() >= 0 && suspect.getFile() < manifest.getFilesCount() && suspect.getChunk() >= 0) {
+                suspects.computeIfAbsent(suspect.getFile(), file -> new TreeSet<>())
+                        .add(suspect.getChunk());
+            }
+        }
+        for (var entry : suspects.entrySet()) {
+            DamagedFile damage = inspect(command.getRoot(), manifest, entry.getKey(), entry.getValue());
+            if (damage.getDigestsLost() || damage.getChunksCount() > 0) {
+                found.addDamaged(damage);
+            }
+        }
+        return found.build();
+    }
+
+    private void findMissing(String root, Manifest manifest, InputChecked.Builder found) throws IOException {
+        Map<String, Long> lengths = new HashMap<>();
+        inputs.list(root).forEach(file -> lengths.put(file.path(), file.lengthBytes()));
+        Map<ByteString, SortedSet<Long>> repairs = inputs.listRepairs();
+        for (ManifestFile file : manifest.getFilesList()) {
+            long present = lengths.getOrDefault(file.getPath(), 0L);
+            if (present >= file.getLengthBytes()) {
+                continue;
+            }
+            long firstChunk = present / CHUNK_BYTES;
+            long missing = file.getLengthBytes() - firstChunk * CHUNK_BYTES;
+            for (long chunk :
+                    repairs.getOrDefault(file.getDigest(), new TreeSet<>()).tailSet(firstChunk)) {
+                missing -= Math.max(0, Math.min(CHUNK_BYTES, file.getLengthBytes() - chunk * CHUNK_BYTES));
+            }
+            if (missing > 0) {
+                found.setMissingBytes(found.getMissingBytes() + missing).setMissingPath(file.getPath());
+            }
+        }
+    }
+
+    private DamagedFile inspect(String root, Manifest manifest, int position, SortedSet<Long> suspects)
+            throws IOException {
+        ManifestFile file = manifest.getFiles(position);
+        DamagedFile.Builder damage = DamagedFile.newBuilder()
+                .setFile(position)
+                .setPath(file.getPath())
+                .setLengthBytes(file.getLengthBytes());
+        try (InputFile input = inputs.open(root, file)) {
+            if (input.chunks() > 1 && input.chunkDigests().isEmpty()) {
+                return damage.setDigestsLost(true).build();
+            }
+            long chunk = 0;
+            for (long suspect : suspects) {
+                long end = Math.min(input.chunks(), suspect + CHUNKS_PER_SUSPECT);
+                for (chunk = Math.max(chunk, suspect); chunk < end; chunk++) {
+                    if (!input.isIntact(chunk)) {
+                        damage.addChunks(chunk);
+                    }
+                }
+            }
+        }
+        return damage.build();
+    }
+}

@@ -1,0 +1,56 @@
+package io.quorate.coordinator.store;
+
+import io.quorate.protocol.wire.Scrub;
+import io.quorate.store.Outputs;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+
+/** One pass over an ended job's stored parts. */
+final class OutputScrub {
+    private OutputScrub() {}
+
+    /** Returns the parts that have a good copy. */
+    static BitSet run(Outputs outputs, Scrub scrub) throws IOException {
+        BitSet intact = new BitSet();
+        if (scrub.getPartsCount() == 0) {
+            outputs.deleteAll(scrub.getJobId());
+            return intact;
+        }
+        SortedMap<Integer, List<Outputs.Copy>> named = new TreeMap<>();
+        List<Outputs.Copy> useless = new ArrayList<>();
+        for (Outputs.Copy copy : outputs.list(scrub.getJobId())) {
+            if (copy.index() < scrub.getPartsCount() && copy.claimsToBe(scrub.getParts(copy.index()))) {
+                named.computeIfAbsent(copy.index(), index -> new ArrayList<>()).add(copy);
+            } else {
+                useless.add(copy);
+            }
+        }
+        BitSet trusted = BitSet.valueOf(scrub.getTrustedParts().toByteArray());
+        for (var entry : named.entrySet()) {
+            int index = entry.getKey();
+            List<Outputs.Copy> copies = entry.getValue();
+            boolean skipReading = trusted.get(index)
+                    && copies.size() == 1
+                    && copies.get(0).lengthBytes() == scrub.getParts(index).getLengthBytes();
+            List<Outputs.Copy> damaged = new ArrayList<>();
+            for (Outputs.Copy copy : copies) {
+                if (!skipReading && !outputs.isIntact(copy)) {
+                    damaged.add(copy);
+                }
+            }
+            // A copy that seems damaged stays until a good one lies beside it: its datanode may only be down.
+            if (damaged.size() < copies.size()) {
+                intact.set(index);
+                useless.addAll(damaged);
+            }
+        }
+        for (Outputs.Copy copy : useless) {
+            outputs.delete(copy);
+        }
+        return intact;
+    }
+}

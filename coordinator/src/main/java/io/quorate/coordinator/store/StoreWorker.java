@@ -1,0 +1,161 @@
+package io.quorate.coordinator.store;
+
+import com.google.common.util.concurrent.ThreadFactoryBuilder;
+import com.google.protobuf.ByteString;
+import io.quorate.protocol.wire.ManifestFile;
+import io.quorate.protocol.wire.Purge;
+import io.quorate.protocol.wire.StoreCommand;
+import io.quorate.protocol.wire.StoreEvent;
+import io.quorate.store.Store;
+import io.quorate.store.StorePaths;
+import io.quorate.store.WrongBytesException;
+import java.io.FileNotFoundException;
+import java.io.IOException;
+import java.time.Instant;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Performs the core's store commands on threads of its own, and answers each with one event, whatever the disk does. */
+public final class StoreWorker implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(StoreWorker.class);
+
+    private final Store store;
+    private final Consumer<StoreEvent> events;
+    private final ManifestCache manifests;
+    private final UploadGuard uploads = new UploadGuard(System::nanoTime);
+    private final InputChecker inputChecker;
+    private final ItemReader reader;
+    private final ItemWriter writer;
+    // Apart, so that a job's checks never queue behind a long scrub. One writer keeps pieces in order.
+    private final ExecutorService checking = pool("store-check", 4);
+    private final ExecutorService reading = pool("store-read", 4);
+    private final ExecutorService writing = pool("store-write", 1);
+    private final ExecutorService tidying = pool("store-scrub", 2);
+
+    /** The consumer is called from several threads. The store stays the caller's to close. */
+    public StoreWorker(Store store, Consumer<StoreEvent> events) {
+        this.store = store;
+        this.events = events;
+        this.manifests = new ManifestCache(store.blobs());
+        this.inputChecker = new InputChecker(store, manifests);
+        this.reader = new ItemReader(store, manifests);
+        this.writer = new ItemWriter(store, manifests);
+        tidying.execute(this::deleteAbandonedDrafts);
+    }
+
+    /** Never blocks. The core bounds how many commands it has outstanding. */
+    public void perform(StoreCommand command) {
+        ExecutorService pool = switch (command.getKindCase()) {
+            case CHECK_BLOB, CHECK_INPUT, KIND_NOT_SET -> checking;
+            case READ -> reading;
+            case WRITE, ABANDON -> writing;
+            case SCRUB, PURGE -> tidying;
+        };
+        try {
+            pool.execute(
+                    () -> events.accept(answer(command).setId(command.getId()).build()));
+        } catch (RejectedExecutionException closed) {
+            LOG.debug("dropped a store command while shutting down");
+        }
+    }
+
+    @Override
+    public void close() {
+        List.of(checking, reading, writing, tidying).forEach(ExecutorService::shutdownNow);
+    }
+
+    Store store() {
+        return store;
+    }
+
+    ManifestCache manifests() {
+        return manifests;
+    }
+
+    UploadGuard uploads() {
+        return uploads;
+    }
+
+    void reportBadCopy(String jobId) {
+        events.accept(StoreEvent.newBuilder().setBadCopy(jobId).build());
+    }
+
+    static ExecutorService pool(String name, int threads) {
+        return Executors.newFixedThreadPool(
+                threads,
+                new ThreadFactoryBuilder()
+                        .setNameFormat(name + "-%d")
+                        .setDaemon(true)
+                        .build());
+    }
+
+    private StoreEvent.Builder answer(StoreCommand command) {
+        StoreEvent.Builder event = StoreEvent.newBuilder();
+        try {
+            return switch (command.getKindCase()) {
+                case CHECK_BLOB -> event.setIntact(store.blobs().isIntact(command.getCheckBlob()));
+                case CHECK_INPUT -> event.setInputChecked(inputChecker.check(command.getCheckInput()));
+                case SCRUB ->
+                    event.setIntactParts(ByteString.copyFrom(
+                            OutputScrub.run(store.outputs(), command.getScrub()).toByteArray()));
+                case READ ->
+                    reader.read(command.getRead()).map(event::setPiece).orElseGet(() -> event.setIntact(false));
+                case WRITE -> event.setIntact(writer.write(command.getWrite()));
+                case ABANDON -> {
+                    writer.abandon(command.getAbandon());
+                    yield event.setIntact(true);
+                }
+                case PURGE -> event.setIntact(purge(command.getPurge()));
+                case KIND_NOT_SET -> throw new IllegalArgumentException("a store command has no kind");
+            };
+        } catch (IOException | RuntimeException failure) {
+            // Hadoop's file systems report some faults unchecked, such as a host that cannot be resolved.
+            LOG.warn("the store failed at {}: {}", command.getKindCase(), failure.toString());
+            return event.setError(failure.toString());
+        }
+    }
+
+    /** False if a client is putting the same files again. */
+    private boolean purge(Purge purge) throws IOException {
+        ByteString digest = purge.getManifestDigest();
+        if (purge.getDeleteUpload()
+                && !uploads.deleteIfIdle(
+                        StorePaths.uploadRoot(digest), () -> store.inputs().deleteUpload(digest))) {
+            return false;
+        }
+        Set<ByteString> unused = new HashSet<>(fileDigests(digest));
+        for (ByteString kept : purge.getKeptManifestsList()) {
+            fileDigests(kept).forEach(unused::remove);
+        }
+        for (ByteString file : unused) {
+            store.inputs().deleteIndexAndRepairs(file);
+        }
+        return true;
+    }
+
+    /** None for a manifest that this site never had, or lost: at worst an index is rebuilt, or left behind. */
+    private List<ByteString> fileDigests(ByteString manifestDigest) throws IOException {
+        try {
+            return store.blobs().readManifest(manifestDigest).getFilesList().stream()
+                    .map(ManifestFile::getDigest)
+                    .toList();
+        } catch (FileNotFoundException | WrongBytesException lost) {
+            return List.of();
+        }
+    }
+
+    private void deleteAbandonedDrafts() {
+        try {
+            store.deleteAbandonedDrafts(Instant.now());
+        } catch (IOException | RuntimeException failure) {
+            LOG.warn("could not delete old drafts from the store: {}", failure.toString());
+        }
+    }
+}
