@@ -1,0 +1,36 @@
+package io.quorate.lab.plan;
+
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+
+/**
+ * One stand-in provider.
+ *
+ * @param workers zero for the embedded engine
+ * @param cores for the whole site, shared evenly by its machines
+ * @param heapBytes for each JVM that runs tasks; zero to size it from the host
+ * @param settings further keys of the site's configuration file
+ */
+public record SitePlan(
+        String name, int workers, int cores, long heapBytes, StoreKind store, Map<String, String> settings) {
+
+    public enum StoreKind {
+        FILE,
+        HDFS
+    }
+
+    public boolean isEmbedded() {
+        return workers == 0;
+    }
+
+    public List<String> machines() {
+        return IntStream.rangeClosed(1, Math.max(1, workers))
+                .mapToObj(number -> name + number)
+                .toList();
+    }
+
+    public int coresPerMachine() {
+        return Math.max(1, cores / machines().size());
+    }
+}
