@@ -30,6 +30,7 @@
     <module>cli</module>
     <module>generator</module>
     <module>faults</module>
+    <module>lab-hdfs</module>
     <module>lab</module>
     <module>acceptance</module>
   </modules>

@@ -1,0 +1,60 @@
+package io.quorate.faults.control;
+
+import java.util.List;
+import java.util.Optional;
+
+/** A standing order to misbehave, for one site or one of its machines. */
+public sealed interface Fault {
+
+    /**
+     * Flips one bit in each task that it hits.
+     *
+     * @param count how many tasks to hit in all, whichever processes run them
+     * @param rate the chance of hitting a task that fits
+     */
+    record Corrupt(Optional<String> machine, Stage at, long count, double rate, TaskFilter tasks) implements Fault {}
+
+    /** Fails every write. */
+    record Fill(Optional<String> machine) implements Fault {}
+
+    /** Stretches every task to its own time divided by the speed. */
+    record Slow(Optional<String> machine, double speed) implements Fault {}
+
+    /**
+     * @param peers those that are lied to; empty for all
+     * @param withheld for {@link Trick#WITHHOLD}
+     * @param tasks for {@link Trick#STALL}
+     */
+    record Lie(Trick trick, List<String> peers, List<Withheld> withheld, TaskFilter tasks) implements Fault {
+        public boolean isAimedAt(String peer) {
+            return peers.isEmpty() || peers.contains(peer);
+        }
+    }
+
+    enum Stage {
+        MAP,
+        SPILL,
+        SHUFFLE,
+        REDUCE,
+        OUTPUT
+    }
+
+    enum Trick {
+        EQUIVOCATE,
+        WITHHOLD,
+        TRICKLE,
+        FORGE,
+        FLOOD,
+        FALSE_STORE,
+        ECHO,
+        STALL,
+        WRONG_BYTES
+    }
+
+    enum Withheld {
+        VOTES,
+        REVEALS,
+        STATEMENTS,
+        REGISTER
+    }
+}

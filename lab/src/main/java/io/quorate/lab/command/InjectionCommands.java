@@ -1,0 +1,112 @@
+package io.quorate.lab.command;
+
+import io.quorate.faults.control.Fault;
+import io.quorate.faults.control.TaskFilter;
+import io.quorate.lab.LabException;
+import io.quorate.lab.site.Mishaps;
+import io.quorate.lab.site.Target;
+import java.io.IOException;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.function.Function;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** The commands that order a site's own processes to misbehave. */
+record InjectionCommands(Root root) {
+    private static final String TARGET = "A site (a) or a machine (a1).";
+
+    @Command(description = "Flip one bit in each task that is hit.")
+    void corrupt(
+            @Parameters(paramLabel = "TARGET", description = TARGET) String target,
+            @Option(names = "--at", required = true, paramLabel = "map|spill|shuffle|reduce|output") Fault.Stage at,
+            @Option(names = "--count", paramLabel = "N", description = "Hit exactly N tasks (1).") Optional<Long> count,
+            @Option(names = "--rate", paramLabel = "P", description = "Hit each task with chance P, until heal.")
+                    Optional<Double> rate,
+            @Mixin TaskOptions tasks)
+            throws IOException {
+        if (count.isPresent() && rate.isPresent()) {
+            throw LabException.usage("give --count or --rate, not both");
+        }
+        if (count.orElse(1L) < 1) {
+            throw LabException.usage("--count must be 1 or more");
+        }
+        long limit = count.orElse(rate.isPresent() ? Long.MAX_VALUE : 1);
+        double chance = fraction("--rate", rate.orElse(1.0));
+        order(target, machine -> new Fault.Corrupt(machine, at, limit, chance, tasks.toFilter()));
+    }
+
+    @Command(description = "Fail the target's writes as a full disk would, until heal.")
+    void fill(@Parameters(paramLabel = "TARGET", description = TARGET) String target) throws IOException {
+        order(target, Fault.Fill::new);
+    }
+
+    @Command(description = "Run the target's tasks at a share of their speed, until heal.")
+    void slow(
+            @Parameters(paramLabel = "TARGET", description = TARGET) String target,
+            @Option(names = "--speed", paramLabel = "SHARE", defaultValue = "0.8", description = "Such as 0.8.")
+                    double speed)
+            throws IOException {
+        order(target, machine -> new Fault.Slow(machine, fraction("--speed", speed)));
+    }
+
+    @Command(description = "Make a site attack the others with its own key, until heal.")
+    void lie(
+            @Parameters(paramLabel = "SITE") String site,
+            @Option(
+                            names = "--how",
+                            required = true,
+                            paramLabel = "HOW",
+                            description = "equivocate, withhold, trickle, forge, flood, false-store, echo, stall or"
+                                    + " wrong-bytes.")
+                    Fault.Trick trick,
+            @Option(
+                            names = {"--to", "--from"},
+                            split = ",",
+                            paramLabel = "SITE",
+                            description = "Only these peers are lied to (all).")
+                    List<String> peers,
+            @Option(
+                            names = "--what",
+                            split = ",",
+                            paramLabel = "KIND",
+                            description = "To withhold: votes, reveals, statements, register (the first three).")
+                    List<Fault.Withheld> what,
+            @Mixin TaskOptions tasks)
+            throws IOException {
+        Mishaps mishaps = new Mishaps(root.lab());
+        List<String> victims = Objects.requireNonNullElse(peers, List.of());
+        victims.forEach(mishaps::site);
+        TaskFilter filter = tasks.toFilter();
+        if (what != null && trick != Fault.Trick.WITHHOLD) {
+            throw LabException.usage("--what goes with --how withhold only");
+        }
+        if (!filter.equals(TaskFilter.ANY) && trick != Fault.Trick.STALL) {
+            throw LabException.usage("--job, --round, --task and --after go with --how stall only");
+        }
+        List<Fault.Withheld> withheld = trick != Fault.Trick.WITHHOLD
+                ? List.of()
+                : Objects.requireNonNullElse(
+                        what, List.of(Fault.Withheld.VOTES, Fault.Withheld.REVEALS, Fault.Withheld.STATEMENTS));
+        mishaps.site(site).faults().order(new Fault.Lie(trick, victims, withheld, filter));
+    }
+
+    private void order(String text, Function<Optional<String>, Fault> faultAt) throws IOException {
+        Mishaps mishaps = new Mishaps(root.lab());
+        Target target = mishaps.target(text);
+        if (target.part() != Target.Part.SITE && target.part() != Target.Part.MACHINE) {
+            throw LabException.usage("this fault strikes a site or a machine, not '%s'", text);
+        }
+        mishaps.site(target.site().name()).faults().order(faultAt.apply(target.machine()));
+    }
+
+    private static double fraction(String option, double value) {
+        if (!(value > 0 && value <= 1)) {
+            throw LabException.usage("%s must be above 0, and 1 at most", option);
+        }
+        return value;
+    }
+}

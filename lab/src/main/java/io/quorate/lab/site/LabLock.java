@@ -1,0 +1,33 @@
+package io.quorate.lab.site;
+
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import io.quorate.lab.plan.LabHome;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+
+/** Keeps two commands from starting or stopping the same processes at once. Each site is one byte of a file. */
+public final class LabLock implements AutoCloseable {
+    private final FileChannel channel;
+
+    private LabLock(LabHome home, long position, long size) throws IOException {
+        Files.createDirectories(home.lab());
+        channel = FileChannel.open(home.lockFile(), CREATE, WRITE);
+        channel.lock(position, size, false);
+    }
+
+    public static LabLock onLab(LabHome home) throws IOException {
+        return new LabLock(home, 0, Long.MAX_VALUE);
+    }
+
+    public static LabLock onSite(LabHome home, String site) throws IOException {
+        return new LabLock(home, site.charAt(0), 1);
+    }
+
+    @Override
+    public void close() throws IOException {
+        channel.close();
+    }
+}

@@ -1,0 +1,135 @@
+package io.quorate.lab.site;
+
+import io.quorate.faults.control.FaultFolder;
+import io.quorate.lab.plan.Addresses;
+import io.quorate.lab.plan.Host;
+import io.quorate.lab.plan.LabHome;
+import io.quorate.lab.plan.LabPlan;
+import io.quorate.lab.plan.SiteFolder;
+import io.quorate.lab.plan.SitePlan;
+import io.quorate.lab.process.Launch;
+import io.quorate.lab.process.Role;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+
+/** Turns the plan into one site's configuration file and command lines. Starts nothing. */
+public record SiteSetup(LabHome home, LabPlan plan, SitePlan site, Checkout checkout, Host host) {
+    // A driver runs no task. It held 120 MB at 90,000 maps by 4,000 partitions.
+    private static final String DRIVER_HEAP = "1G";
+
+    public String name() {
+        return site.name();
+    }
+
+    public SiteFolder folder() {
+        return home.site(name());
+    }
+
+    public FaultFolder faults() {
+        return new FaultFolder(folder().faults());
+    }
+
+    public Console console() {
+        return new Console(addresses().console(name()));
+    }
+
+    public Addresses addresses() {
+        return plan.addresses();
+    }
+
+    public boolean usesHdfs() {
+        return site.store() == SitePlan.StoreKind.HDFS;
+    }
+
+    public String storeUri() {
+        return usesHdfs()
+                ? new HdfsCluster(this).storeUri().toString()
+                : folder().store().toUri().toString();
+    }
+
+    String taskHeap() {
+        return (host.taskHeapBytes(plan, site) >> 20) + "M";
+    }
+
+    void writeConfiguration() throws IOException {
+        SiteFile file = new SiteFile();
+        file.put("name", name());
+        file.put("federation", home.federationFile());
+        file.put("identity", folder().identity());
+        file.put("state", folder().state());
+        file.put("listen", addresses().coordinator(name()));
+        file.put("console", addresses().console(name()));
+        for (String peer : plan.siteNames()) {
+            if (!peer.equals(name())) {
+                file.put("peers." + peer, addresses().link(name(), peer));
+            }
+        }
+        file.put("store.uri", storeUri());
+        if (usesHdfs()) {
+            new HdfsCluster(this).clientSettings().forEach((key, value) -> file.put("store.hadoop." + key, value));
+            HdfsCluster.MACHINE_SOCKETS.forEach((key, value) -> file.put("store.hadoop." + key, value));
+        }
+        configureEngine(file);
+        site.settings().forEach(file::putText);
+        Files.createDirectories(folder().root());
+        file.write(folder().configuration());
+    }
+
+    private void configureEngine(SiteFile file) {
+        // A JVM sizes its collector and compiler for the whole host, which here has many more JVMs to run.
+        String processors = "-XX:ActiveProcessorCount=" + Math.max(2, site.coresPerMachine());
+        String siteHost = addresses().siteHost(name());
+        file.put("engine.classpath", checkout.classpath("engine", labJars()));
+        file.put("engine.jvm_options", List.of(processors));
+        if (site.isEmbedded()) {
+            String machine = site.machines().get(0);
+            file.put("engine.heap", taskHeap());
+            file.put("engine.cores", site.cores());
+            file.put("engine.machine", machine);
+            file.put("engine.scratch", folder().machine(machine));
+            file.put("engine.environment.QUORATE_MACHINE", machine);
+            file.put("engine.environment.SPARK_LOCAL_IP", addresses().machineHost(machine));
+            file.put("engine.environment.SPARK_LOCAL_HOSTNAME", addresses().machineHost(machine));
+        } else {
+            file.put("engine.heap", DRIVER_HEAP);
+            file.put("engine.master", new SparkCluster(this).url());
+            file.put("engine.scratch", folder().machine("driver"));
+            file.put("engine.environment.SPARK_LOCAL_IP", siteHost);
+            file.put("engine.environment.SPARK_LOCAL_HOSTNAME", siteHost);
+            file.put("engine.executor_heap", taskHeap());
+            file.put("engine.executor_jvm_options", List.of(processors));
+        }
+    }
+
+    Launch coordinator() {
+        List<String> command = Checkout.java("1g", checkout.classpath("coordinator", labJars()));
+        command.addAll(List.of("io.quorate.coordinator.Main", folder().configuration().toString()));
+        return launch(Role.COORDINATOR, name(), command, Map.of());
+    }
+
+    Launch launch(Role role, String name, List<String> command, Map<String, String> environment) {
+        List<String> pinned = new ArrayList<>();
+        if (plan.pin()) {
+            String cpus = host.cpusOf(plan, site).stream().map(String::valueOf).collect(Collectors.joining(","));
+            pinned.addAll(List.of("taskset", "--cpu-list", cpus));
+        }
+        pinned.addAll(command);
+        Map<String, String> all = new HashMap<>(environment);
+        all.put(FaultFolder.VARIABLE, folder().faults().toString());
+        return new Launch(role, name, pinned, all, folder().root(), folder().log(name.equals(name()) ? role.toString() : role + "-" + name));
+    }
+
+    /** What a node has in the lab and nowhere else. */
+    private List<String> labJars() {
+        List<String> jars = new ArrayList<>(List.of(checkout.jar("faults").toString()));
+        if (usesHdfs()) {
+            jars.add(checkout.jar(HdfsCluster.MODULE).toString());
+        }
+        return jars;
+    }
+}

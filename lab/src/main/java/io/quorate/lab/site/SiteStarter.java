@@ -1,0 +1,81 @@
+package io.quorate.lab.site;
+
+import io.quorate.lab.process.Launch;
+import io.quorate.lab.process.Processes;
+import io.quorate.lab.process.Role;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.util.List;
+import org.apache.hadoop.fs.FileSystem;
+
+/** Starts whatever of a site is down, in an order that keeps anyone from backing off. */
+public final class SiteStarter {
+    private final SiteSetup setup;
+    private final Processes processes;
+    private final Waiting waiting;
+
+    SiteStarter(SiteSetup setup, Processes processes, Waiting waiting) {
+        this.setup = setup;
+        this.processes = processes;
+        this.waiting = waiting;
+    }
+
+    /** Returns once every process is launched. */
+    void start(Target target) throws IOException, InterruptedException {
+        Files.createDirectories(setup.folder().store());
+        List<String> machines = setup.site().machines();
+        HdfsCluster hdfs = new HdfsCluster(setup);
+        SparkCluster spark = new SparkCluster(setup);
+        if (setup.usesHdfs()) {
+            startIfDown(target, hdfs.nameNode());
+            for (String machine : machines) {
+                startIfDown(target, hdfs.dataNode(machine));
+            }
+        }
+        if (!setup.site().isEmbedded()) {
+            // A worker or driver that finds no master tries again only after 5 to 20 seconds.
+            if (startIfDown(target, spark.master())) {
+                waiting.until("the Spark master of " + setup.name(), spark.address()::isListening);
+            }
+            for (String machine : machines) {
+                startWorkerIfDown(target, spark.worker(machine));
+            }
+        }
+        startIfDown(target.isEngine() ? Target.of(setup.site()) : target, setup.coordinator());
+    }
+
+    /** Needs no lock. A site is not ready before enough of its peers have answered it. */
+    public void awaitReady() throws IOException, InterruptedException {
+        if (setup.usesHdfs()) {
+            HdfsCluster hdfs = new HdfsCluster(setup);
+            waiting.until("the NameNode of " + setup.name(), hdfs.address()::isListening);
+            try (FileSystem fileSystem = hdfs.connect()) {
+                waiting.until("the DataNodes of " + setup.name(), () -> hdfs.isServing(fileSystem));
+            }
+        }
+        waiting.until("site " + setup.name() + " to be ready", setup.console()::isReady);
+    }
+
+    private void startWorkerIfDown(Target target, Launch worker) throws IOException, InterruptedException {
+        if (target.includes(worker.role(), worker.name()) && !isUp(worker)) {
+            // Nobody else would ever clear the shuffle files that a killed machine left.
+            processes.kill(each -> each.role() == Role.EXECUTOR && each.name().equals(worker.name()));
+            Folders.delete(setup.folder().machine(worker.name()).resolve("local"));
+            startIfDown(target, worker);
+        }
+    }
+
+    private boolean startIfDown(Target target, Launch launch) throws IOException {
+        if (!target.includes(launch.role(), launch.name()) || isUp(launch)) {
+            return false;
+        }
+        waiting.watch(processes.start(launch), launch.log());
+        return true;
+    }
+
+    private boolean isUp(Launch launch) throws IOException {
+        return !processes
+                .list(each -> each.role() == launch.role() && each.name().equals(launch.name()))
+                .isEmpty();
+    }
+}
