@@ -11,4 +11,18 @@
 
   <artifactId>quorate-faults</artifactId>
   <description>Fault injection that the lab adds to a node's classpath. Never deployed.</description>
+
+  <!-- Provided, so that this jar brings nothing with it: each process loads only the hooks that it has seams for. -->
+  <dependencies>
+    <dependency>
+      <groupId>io.quorate</groupId>
+      <artifactId>quorate-coordinator</artifactId>
+      <scope>provided</scope>
+    </dependency>
+    <dependency>
+      <groupId>io.quorate</groupId>
+      <artifactId>quorate-engine</artifactId>
+      <scope>provided</scope>
+    </dependency>
+  </dependencies>
 </project>

@@ -6,6 +6,9 @@ import java.util.Optional;
 /** A standing order to misbehave, for one site or one of its machines. */
 public sealed interface Fault {
 
+    /** Empty for the whole site. */
+    Optional<String> machine();
+
     /**
      * Flips one bit in each task that it hits.
      *
@@ -21,11 +24,18 @@ public sealed interface Fault {
     record Slow(Optional<String> machine, double speed) implements Fault {}
 
     /**
+     * An attack with the site's own key.
+     *
      * @param peers those that are lied to; empty for all
      * @param withheld for {@link Trick#WITHHOLD}
      * @param tasks for {@link Trick#STALL}
      */
     record Lie(Trick trick, List<String> peers, List<Withheld> withheld, TaskFilter tasks) implements Fault {
+        @Override
+        public Optional<String> machine() {
+            return Optional.empty();
+        }
+
         public boolean isAimedAt(String peer) {
             return peers.isEmpty() || peers.contains(peer);
         }

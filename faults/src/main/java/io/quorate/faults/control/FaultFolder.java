@@ -28,9 +28,6 @@ import java.util.concurrent.atomic.AtomicLong;
  * outlast restarts. Safe for any number of threads and processes.
  */
 public final class FaultFolder {
-    /** Names the folder to each of the site's processes. */
-    public static final String VARIABLE = "QUORATE_FAULTS";
-
     private final Path root;
     private final Map<String, Fault> known = new ConcurrentHashMap<>();
     private final Map<String, AtomicLong> nextTickets = new ConcurrentHashMap<>();
@@ -39,11 +36,6 @@ public final class FaultFolder {
 
     public FaultFolder(Path root) {
         this.root = root;
-    }
-
-    /** Empty in a process that is no node of a lab. */
-    public static Optional<FaultFolder> ofThisProcess() {
-        return Optional.ofNullable(System.getenv(VARIABLE)).map(Path::of).map(FaultFolder::new);
     }
 
     public String site() {
@@ -69,7 +61,8 @@ public final class FaultFolder {
         List<Order<T>> found = new ArrayList<>();
         for (String id : namesIn(orders())) {
             Fault fault = known.computeIfAbsent(
-                    id, name -> read(orders().resolve(name)).map(FaultText::parse).orElse(null));
+                    id,
+                    name -> read(orders().resolve(name)).map(FaultText::parse).orElse(null));
             if (type.isInstance(fault)) {
                 found.add(new Order<>(id, type.cast(fault)));
             }
@@ -98,13 +91,20 @@ public final class FaultFolder {
     }
 
     public void log(String by, String kind, String detail) {
-        append(injectionLog(), new Injection(System.currentTimeMillis(), by, kind, detail).toLine().getBytes(UTF_8));
+        append(
+                injectionLog(),
+                new Injection(System.currentTimeMillis(), by, kind, detail)
+                        .toLine()
+                        .getBytes(UTF_8));
     }
 
     /** Oldest first. */
     public List<Injection> injections() {
         String text = read(injectionLog()).orElse("");
-        return text.substring(0, text.lastIndexOf('\n') + 1).lines().map(Injection::parse).toList();
+        return text.substring(0, text.lastIndexOf('\n') + 1)
+                .lines()
+                .map(Injection::parse)
+                .toList();
     }
 
     /** While this file exists, the coordinator appends to it every message from a peer. */
@@ -113,7 +113,7 @@ public final class FaultFolder {
     }
 
     /** One write to a file in append mode, which the kernel does not mix with another's. */
-    private static void append(Path file, byte[] bytes) {
+    public static void append(Path file, byte[] bytes) {
         try (OutputStream out = new FileOutputStream(file.toFile(), true)) {
             out.write(bytes);
         } catch (IOException e) {

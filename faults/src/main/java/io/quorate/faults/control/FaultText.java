@@ -29,7 +29,10 @@ public final class FaultText {
         } else if (fault instanceof Fault.Lie lie) {
             line.append("lie how=").append(Spelling.of(lie.trick()));
             append(line, "to", joined(lie.peers()));
-            append(line, "what", joined(lie.withheld().stream().map(Spelling::of).toList()));
+            append(
+                    line,
+                    "what",
+                    joined(lie.withheld().stream().map(Spelling::of).toList()));
             append(line, lie.tasks());
         }
         return line.toString();

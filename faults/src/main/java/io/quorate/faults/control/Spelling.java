@@ -17,6 +17,8 @@ public final class Spelling {
                 .filter(constant -> of(constant).equals(text))
                 .findFirst()
                 .orElseThrow(() -> new IllegalArgumentException("'" + text + "' is none of "
-                        + Arrays.stream(type.getEnumConstants()).map(Spelling::of).collect(Collectors.joining(", "))));
+                        + Arrays.stream(type.getEnumConstants())
+                                .map(Spelling::of)
+                                .collect(Collectors.joining(", "))));
     }
 }

@@ -18,7 +18,9 @@ public final class MachineSockets extends SocketFactory {
     @Override
     public Socket createSocket() throws IOException {
         // Hadoop's timeouts need a socket that has a channel.
-        return SocketChannel.open().bind(new InetSocketAddress(MACHINE_ADDRESS, 0)).socket();
+        return SocketChannel.open()
+                .bind(new InetSocketAddress(MACHINE_ADDRESS, 0))
+                .socket();
     }
 
     @Override

@@ -39,7 +39,8 @@ record DataCommands(Root root) {
             throws IOException, InterruptedException {
         Generation generation = new Generation(name, kind, Units.bytes(size), seed);
         Duration patience = Duration.ofMillis(Units.millis(timeout));
-        if (expected.isPresent() && !Files.isDirectory(expected.get().toAbsolutePath().resolveSibling(""))) {
+        if (expected.isPresent()
+                && !Files.isDirectory(expected.get().toAbsolutePath().resolveSibling(""))) {
             throw LabException.usage("the folder for %s does not exist", expected.get());
         }
         Lab lab = root.lab();

@@ -49,7 +49,11 @@ final class HdfsStore implements SiteStore {
         try {
             RemoteIterator<LocatedFileStatus> files = hdfs.listFiles(resolve(folder), true);
             while (files.hasNext()) {
-                paths.add(files.next().getPath().toUri().getPath().substring(root.getPath().length() + 1));
+                paths.add(files.next()
+                        .getPath()
+                        .toUri()
+                        .getPath()
+                        .substring(root.getPath().length() + 1));
             }
         } catch (FileNotFoundException noFolder) {
             return List.of();

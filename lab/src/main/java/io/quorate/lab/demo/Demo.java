@@ -110,8 +110,7 @@ public final class Demo {
     }
 
     private static void submit(Client client, String job) {
-        client.submit(
-                JobRequest.of(job, DATASET, JobCode.builtIn("settlement")).prefer(List.of("a", "b")), PATIENCE);
+        client.submit(JobRequest.of(job, DATASET, JobCode.builtIn("settlement")).prefer(List.of("a", "b")), PATIENCE);
     }
 
     private JobStatus awaitCommit(Client client, String job) {

@@ -35,9 +35,13 @@ public final class LinksMain {
                 new ByteCounts(home.byteCounts(), plan.siteNames()));
         for (Direction each : Direction.allAmong(plan.siteNames())) {
             if (!each.to().equals(Direction.CLIENTS)) {
-                var entrance =
-                        each.isBetweenSites() ? addresses.link(each.from(), each.to()) : addresses.clientLink(each.to());
-                relay.open(each, entrance.resolve(), addresses.coordinator(each.to()).resolve());
+                var entrance = each.isBetweenSites()
+                        ? addresses.link(each.from(), each.to())
+                        : addresses.clientLink(each.to());
+                relay.open(
+                        each,
+                        entrance.resolve(),
+                        addresses.coordinator(each.to()).resolve());
             }
         }
         return relay;

@@ -80,8 +80,14 @@ public final class Wishes {
                 last.map(LabPlan::token).orElseGet(() -> UUID.randomUUID().toString()),
                 addresses,
                 tolerated,
-                roundTrip.map(Units::millis).or(() -> last.map(LabPlan::roundTripMillis)).orElse(80L),
-                bandwidth.map(Units::bitsPerSecond).or(() -> last.map(LabPlan::bitsPerSecond)).orElse(200_000_000L),
+                roundTrip
+                        .map(Units::millis)
+                        .or(() -> last.map(LabPlan::roundTripMillis))
+                        .orElse(80L),
+                bandwidth
+                        .map(Units::bitsPerSecond)
+                        .or(() -> last.map(LabPlan::bitsPerSecond))
+                        .orElse(200_000_000L),
                 pinned,
                 tap.or(() -> last.map(LabPlan::tap)).orElse(false),
                 sitePlans);
@@ -106,8 +112,12 @@ public final class Wishes {
         allSettings.values().removeIf(String::isEmpty);
         SitePlan result = new SitePlan(
                 site.name(),
-                take(shape, "workers").map(text -> number("workers", text, 0, Addresses.MAX_MACHINES)).orElse(site.workers()),
-                take(shape, "cores").map(text -> number("cores", text, 1, 4_096)).orElse(site.cores()),
+                take(shape, "workers")
+                        .map(text -> number("workers", text, 0, Addresses.MAX_MACHINES))
+                        .orElse(site.workers()),
+                take(shape, "cores")
+                        .map(text -> number("cores", text, 1, 4_096))
+                        .orElse(site.cores()),
                 take(shape, "heap").map(Units::bytes).orElse(site.heapBytes()),
                 take(shape, "store").map(Wishes::storeKind).orElse(site.store()),
                 allSettings);
@@ -177,8 +187,8 @@ public final class Wishes {
     private static void checkSameStores(LabPlan last, LabPlan plan) {
         for (SitePlan old : last.sites()) {
             SitePlan site = plan.site(old.name());
-            boolean losesDataNodes =
-                    old.store() == StoreKind.HDFS && site.machines().size() < old.machines().size();
+            boolean losesDataNodes = old.store() == StoreKind.HDFS
+                    && site.machines().size() < old.machines().size();
             if (site.store() != old.store() || losesDataNodes) {
                 throw LabException.usage(
                         "site %s would lose its data with another store or fewer DataNodes; use another home",

@@ -52,7 +52,8 @@ public final class Processes {
                 .redirectOutput(ProcessBuilder.Redirect.appendTo(launch.log().toFile()));
         builder.environment().putAll(launch.environment());
         long pid = builder.start().pid();
-        long startTicks = ProcessTable.find(pid).map(ProcessTable.Entry::startTicks).orElse(0L);
+        long startTicks =
+                ProcessTable.find(pid).map(ProcessTable.Entry::startTicks).orElse(0L);
         Json.write(
                 records.resolve(pid + "-" + startTicks + ".json"),
                 new Started(launch.role(), launch.name(), pid, startTicks, ProcessTable.bootId()));
@@ -159,8 +160,8 @@ public final class Processes {
         if (entry.pid() == started.pid()) {
             return started.role();
         }
-        boolean isGrandchild = entry.parent() != started.pid()
-                && members.stream().anyMatch(member -> member.pid() == entry.parent());
+        boolean isGrandchild =
+                entry.parent() != started.pid() && members.stream().anyMatch(member -> member.pid() == entry.parent());
         return isGrandchild ? Role.HELPER : started.role().ofChildren();
     }
 

@@ -31,7 +31,8 @@ record Founding(LabHome home, LabPlan plan, Checkout checkout) {
     void writeFirstJournals() throws IOException, InterruptedException {
         List<String> command = Checkout.lightJava("256m", checkout.classpath("coordinator", List.of()));
         command.addAll(List.of("io.quorate.coordinator.Main", "--init"));
-        plan.siteNames().forEach(name -> command.add(home.site(name).configuration().toString()));
+        plan.siteNames()
+                .forEach(name -> command.add(home.site(name).configuration().toString()));
         Path log = home.log("founding");
         Process process = new ProcessBuilder(command)
                 .redirectErrorStream(true)
@@ -48,7 +49,9 @@ record Founding(LabHome home, LabPlan plan, Checkout checkout) {
         String old = Files.readString(home.federationFile());
         String text = old;
         for (SiteEntry site : FederationFile.read(home.federationFile()).sites()) {
-            text = text.replace('"' + site.address().toString() + '"', '"' + addressOf(site.name()).toString() + '"');
+            text = text.replace(
+                    '"' + site.address().toString() + '"',
+                    '"' + addressOf(site.name()).toString() + '"');
         }
         if (!text.equals(old)) {
             Files.writeString(home.federationFile(), text);

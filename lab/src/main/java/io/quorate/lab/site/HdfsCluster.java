@@ -33,7 +33,8 @@ public record HdfsCluster(SiteSetup setup) {
     Map<String, String> clientSettings() {
         return Map.of(
                 // Two copies, so that the loss of one machine costs the site no data.
-                "dfs.replication", Integer.toString(Math.min(2, setup.site().machines().size())),
+                "dfs.replication",
+                        Integer.toString(Math.min(2, setup.site().machines().size())),
                 "dfs.client.block.write.replace-datanode-on-failure.policy", "NEVER",
                 // A paused DataNode would hold a reader or writer for a minute or more.
                 "dfs.client.socket-timeout", "10000",
@@ -63,7 +64,9 @@ public record HdfsCluster(SiteSetup setup) {
 
     Launch nameNode() {
         Map<String, String> settings = new TreeMap<>();
-        settings.put("dfs.namenode.name.dir", setup.folder().store().resolve("namenode").toUri().toString());
+        settings.put(
+                "dfs.namenode.name.dir",
+                setup.folder().store().resolve("namenode").toUri().toString());
         settings.put("dfs.namenode.http-address", address().host() + ":0");
         settings.put("dfs.namenode.datanode.registration.ip-hostname-check", "false");
         settings.put("dfs.namenode.safemode.extension", "0");
@@ -77,7 +80,9 @@ public record HdfsCluster(SiteSetup setup) {
     Launch dataNode(String machine) {
         Address address = setup.addresses().dataNode(machine);
         Map<String, String> settings = new TreeMap<>(MACHINE_SOCKETS);
-        settings.put("dfs.datanode.data.dir", setup.folder().store().resolve(machine).toUri().toString());
+        settings.put(
+                "dfs.datanode.data.dir",
+                setup.folder().store().resolve(machine).toUri().toString());
         settings.put("dfs.datanode.hostname", address.host());
         settings.put("dfs.datanode.address", address.toString());
         settings.put("dfs.datanode.http.address", address.host() + ":0");

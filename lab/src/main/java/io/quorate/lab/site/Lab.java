@@ -79,7 +79,8 @@ public final class Lab {
         wishes.toPlan(lastPlan(), host, new Addresses(0));
         try (LabLock unused = LabLock.onLab(home)) {
             Optional<LabPlan> last = lastPlan();
-            LabPlan wanted = wishes.toPlan(last, host, last.map(LabPlan::addresses).orElse(new Addresses(0)));
+            LabPlan wanted =
+                    wishes.toPlan(last, host, last.map(LabPlan::addresses).orElse(new Addresses(0)));
             try (DownUnlessKept guard = new DownUnlessKept(processes)) {
                 processes.killAll();
                 LabPlan plan = startLinks(wanted, last.isPresent());
@@ -134,7 +135,8 @@ public final class Lab {
     private boolean tryLinks(LabPlan plan) throws IOException, InterruptedException {
         List<String> command = Checkout.lightJava("1g", checkout.classpath("lab", List.of()));
         command.addAll(List.of(LinksMain.class.getName(), home.root().toString()));
-        LabProcess links = processes.start(new Launch(Role.LINKS, "links", command, Map.of(), home.lab(), home.log("links")));
+        LabProcess links =
+                processes.start(new Launch(Role.LINKS, "links", command, Map.of(), home.lab(), home.log("links")));
         while (links.isAlive()) {
             try {
                 new LinkControl(plan).heal();

@@ -26,7 +26,7 @@ public record LabStatus(
         List<Link> clientLinks,
         List<ProcessView> processes) {
 
-    /** @param tap null unless the lab was started with {@code --tap} */
+    /** The tap is null unless the lab was started with {@code --tap}. */
     public record Site(
             String name,
             boolean ready,
@@ -88,7 +88,8 @@ public record LabStatus(
     }
 
     private static Site site(SiteSetup setup, List<LabProcess> all) {
-        List<LabProcess> own = all.stream().filter(Target.of(setup.site())::includes).toList();
+        List<LabProcess> own =
+                all.stream().filter(Target.of(setup.site())::includes).toList();
         boolean canAnswer = own.stream().anyMatch(process -> process.role() == Role.COORDINATOR && !process.paused());
         FaultFolder faults = setup.faults();
         return new Site(
@@ -104,7 +105,9 @@ public record LabStatus(
                 setup.folder().logs().toString(),
                 setup.console().url(),
                 setup.plan().tap() ? faults.tap().toString() : null,
-                own.stream().map(process -> view(process, nameOf(process, setup))).toList(),
+                own.stream()
+                        .map(process -> view(process, nameOf(process, setup)))
+                        .toList(),
                 faults.standing(Fault.class).stream()
                         .filter(order -> !faults.isSpent(order))
                         .map(order -> FaultText.of(order.fault()))

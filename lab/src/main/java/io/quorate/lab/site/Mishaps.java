@@ -102,7 +102,9 @@ public final class Mishaps {
         Target target = Target.of(site.site());
         SiteFolder folder = site.folder();
         locked(target, () -> {
-            List<Long> wasPaused = processes.list(LabProcess::paused).stream().map(LabProcess::pid).toList();
+            List<Long> wasPaused = processes.list(LabProcess::paused).stream()
+                    .map(LabProcess::pid)
+                    .toList();
             Path draft = folder.root().resolve("snapshot-draft");
             Folders.delete(draft);
             processes.pause(target::includes);

@@ -1,6 +1,7 @@
 package io.quorate.lab.site;
 
 import io.quorate.faults.control.FaultFolder;
+import io.quorate.faults.control.Node;
 import io.quorate.lab.plan.Addresses;
 import io.quorate.lab.plan.Host;
 import io.quorate.lab.plan.LabHome;
@@ -56,6 +57,22 @@ public record SiteSetup(LabHome home, LabPlan plan, SitePlan site, Checkout chec
         return (host.taskHeapBytes(plan, site) >> 20) + "M";
     }
 
+    /** Tells the processes that run a machine's tasks who and where they are. */
+    Map<String, String> environmentOf(String machine) {
+        List<String> all =
+                plan.sites().stream().flatMap(each -> each.machines().stream()).toList();
+        String address = addresses().machineHost(machine);
+        return Map.of(
+                Node.MACHINE_VARIABLE,
+                machine,
+                Node.ORDINAL_VARIABLE,
+                Integer.toString(all.indexOf(machine)),
+                "SPARK_LOCAL_IP",
+                address,
+                "SPARK_LOCAL_HOSTNAME",
+                address);
+    }
+
     void writeConfiguration() throws IOException {
         SiteFile file = new SiteFile();
         file.put("name", name());
@@ -92,9 +109,7 @@ public record SiteSetup(LabHome home, LabPlan plan, SitePlan site, Checkout chec
             file.put("engine.cores", site.cores());
             file.put("engine.machine", machine);
             file.put("engine.scratch", folder().machine(machine));
-            file.put("engine.environment.QUORATE_MACHINE", machine);
-            file.put("engine.environment.SPARK_LOCAL_IP", addresses().machineHost(machine));
-            file.put("engine.environment.SPARK_LOCAL_HOSTNAME", addresses().machineHost(machine));
+            environmentOf(machine).forEach((key, value) -> file.put("engine.environment." + key, value));
         } else {
             file.put("engine.heap", DRIVER_HEAP);
             file.put("engine.master", new SparkCluster(this).url());
@@ -108,7 +123,8 @@ public record SiteSetup(LabHome home, LabPlan plan, SitePlan site, Checkout chec
 
     Launch coordinator() {
         List<String> command = Checkout.java("1g", checkout.classpath("coordinator", labJars()));
-        command.addAll(List.of("io.quorate.coordinator.Main", folder().configuration().toString()));
+        command.addAll(
+                List.of("io.quorate.coordinator.Main", folder().configuration().toString()));
         return launch(Role.COORDINATOR, name(), command, Map.of());
     }
 
@@ -120,8 +136,14 @@ public record SiteSetup(LabHome home, LabPlan plan, SitePlan site, Checkout chec
         }
         pinned.addAll(command);
         Map<String, String> all = new HashMap<>(environment);
-        all.put(FaultFolder.VARIABLE, folder().faults().toString());
-        return new Launch(role, name, pinned, all, folder().root(), folder().log(name.equals(name()) ? role.toString() : role + "-" + name));
+        all.put(Node.FOLDER_VARIABLE, folder().faults().toString());
+        return new Launch(
+                role,
+                name,
+                pinned,
+                all,
+                folder().root(),
+                folder().log(name.equals(name()) ? role.toString() : role + "-" + name));
     }
 
     /** What a node has in the lab and nowhere else. */

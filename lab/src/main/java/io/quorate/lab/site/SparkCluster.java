@@ -6,6 +6,7 @@ import io.quorate.lab.process.Role;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -36,10 +37,17 @@ record SparkCluster(SiteSetup setup) {
                 // Otherwise ten injected deaths of executors would end the engine for good.
                 "-Dspark.deploy.maxExecutorRetries=-1",
                 "org.apache.spark.deploy.master.Master",
-                "--host", address().host(),
-                "--port", Integer.toString(address().port()),
-                "--webui-port", "0"));
-        return setup.launch(Role.MASTER, setup.name(), command, Map.of("SPARK_LOCAL_IP", address().host()));
+                "--host",
+                address().host(),
+                "--port",
+                Integer.toString(address().port()),
+                "--webui-port",
+                "0"));
+        return setup.launch(
+                Role.MASTER,
+                setup.name(),
+                command,
+                Map.of("SPARK_LOCAL_IP", address().host()));
     }
 
     Launch worker(String machine) {
@@ -48,21 +56,24 @@ record SparkCluster(SiteSetup setup) {
         List<String> command = daemon();
         command.addAll(List.of(
                 "org.apache.spark.deploy.worker.Worker",
-                "--host", host,
-                "--port", "0",
-                "--webui-port", "0",
-                "--cores", Integer.toString(setup.site().coresPerMachine()),
-                "--memory", setup.taskHeap(),
-                "--work-dir", scratch.resolve("work").toString(),
+                "--host",
+                host,
+                "--port",
+                "0",
+                "--webui-port",
+                "0",
+                "--cores",
+                Integer.toString(setup.site().coresPerMachine()),
+                "--memory",
+                setup.taskHeap(),
+                "--work-dir",
+                scratch.resolve("work").toString(),
                 url()));
-        Map<String, String> environment = Map.of(
-                "JAVA_HOME", System.getProperty("java.home"),
-                "SPARK_HOME", setup.home().sparkHome().toString(),
-                "SPARK_SCALA_VERSION", "2.13",
-                "SPARK_LOCAL_IP", host,
-                "SPARK_LOCAL_HOSTNAME", host,
-                "SPARK_LOCAL_DIRS", scratch.resolve("local").toString(),
-                "QUORATE_MACHINE", machine);
+        Map<String, String> environment = new HashMap<>(setup.environmentOf(machine));
+        environment.put("JAVA_HOME", System.getProperty("java.home"));
+        environment.put("SPARK_HOME", setup.home().sparkHome().toString());
+        environment.put("SPARK_SCALA_VERSION", "2.13");
+        environment.put("SPARK_LOCAL_DIRS", scratch.resolve("local").toString());
         return setup.launch(Role.WORKER, machine, command, environment);
     }
 

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import io.quorate.protocol.wire.JobResult;
 import io.quorate.protocol.wire.Part;
 import io.quorate.protocol.wire.Specification;
+import io.quorate.protocol.wire.TaskResult;
 import java.util.HexFormat;
 import java.util.List;
 
@@ -56,6 +57,19 @@ public final class Digests {
     /** Ties a vote to one job, so that it cannot be replayed into another. */
     public static ByteString jobKey(String jobId, ByteString specificationDigest) {
         return new Hasher("quorate job").add(jobId).add(specificationDigest).finish();
+    }
+
+    /** A vote. Only a site that has the result can make or check one, so there is nothing to copy. */
+    public static ByteString seal(String site, ByteString jobKey, int task, TaskResult result) {
+        return new Hasher("quorate seal")
+                .add(site)
+                .add(jobKey)
+                .add(task)
+                .add(result.getDigest())
+                .add(result.getOutputBytes())
+                .add(result.getPartSha256())
+                .add(result.getFailureValue())
+                .finish();
     }
 
     /** One digest for a whole round: the plain SHA-256 of its tasks' digests, joined in task order. */

@@ -5,7 +5,6 @@ import com.google.protobuf.ByteString;
 import io.quorate.protocol.evidence.Requests;
 import io.quorate.protocol.model.Digests;
 import io.quorate.protocol.model.Federation;
-import io.quorate.protocol.model.Hasher;
 import io.quorate.protocol.model.TaskLayout;
 import io.quorate.protocol.wire.JobBinding;
 import io.quorate.protocol.wire.Specification;
@@ -42,16 +41,7 @@ record BoundJob(
         return order.subList(0, replicas);
     }
 
-    /** A vote. Only a site that has the result can make or check one, so there is nothing to copy. */
     ByteString seal(String site, int task, TaskResult result) {
-        return new Hasher("quorate seal")
-                .add(site)
-                .add(key)
-                .add(task)
-                .add(result.getDigest())
-                .add(result.getOutputBytes())
-                .add(result.getPartSha256())
-                .add(result.getFailureValue())
-                .finish();
+        return Digests.seal(site, key, task, result);
     }
 }

@@ -1,0 +1,126 @@
+package io.quorate.faults.coordinator;
+
+import com.google.protobuf.ByteString;
+import io.quorate.faults.control.Fault;
+import io.quorate.faults.control.FaultFolder.Order;
+import io.quorate.faults.control.Node;
+import io.quorate.protocol.core.Context;
+import io.quorate.protocol.core.Effects;
+import io.quorate.protocol.site.Event;
+import io.quorate.protocol.site.SiteCore;
+import io.quorate.protocol.wire.Decision;
+import io.quorate.protocol.wire.JobView;
+import io.quorate.protocol.wire.Proposal;
+import io.quorate.protocol.wire.SiteView;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/** A site's honest core, with the deceits that the lab has ordered laid around it. */
+final class Liar implements SiteCore {
+    private final SiteCore core;
+    private final Context context;
+    private final Node node;
+    private final Tap tap;
+    private final Overheard overheard;
+    private final Map<Order<Fault.Lie>, Deceit> deceits = new LinkedHashMap<>();
+
+    Liar(SiteCore core, Context context, Node node) {
+        this.core = core;
+        this.context = context;
+        this.node = node;
+        this.tap = new Tap(node.folder().tap());
+        this.overheard = new Overheard(core);
+    }
+
+    @Override
+    public void handle(Event event, long nowMillis) {
+        if (event instanceof Event.FromPeer fromPeer) {
+            tap.record(fromPeer);
+            overheard.note(fromPeer.message());
+        }
+        Optional<Event> admitted = Optional.of(event);
+        for (Deceit deceit : deceits.values()) {
+            admitted = admitted.flatMap(deceit::admit);
+        }
+        admitted.ifPresent(each -> core.handle(each, nowMillis));
+    }
+
+    @Override
+    public Effects advance(long nowMillis) {
+        Effects honest = core.advance(nowMillis);
+        honest.messages().forEach(envelope -> overheard.note(envelope.message()));
+        Effects effects = new Effects(
+                honest.journal(),
+                new ArrayList<>(honest.messages()),
+                new ArrayList<>(honest.engine()),
+                new ArrayList<>(honest.store()));
+        List<Order<Fault.Lie>> orders = node.orders(Fault.Lie.class);
+        for (Order<Fault.Lie> order : List.copyOf(deceits.keySet())) {
+            if (!orders.contains(order)) {
+                deceits.remove(order).end(effects, nowMillis);
+            }
+        }
+        for (Order<Fault.Lie> order : orders) {
+            deceits.computeIfAbsent(order, this::deceitFor).distort(effects, nowMillis);
+        }
+        return effects;
+    }
+
+    private Deceit deceitFor(Order<Fault.Lie> order) {
+        Plot plot = new Plot(context, core, overheard, node, order);
+        return switch (order.fault().trick()) {
+            case EQUIVOCATE -> new Equivocation(plot);
+            case WITHHOLD -> new Withholding(plot);
+            case FORGE -> new Forgery(plot);
+            case FLOOD -> new Flood(plot);
+            case FALSE_STORE -> new FalseStore(plot);
+            case ECHO -> new Echo(plot);
+            case STALL -> new Stall(plot);
+            // The engine and the store tell these.
+            case TRICKLE, WRONG_BYTES -> new Deceit() {};
+        };
+    }
+
+    @Override
+    public boolean isCaughtUp() {
+        return core.isCaughtUp();
+    }
+
+    @Override
+    public Answer offer(Proposal proposal, long nowMillis) {
+        return core.offer(proposal, nowMillis);
+    }
+
+    @Override
+    public Optional<Decision> decision(String name) {
+        return core.decision(name);
+    }
+
+    @Override
+    public List<Decision> decisions(String namePrefix) {
+        return core.decisions(namePrefix);
+    }
+
+    @Override
+    public Optional<JobView> jobView(String jobId, boolean withIncidents) {
+        return core.jobView(jobId, withIncidents);
+    }
+
+    @Override
+    public SiteView view() {
+        return core.view();
+    }
+
+    @Override
+    public boolean release(String machine) {
+        return core.release(machine);
+    }
+
+    @Override
+    public void blobStored(ByteString digest) {
+        core.blobStored(digest);
+    }
+}
