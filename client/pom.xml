@@ -25,5 +25,10 @@
       <groupId>io.quorate</groupId>
       <artifactId>quorate-transport</artifactId>
     </dependency>
+    <dependency>
+      <groupId>io.grpc</groupId>
+      <artifactId>grpc-inprocess</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

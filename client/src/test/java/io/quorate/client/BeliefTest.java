@@ -1,0 +1,182 @@
+package io.quorate.client;
+
+import static io.quorate.client.QuorateException.Kind.NO_ANSWER;
+import static io.quorate.client.QuorateException.Kind.REFUSED;
+import static io.quorate.client.QuorateException.Kind.UNVERIFIED;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.grpc.Status;
+import io.grpc.stub.StreamObserver;
+import io.quorate.protocol.wire.Counter;
+import io.quorate.protocol.wire.Decision;
+import io.quorate.protocol.wire.JobView;
+import io.quorate.protocol.wire.Proposal;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.Test;
+
+/** What a client takes for fact, when a site lies or is dark. */
+class BeliefTest extends WithFakeSites {
+
+    @Test
+    void oneSiteWithAProofIsEnough() {
+        federation.commit("job", "x", "y");
+        List.of("a", "b", "c").forEach(site -> federation.site(site).dark = true);
+        assertThat(federation.client().await("job", AMPLE).map(Outcome::state)).contains(JobState.COMMITTED);
+    }
+
+    @Test
+    void aFreshDecisionThatOneSiteKnowsIsNotCalledUnknown() {
+        List.of("a", "b", "c").forEach(site -> federation.site(site).lookup = name -> Optional.empty());
+        AtomicInteger asked = new AtomicInteger();
+        FakeSite first = federation.site("d");
+        first.lookup = name -> asked.getAndIncrement() == 0 ? Optional.empty() : first.honestLookup(name);
+        assertThat(federation.client().status("job").state()).isEqualTo(JobState.RUNNING);
+    }
+
+    @Test
+    void anOutcomeWithTooFewSignaturesIsIgnored() {
+        Decision forged = federation.decision(federation.committed("job", "x", "y"), List.of("a", "b"));
+        liar.lookup = name -> Optional.of(forged);
+        assertThat(federation.client().status("job").state()).isEqualTo(JobState.RUNNING);
+        assertThat(federation.client().await("job", Duration.ofSeconds(1))).isEmpty();
+    }
+
+    @Test
+    void anotherNamesDecisionIsIgnored() {
+        liar.lookup = name -> liar.honestLookup("job/job");
+        assertFails(REFUSED, "there is no job other", () -> federation.client().status("other"));
+    }
+
+    @Test
+    void aDecisionWithoutEvidenceIsNotAResult() {
+        Proposal.Builder unvoted = federation.committed("job", "x", "y").toBuilder();
+        unvoted.getCommittedBuilder().removeStatements(1);
+        federation.register.put("outcome/job", unvoted.build());
+        assertFails(UNVERIFIED, "without evidence", () -> federation.client().await("job", AMPLE));
+    }
+
+    @Test
+    void aNameIsUnknownOnlyIfAllButFSitesSaySo() {
+        federation.site("c").dark = true;
+        assertFails(REFUSED, "there is no job", () -> federation.client().status("other"));
+        federation.site("d").dark = true;
+        assertFails(
+                NO_ANSWER,
+                "sites c, d: does not answer",
+                () -> federation.client(FakeFederation.HASTY).status("other"));
+    }
+
+    @Test
+    void aRefusalTakesFPlusOneSites() {
+        Optional<Status> denied = Optional.of(Status.PERMISSION_DENIED.withDescription("not authorised"));
+        liar.refusal = denied;
+        assertThat(federation.client().submit(request("second"), AMPLE).job().getId())
+                .isEqualTo("second");
+        federation.site("b").refusal = denied;
+        assertFails(REFUSED, "not authorised", () -> federation.client().submit(request("third"), AMPLE));
+    }
+
+    @Test
+    void oneSitesRefusalOfAnOfferProvesNothing() {
+        liar.refusal = Optional.of(Status.INVALID_ARGUMENT.withDescription("no\033[2J"));
+        assertFails(
+                NO_ANSWER,
+                "site a: no?[2J",
+                () -> federation.client().submit(request("second").via("a"), AMPLE));
+    }
+
+    @Test
+    void aListSurvivesAnEndlessAStalledOrAForgedStream() {
+        Decision real = liar.honestLookup("job/job").orElseThrow();
+        Proposal invented = federation.register.get("job/job").toBuilder()
+                .setName("job/invented")
+                .build();
+        List<Consumer<StreamObserver<Decision>>> lies = List.of(
+                out -> FakeSite.flood(real, out),
+                out -> {},
+                out -> FakeSite.stream(List.of(federation.decision(invented, List.of("a", "a", "a"))), out),
+                out -> FakeSite.stream(
+                        List.of(liar.honestLookup("dataset/night").orElseThrow()), out));
+        for (Consumer<StreamObserver<Decision>> lie : lies) {
+            liar.list = (decisions, out) -> lie.accept(out);
+            assertThat(federation.client().jobs())
+                    .extracting(each -> each.job().getId())
+                    .containsExactly("job");
+        }
+    }
+
+    @Test
+    void oneLiarChangesNothingInAHealthyJobsStatus() {
+        JobView honest = JobView.newBuilder()
+                .addAllActiveSites(List.of("b", "c"))
+                .setReducesAgreed(1)
+                .setSentBytes(10)
+                .addCounters(Counter.newBuilder().setName("lines").setValue(2))
+                .build();
+        federation.sites.values().forEach(site -> site.view = honest);
+        liar.view = JobView.newBuilder()
+                .setEnded(true)
+                .setStallReason("all is lost")
+                .addActiveSites("a")
+                .setMapsAgreed(Integer.MAX_VALUE)
+                .setReducesAgreed(-1)
+                .setDisputes(7)
+                .setSentBytes(Long.MAX_VALUE)
+                .putAttempts("d", 1_000)
+                .addCounters(Counter.newBuilder().setName("lines").setValue(3))
+                .addWarnings("forged\nline")
+                .build();
+
+        JobStatus status = federation.client().status("job");
+
+        assertThat(status.state()).isEqualTo(JobState.RUNNING);
+        assertThat(status.activeSites()).containsExactly("b", "c");
+        assertThat(status.maps().agreed()).isZero();
+        assertThat(status.reduces().agreed()).isOne();
+        assertThat(status.disputes()).isZero();
+        assertThat(status.crossSiteBytes()).isEqualTo(30);
+        assertThat(status.attempts()).containsEntry("d", 0L);
+        assertThat(status.counters()).isEqualTo(Map.of("lines", 2L));
+        assertThat(status.warnings()).containsExactly("according to site a alone: forged line");
+    }
+
+    @Test
+    void fPlusOneSitesCanCallAJobStalled() {
+        List.of("b", "c")
+                .forEach(site -> federation.site(site).view =
+                        JobView.newBuilder().setStallReason("map 3 is disputed").build());
+        liar.view = JobView.newBuilder().setStallReason("something else").build();
+        JobStatus status = federation.client().status("job");
+        assertThat(status.state()).isEqualTo(JobState.STALLED);
+        assertThat(status.reason()).contains("map 3 is disputed");
+    }
+
+    @Test
+    void withTooFewSitesAStatusSaysWhichAreMissing() {
+        List.of("c", "d").forEach(site -> federation.site(site).dark = true);
+        JobStatus status = federation.client(FakeFederation.HASTY).status("job");
+        assertThat(status.state()).isEqualTo(JobState.STALLED);
+        assertThat(status.reason().orElseThrow()).contains("sites c, d", "it takes 3");
+    }
+
+    @Test
+    void progressIsReportedUntilTheOutcomeIsProven() {
+        liar.dark = true;
+        Optional<Outcome> outcome =
+                federation.client().await("job", AMPLE, status -> federation.commit("job", "x", "y"));
+        assertThat(outcome.map(Outcome::state)).contains(JobState.COMMITTED);
+    }
+
+    @Test
+    void warnsOfDifferentMajorVersionsOfJava() {
+        liar.javaVersion = "17.0.9";
+        assertThat(federation.client().sites().javaWarning()).isEmpty();
+        liar.javaVersion = "25";
+        assertThat(federation.client().sites().javaWarning().orElseThrow()).contains("site a: Java 25");
+    }
+}

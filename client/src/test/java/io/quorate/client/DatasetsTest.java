@@ -1,0 +1,90 @@
+package io.quorate.client;
+
+import static io.quorate.client.QuorateException.Kind.CONFLICT;
+import static io.quorate.client.QuorateException.Kind.NO_ANSWER;
+import static io.quorate.client.QuorateException.Kind.REFUSED;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.quorate.protocol.model.Manifests;
+import io.quorate.protocol.wire.ManifestFile;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class DatasetsTest extends WithFakeSites {
+
+    @Test
+    void putSucceedsWithFSitesDarkAndNotWithMore() {
+        liar.dark = true;
+        Holding holding = federation.client().put("second", input, AMPLE);
+        assertThat(holding.holders()).containsExactly("b", "c", "d");
+        assertThat(holding.others()).containsOnlyKeys("a");
+        federation.site("b").dark = true;
+        assertFails(
+                NO_ANSWER,
+                "sites a, b",
+                () -> federation.client(FakeFederation.HASTY).put("third", input, Client.FOREVER));
+    }
+
+    @Test
+    void repeatingAPutRefillsOnlyTheSiteThatLostItsFiles() {
+        federation.site("c").roots.clear();
+        federation.sites.values().forEach(site -> site.uploads.set(0));
+        assertThat(federation.client().put("night", input, AMPLE).holders()).hasSize(4);
+        assertThat(federation.sites.values())
+                .extracting(site -> site.uploads.get())
+                .containsExactly(0, 0, 1, 0);
+    }
+
+    @Test
+    void aNameIsBoundOnce() throws IOException {
+        Files.writeString(input.resolve("more"), "three\n");
+        assertFails(CONFLICT, "bound to other files", () -> federation.client().put("night", input, AMPLE));
+        federation.client().remove("night");
+        assertThat(federation.client().datasets()).isEmpty();
+        assertFails(REFUSED, "was removed", () -> federation.client().dataset("night"));
+        assertFails(CONFLICT, "was removed", () -> federation.client().put("night", input, AMPLE));
+    }
+
+    @Test
+    void adoptTakesWhatMostSitesHoldAndNamesTheOther() {
+        deliver(9, 8, 8, 8);
+        Holding holding = federation.client().adopt("second", "inbox/", AMPLE);
+        assertThat(holding.dataset().totalBytes()).isEqualTo(8);
+        assertThat(holding.others().get("a")).contains("holds other files", "9 bytes");
+    }
+
+    @Test
+    void adoptIsRefusedWhenTooFewSitesAgree() {
+        assertFails(REFUSED, "no such folder", () -> federation.client().adopt("second", "inbox", AMPLE));
+        deliver(9, 9, 8, 8);
+        assertFails(
+                REFUSED,
+                "sites a, b: 1 files of 9 bytes",
+                () -> federation.client().adopt("second", "inbox", AMPLE));
+    }
+
+    @Test
+    void aLiarCannotMisstateTheSizeOrSpoilTheEvidence() {
+        deliver(8, 8, 8, 8);
+        liar.survey = reply -> reply.toBuilder().setTotalBytes(Long.MAX_VALUE).build();
+        assertThat(federation.client().adopt("second", "inbox", AMPLE).dataset().totalBytes())
+                .isEqualTo(8);
+        liar.survey = reply -> reply.toBuilder()
+                .setStatement(reply.getStatement().toBuilder().setSigner("b"))
+                .build();
+        assertThat(federation.client().adopt("third", "inbox", AMPLE).holders()).containsExactly("b", "c", "d");
+    }
+
+    private void deliver(long... lengthAtEachSite) {
+        List<FakeSite> sites = List.copyOf(federation.sites.values());
+        for (int site = 0; site < sites.size(); site++) {
+            ManifestFile file = ManifestFile.newBuilder()
+                    .setPath("lines")
+                    .setLengthBytes(lengthAtEachSite[site])
+                    .build();
+            sites.get(site).roots.put("inbox", Manifests.of(List.of(file)));
+        }
+    }
+}

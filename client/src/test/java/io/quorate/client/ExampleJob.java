@@ -1,0 +1,16 @@
+package io.quorate.client;
+
+import io.quorate.api.Job;
+import io.quorate.api.Parameters;
+import io.quorate.api.Plan;
+import io.quorate.api.Round;
+
+/** Never run: the client only loads it. */
+public final class ExampleJob implements Job {
+    @Override
+    public Plan plan(Parameters parameters) {
+        parameters.getLong("limit", 0);
+        return Plan.map(() -> (line, context) -> context.emit(line, line))
+                .reduce(Round.of(() -> (key, values, context) -> context.emit(key, key)));
+    }
+}

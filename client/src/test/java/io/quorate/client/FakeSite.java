@@ -1,0 +1,237 @@
+package io.quorate.client;
+
+import com.google.protobuf.ByteString;
+import io.grpc.Metadata;
+import io.grpc.ServerBuilder;
+import io.grpc.ServerCall;
+import io.grpc.ServerCallHandler;
+import io.grpc.ServerInterceptor;
+import io.grpc.Status;
+import io.grpc.stub.ServerCallStreamObserver;
+import io.grpc.stub.StreamObserver;
+import io.quorate.protocol.evidence.Evidence;
+import io.quorate.protocol.evidence.RequestRules;
+import io.quorate.protocol.evidence.Verdict;
+import io.quorate.protocol.model.Digests;
+import io.quorate.protocol.model.Unpadded;
+import io.quorate.protocol.wire.Decision;
+import io.quorate.protocol.wire.HoldingStatement;
+import io.quorate.protocol.wire.JobView;
+import io.quorate.protocol.wire.Manifest;
+import io.quorate.protocol.wire.ManifestFile;
+import io.quorate.protocol.wire.Proposal;
+import io.quorate.protocol.wire.SiteView;
+import io.quorate.transport.wire.BlobDigests;
+import io.quorate.transport.wire.ClientServiceGrpc;
+import io.quorate.transport.wire.DescribeJobRequest;
+import io.quorate.transport.wire.DownloadPiece;
+import io.quorate.transport.wire.DownloadRequest;
+import io.quorate.transport.wire.FileServiceGrpc;
+import io.quorate.transport.wire.ListRequest;
+import io.quorate.transport.wire.LookupReply;
+import io.quorate.transport.wire.LookupRequest;
+import io.quorate.transport.wire.Nothing;
+import io.quorate.transport.wire.OfferRequest;
+import io.quorate.transport.wire.SurveyReply;
+import io.quorate.transport.wire.SurveyRequest;
+import io.quorate.transport.wire.UploadPiece;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BiConsumer;
+import java.util.function.Function;
+import java.util.function.UnaryOperator;
+
+/** One site of a {@link FakeFederation}. A test makes it lie by replacing one of its fields. */
+final class FakeSite {
+    final Map<ByteString, ByteString> blobs = new ConcurrentHashMap<>();
+    final Map<String, ByteString> parts = new ConcurrentHashMap<>();
+    final Map<String, Manifest> roots = new ConcurrentHashMap<>();
+    final AtomicInteger uploads = new AtomicInteger();
+    final AtomicInteger offers = new AtomicInteger();
+
+    /** It takes calls and never answers. */
+    volatile boolean dark;
+
+    volatile Optional<Status> refusal = Optional.empty();
+    volatile Function<String, Optional<Decision>> lookup = this::honestLookup;
+    volatile BiConsumer<List<Decision>, StreamObserver<Decision>> list = FakeSite::stream;
+    volatile BiConsumer<ByteString, StreamObserver<DownloadPiece>> download =
+            (bytes, out) -> stream(List.of(piece(bytes)), out);
+    volatile UnaryOperator<SurveyReply> survey = UnaryOperator.identity();
+    volatile JobView view = JobView.getDefaultInstance();
+    volatile String javaVersion = "17.0.1";
+
+    private final FakeFederation federation;
+    private final String name;
+
+    FakeSite(FakeFederation federation, String name) {
+        this.federation = federation;
+        this.name = name;
+    }
+
+    /** Each site holds another set of signatures. */
+    Optional<Decision> honestLookup(String registerName) {
+        List<String> signers = federation.sites.keySet().stream()
+                .filter(site -> !site.equals(name))
+                .toList();
+        return Optional.ofNullable(federation.register.get(registerName))
+                .map(value -> federation.decision(value, signers));
+    }
+
+    static DownloadPiece piece(ByteString bytes) {
+        return DownloadPiece.newBuilder().setData(bytes).build();
+    }
+
+    static <T> void stream(List<T> items, StreamObserver<T> out) {
+        items.forEach(out::onNext);
+        out.onCompleted();
+    }
+
+    /** Sends the item for as long as the client listens. */
+    static <T> void flood(T item, StreamObserver<T> out) {
+        ServerCallStreamObserver<T> call = (ServerCallStreamObserver<T>) out;
+        call.setOnCancelHandler(() -> {});
+        call.setOnReadyHandler(() -> {
+            while (call.isReady()) {
+                call.onNext(item);
+            }
+        });
+    }
+
+    ServerBuilder<?> serveOn(ServerBuilder<?> server) {
+        return server.addService(new Questions()).addService(new Transfers()).intercept(new ServerInterceptor() {
+            @Override
+            public <Q, R> ServerCall.Listener<Q> interceptCall(
+                    ServerCall<Q, R> call, Metadata headers, ServerCallHandler<Q, R> next) {
+                refusal.ifPresent(status -> call.close(status, new Metadata()));
+                return dark || refusal.isPresent() ? new ServerCall.Listener<>() {} : next.startCall(call, headers);
+            }
+        });
+    }
+
+    private final class Questions extends ClientServiceGrpc.ClientServiceImplBase {
+        @Override
+        public void offer(OfferRequest request, StreamObserver<LookupReply> out) {
+            offers.incrementAndGet();
+            Proposal.Builder value = request.getProposal().toBuilder();
+            if (value.hasJob()) {
+                value.getJobBuilder().addAllOrder(federation.sites.keySet());
+            }
+            Verdict verdict = new Evidence(federation.notary)
+                    .check(value.build(), each -> Optional.ofNullable(federation.register.get(each)));
+            if (!(verdict instanceof Verdict.Valid)) {
+                out.onError(Status.INVALID_ARGUMENT
+                        .withDescription(verdict.toString())
+                        .asException());
+                return;
+            }
+            federation.register.putIfAbsent(value.getName(), value.build());
+            lookup(LookupRequest.newBuilder().setName(value.getName()).build(), out);
+        }
+
+        @Override
+        public void lookup(LookupRequest request, StreamObserver<LookupReply> out) {
+            LookupReply.Builder reply = LookupReply.newBuilder();
+            lookup.apply(request.getName()).ifPresent(reply::setDecision);
+            stream(List.of(reply.build()), out);
+        }
+
+        @Override
+        public void list(ListRequest request, StreamObserver<Decision> out) {
+            list.accept(
+                    federation.register.keySet().stream()
+                            .filter(each -> each.startsWith(request.getNamePrefix()))
+                            .flatMap(each -> honestLookup(each).stream())
+                            .toList(),
+                    out);
+        }
+
+        @Override
+        public void describeJob(DescribeJobRequest request, StreamObserver<JobView> out) {
+            stream(List.of(view), out);
+        }
+
+        @Override
+        public void describeSite(Nothing request, StreamObserver<SiteView> out) {
+            stream(
+                    List.of(SiteView.newBuilder()
+                            .setCaughtUp(true)
+                            .setJavaVersion(javaVersion)
+                            .build()),
+                    out);
+        }
+    }
+
+    private final class Transfers extends FileServiceGrpc.FileServiceImplBase {
+        @Override
+        public void missingBlobs(BlobDigests request, StreamObserver<BlobDigests> out) {
+            List<ByteString> missing = request.getDigestsList().stream()
+                    .filter(each -> !blobs.containsKey(each))
+                    .toList();
+            stream(List.of(BlobDigests.newBuilder().addAllDigests(missing).build()), out);
+        }
+
+        @Override
+        public StreamObserver<UploadPiece> upload(StreamObserver<Nothing> out) {
+            uploads.incrementAndGet();
+            return new StreamObserver<>() {
+                @Override
+                public void onNext(UploadPiece piece) {
+                    if (piece.hasBlob()) {
+                        blobs.put(piece.getBlob(), piece.getData());
+                    } else if (piece.hasDatasetFile()) {
+                        ByteString digest = piece.getDatasetFile().getManifestDigest();
+                        roots.put(
+                                RequestRules.UPLOADS + Digests.hex(digest),
+                                Unpadded.parse(blobs.get(digest), Manifest.getDefaultInstance())
+                                        .orElseThrow());
+                    }
+                }
+
+                @Override
+                public void onError(Throwable cancelled) {}
+
+                @Override
+                public void onCompleted() {
+                    stream(List.of(Nothing.getDefaultInstance()), out);
+                }
+            };
+        }
+
+        @Override
+        public void survey(SurveyRequest request, StreamObserver<SurveyReply> out) {
+            Manifest manifest = roots.get(request.getRoot());
+            if (manifest == null) {
+                out.onError(Status.NOT_FOUND.withDescription("no such folder").asException());
+                return;
+            }
+            HoldingStatement statement = HoldingStatement.newBuilder()
+                    .setRoot(request.getRoot())
+                    .setManifestDigest(Digests.sha256(manifest.toByteString()))
+                    .build();
+            SurveyReply reply = SurveyReply.newBuilder()
+                    .setStatement(federation.signer(name).sign(statement))
+                    .setFiles(manifest.getFilesCount())
+                    .setTotalBytes(manifest.getFilesList().stream()
+                            .mapToLong(ManifestFile::getLengthBytes)
+                            .sum())
+                    .build();
+            stream(List.of(survey.apply(reply)), out);
+        }
+
+        @Override
+        public void download(DownloadRequest request, StreamObserver<DownloadPiece> out) {
+            ByteString bytes = request.hasBlob()
+                    ? blobs.get(request.getBlob())
+                    : parts.get(request.getPart().getJobId() + request.getPart().getIndex());
+            if (bytes == null) {
+                out.onError(Status.NOT_FOUND.withDescription("not here").asException());
+            } else {
+                download.accept(bytes, out);
+            }
+        }
+    }
+}

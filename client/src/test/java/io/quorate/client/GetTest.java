@@ -1,0 +1,130 @@
+package io.quorate.client;
+
+import static io.quorate.client.QuorateException.Kind.NO_ANSWER;
+import static io.quorate.client.QuorateException.Kind.NO_RESULT;
+import static io.quorate.client.QuorateException.Kind.REFUSED;
+import static io.quorate.client.QuorateException.Kind.UNVERIFIED;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import io.quorate.protocol.evidence.Receipts;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class GetTest extends WithFakeSites {
+    private static final ByteString GARBAGE = ByteString.copyFromUtf8("wrong");
+
+    private Path result;
+
+    @BeforeEach
+    void commit() {
+        result = folder.resolve("result");
+        federation.commit("job", "first", "other");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"wrong", "short", "endless", "empty pieces", "stalled", "dark"})
+    void passesOverAHolderThatDoesNotServeTheRightBytes(String lie) throws IOException {
+        liar.dark = lie.equals("dark");
+        liar.download = (bytes, out) -> {
+            switch (lie) {
+                case "wrong" -> FakeSite.stream(List.of(FakeSite.piece(GARBAGE)), out);
+                case "short" -> FakeSite.stream(List.of(FakeSite.piece(bytes.substring(1))), out);
+                case "endless" -> FakeSite.flood(FakeSite.piece(bytes), out);
+                case "empty pieces" -> FakeSite.flood(FakeSite.piece(ByteString.EMPTY), out);
+                default -> out.onNext(FakeSite.piece(bytes.substring(0, 1)));
+            }
+        };
+        assertGetsTheResult();
+    }
+
+    @Test
+    void findsACopyAtASiteThatTheReceiptDoesNotName() throws IOException {
+        federation.site("d").parts.putAll(liar.parts);
+        liar.parts.clear();
+        federation.site("b").parts.clear();
+        assertGetsTheResult();
+    }
+
+    @Test
+    void aFailedGetLeavesNothingThatLooksComplete() throws IOException {
+        assertGetsTheResult();
+        Files.writeString(result.resolve("part-r-00001"), "rotten");
+        liar.parts.put("job1", GARBAGE);
+        federation.site("b").parts.put("job1", GARBAGE);
+        assertFails(
+                UNVERIFIED,
+                "sites a, b: served wrong bytes",
+                () -> federation.client(FakeFederation.HASTY).get("job", result));
+        federation.site("b").dark = true;
+        assertFails(
+                NO_ANSWER,
+                "site b: stalled",
+                () -> federation.client(FakeFederation.HASTY).get("job", result));
+        assertThat(result.toFile().list()).containsExactlyInAnyOrder("part-r-00000", "_RECEIPT");
+    }
+
+    @Test
+    void theReceiptIsTheFirstSitesWhicheverAnswersFirst() throws IOException {
+        assertGetsTheResult();
+        assertThat(result.resolve("_RECEIPT"))
+                .hasBinaryContent(Receipts.of(
+                                liar.honestLookup("job/job").orElseThrow(),
+                                liar.honestLookup("outcome/job").orElseThrow())
+                        .toByteArray());
+    }
+
+    @Test
+    void overwritesNeitherAnotherResultNorOtherFiles() throws IOException {
+        assertGetsTheResult();
+        federation.client().submit(request("second"), AMPLE);
+        federation.commit("second", "x", "y");
+        assertFails(REFUSED, "holds other files", () -> federation.client().get("second", result));
+        assertFails(REFUSED, "holds other files", () -> federation.client().get("second", input));
+        assertThat(ResultFolder.verify(federation.notary, result).job().getId()).isEqualTo("job");
+    }
+
+    @Test
+    void aJobWithoutAResultYieldsNoFolder() {
+        federation.client().submit(request("second"), AMPLE);
+        assertFails(NO_ANSWER, "no result yet", () -> federation.client().get("second", result));
+        federation.client().cancel("second");
+        assertFails(NO_RESULT, "cancelled", () -> federation.client().get("second", result));
+        assertThat(result).doesNotExist();
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "part-r-00001, othes, the receipt says",
+        "part-r-00001, first, the receipt says",
+        "part-r-00001, , part-r-00001 is missing",
+        "part-r-00002, '', part-r-00002 is not part",
+        "_RECEIPT, , it is missing",
+        "_RECEIPT, '', _RECEIPT is rejected"
+    })
+    void verifyRejectsAFolderWithOneFileChanged(String name, String content, String reason) throws IOException {
+        assertGetsTheResult();
+        if (content == null) {
+            Files.delete(result.resolve(name));
+        } else {
+            Files.writeString(result.resolve(name), content);
+        }
+        assertFails(UNVERIFIED, reason, () -> ResultFolder.verify(federation.notary, result));
+    }
+
+    private void assertGetsTheResult() throws IOException {
+        federation.client().get("job", result);
+        assertThat(result.toFile().list())
+                .containsExactlyInAnyOrder("part-r-00000", "part-r-00001", "_RECEIPT", "_SUCCESS");
+        assertThat(Files.readString(result.resolve("part-r-00000"))).isEqualTo("first");
+        assertThat(Files.readString(result.resolve("part-r-00001"))).isEqualTo("other");
+        assertThat(ResultFolder.verify(federation.notary, result).state()).isEqualTo(JobState.COMMITTED);
+    }
+}

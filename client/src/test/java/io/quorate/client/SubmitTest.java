@@ -1,0 +1,126 @@
+package io.quorate.client;
+
+import static io.quorate.client.QuorateException.Kind.CONFLICT;
+import static io.quorate.client.QuorateException.Kind.REFUSED;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.quorate.protocol.wire.Proposal;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class SubmitTest extends WithFakeSites {
+
+    @Test
+    void neitherADarkSiteNorAFalseManifestStopsASubmission() {
+        liar.download = (bytes, out) -> FakeSite.flood(FakeSite.piece(bytes), out);
+        assertThat(federation
+                        .client()
+                        .submit(request("second").splitBytes(3), AMPLE)
+                        .job()
+                        .getSpecification()
+                        .getMaps())
+                .isEqualTo(3);
+        liar.dark = true;
+        assertThat(federation.client().submit(request("third"), AMPLE).repeated())
+                .isFalse();
+    }
+
+    @Test
+    void aRepeatIsAcceptedWithOtherOptionsAndWithoutItsDataset() {
+        federation.client().remove("night");
+        federation.sites.values().forEach(site -> site.blobs.clear());
+        assertThat(federation.client().submit(request("job").replicas(3), AMPLE).repeated())
+                .isTrue();
+        assertFails(REFUSED, "was removed", () -> federation.client().submit(request("second"), AMPLE));
+    }
+
+    @Test
+    void anotherSpecificationConflicts() {
+        assertFails(
+                CONFLICT,
+                "differs in: partitions",
+                () -> federation.client().submit(request("job").partitions(3), AMPLE));
+        assertFails(
+                CONFLICT,
+                "quorate get job",
+                () -> federation.client().submit(JobRequest.of("job", "unknown", code), AMPLE));
+    }
+
+    @Test
+    void theLoserOfARaceLearnsOfTheConflictFromItsOffer() {
+        federation.client().submit(request("second"), AMPLE);
+        Proposal winner = federation.register.remove("job/second");
+        federation
+                .sites
+                .values()
+                .forEach(site -> site.download = (bytes, out) -> {
+                    federation.register.put(winner.getName(), winner);
+                    FakeSite.stream(List.of(FakeSite.piece(bytes)), out);
+                });
+        assertFails(
+                CONFLICT,
+                "parameters",
+                () -> federation.client().submit(request("second").parameter("k", "v"), AMPLE));
+    }
+
+    @Test
+    void aMistakeLeavesTheIdFree() {
+        Map<String, JobRequest> mistakes = Map.of(
+                "is not a jar", JobRequest.of("new", "night", new JobCode(input.resolve("lines"), "Job")),
+                "no such file", JobRequest.of("new", "night", new JobCode(input.resolve("absent"), "Job")),
+                "has no class", JobRequest.of("new", "night", new JobCode(code.jar(), Client.class.getName())),
+                "there is no dataset", JobRequest.of("new", "unknown", code),
+                "cannot be a job's ID", JobRequest.of("-new", "night", code),
+                "whole number", request("new").parameter("limit", "many"),
+                "replicas must be", request("new").replicas(0),
+                "preferred site", request("new").prefer(List.of("z")),
+                "there is no site", request("new").via("z"));
+        mistakes.forEach((words, request) ->
+                assertFails(REFUSED, words, () -> federation.client().submit(request, AMPLE)));
+        assertThat(federation.register).containsOnlyKeys("dataset/night", "job/job");
+    }
+
+    @Test
+    void viaSendsTheRequestToOneSiteAndTheCodeToAll() throws IOException {
+        Path rates = Files.writeString(folder.resolve("rates"), "1.1");
+        try (FakeFederation fresh = new FakeFederation()) {
+            fresh.register.put("dataset/night", federation.register.get("dataset/night"));
+            fresh.sites.values().forEach(site -> site.blobs.putAll(liar.blobs));
+
+            fresh.client().submit(request("second").file(rates).via("c"), AMPLE);
+
+            assertThat(fresh.sites.values())
+                    .extracting(site -> site.offers.get())
+                    .containsExactly(0, 0, 1, 0);
+            assertThat(fresh.sites.values()).allMatch(site -> site.blobs.containsKey(FakeFederation.digest("1.1")));
+        }
+    }
+
+    @Test
+    void aCancelThatComesTooLateReturnsTheResult() {
+        federation.client().submit(request("second"), AMPLE);
+        federation.commit("job", "x", "y");
+        assertThat(federation.client().cancel("job").state()).isEqualTo(JobState.COMMITTED);
+        assertThat(federation.client().cancel("second").state()).isEqualTo(JobState.CANCELLED);
+    }
+
+    /** They are part of every job's identity. */
+    @ParameterizedTest
+    @CsvSource({
+        "0,8388608,1",
+        "104857600,8388608,12",
+        "1073741824,33554432,32",
+        "8589934592,134217728,64",
+        "60000000000000,666666667,4000"
+    })
+    void defaultsArePinned(long totalBytes, long splitBytes, int partitions) {
+        assertThat(Defaults.splitBytes(totalBytes)).isEqualTo(splitBytes);
+        assertThat(Defaults.partitions(totalBytes)).isEqualTo(partitions);
+    }
+}
