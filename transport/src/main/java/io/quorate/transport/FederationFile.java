@@ -142,9 +142,7 @@ public final class FederationFile {
     }
 
     private static String section(String kind, Member member) {
-        return "\n[" + kind + ".\"" + member.name() + "\"]\n"
-                + "signing_key = \"" + Base64Text.of(member.signingKey()) + "\"\n"
-                + "certificate = \"" + Base64Text.of(member.certificate()) + "\"\n";
+        return "\n[" + kind + ".\"" + member.name() + "\"]\n" + member.toToml();
     }
 
     private static ImmutableSortedMap<String, ByteString> keysOf(Stream<Member> members) {

@@ -8,6 +8,7 @@ import static java.nio.file.StandardOpenOption.WRITE;
 
 import com.google.protobuf.ByteString;
 import io.quorate.protocol.model.Ed25519;
+import io.quorate.protocol.model.Names;
 import io.quorate.protocol.model.Notary;
 import io.quorate.protocol.model.Signer;
 import java.io.IOException;
@@ -45,6 +46,9 @@ public final class Identity {
 
     /** Makes new keys and saves them, readable by their owner alone. Never replaces existing ones. */
     public static Identity create(Path folder, String name) {
+        if (!Names.isValid(name)) {
+            throw new ConfigurationException("'" + name + "' is not a name: use " + Names.RULE);
+        }
         KeyPair tlsKeys = Certificates.newKeys();
         Identity identity =
                 new Identity(name, randomKey(), tlsKeys.getPrivate(), Certificates.selfSigned(name, tlsKeys));

@@ -15,4 +15,10 @@ public record Member(String name, ByteString signingKey, ByteString certificate)
     public Member {
         checkArgument(Names.isValid(name), "'%s' is not a name: use %s", name, Names.RULE);
     }
+
+    /** The lines of this member's table in the federation's file. */
+    public String toToml() {
+        return "signing_key = \"" + Base64Text.of(signingKey) + "\"\n"
+                + "certificate = \"" + Base64Text.of(certificate) + "\"\n";
+    }
 }
