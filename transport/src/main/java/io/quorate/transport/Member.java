@@ -18,7 +18,7 @@ public record Member(String name, ByteString signingKey, ByteString certificate)
 
     /** The lines of this member's table in the federation's file. */
     public String toToml() {
-        return "signing_key = \"" + Base64Text.of(signingKey) + "\"\n"
-                + "certificate = \"" + Base64Text.of(certificate) + "\"\n";
+        return "signing_key = \"" + Base64Text.of(signingKey) + "\"\n" + "certificate = \"" + Base64Text.of(certificate)
+                + "\"\n";
     }
 }

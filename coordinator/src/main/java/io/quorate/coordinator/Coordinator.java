@@ -1,0 +1,135 @@
+package io.quorate.coordinator;
+
+import com.google.common.util.concurrent.ThreadFactoryBuilder;
+import io.grpc.Server;
+import io.micrometer.prometheusmetrics.PrometheusConfig;
+import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import io.quorate.coordinator.core.CoreLoop;
+import io.quorate.coordinator.core.Journal;
+import io.quorate.coordinator.core.Shell;
+import io.quorate.coordinator.engine.EngineSupervisor;
+import io.quorate.coordinator.peers.Peers;
+import io.quorate.coordinator.store.SiteFiles;
+import io.quorate.coordinator.store.StoreWorker;
+import io.quorate.protocol.core.Context;
+import io.quorate.protocol.core.Effects;
+import io.quorate.protocol.core.Outbox;
+import io.quorate.protocol.core.Recovered;
+import io.quorate.protocol.model.Notary;
+import io.quorate.protocol.model.Signer;
+import io.quorate.protocol.site.Event;
+import io.quorate.protocol.site.Site;
+import io.quorate.protocol.site.SiteCore;
+import io.quorate.protocol.wire.EngineCommand;
+import io.quorate.store.Store;
+import io.quorate.transport.Servers;
+import java.io.IOException;
+import java.security.SecureRandom;
+import java.util.List;
+import java.util.ServiceLoader;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Joins a site's core to its journal, peers, clients, engine and store. It decides nothing. */
+final class Coordinator implements Shell {
+    private static final Logger LOG = LoggerFactory.getLogger(Coordinator.class);
+
+    private final PrometheusMeterRegistry metrics = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
+    private final Executor handlers = Executors.newCachedThreadPool(new ThreadFactoryBuilder()
+            .setNameFormat("handler-%d")
+            .setDaemon(true)
+            .build());
+    private final List<CoordinatorHook> hooks = ServiceLoader.load(CoordinatorHook.class).stream()
+            .map(ServiceLoader.Provider::get)
+            .toList();
+    private final SiteConfiguration site;
+    private final Journal journal;
+    private final CoreLoop loop;
+    private final Peers peers;
+    private final EngineSupervisor engine;
+    private final StoreWorker store;
+    private final Server server;
+
+    Coordinator(SiteConfiguration site, Journal journal) throws IOException {
+        this.site = site;
+        this.journal = journal;
+        Notary notary = site.federation().notary();
+        Signer signer = site.identity().signer(notary);
+        Context context =
+                new Context(site.name(), new SecureRandom().nextLong(), notary, signer, site.timing(), new Outbox());
+        loop = new CoreLoop(recoverCore(context), handlers, metrics);
+        peers = new Peers(site.identity(), site.peers(), loop::post, metrics);
+        FileHost fileHost = new FileHost(loop, this::command);
+        engine = new EngineSupervisor(site.engine(), fileHost::relay, metrics);
+        store = new StoreWorker(Store.open(site.store().toString(), site.hadoop()), event -> {
+            // Each event answers a command, so the core itself bounds how many can wait.
+            var unused = loop.post(new Event.FromStore(event));
+        });
+        server = Servers.builder(site.identity(), site.federation(), site.listen())
+                .executor(handlers)
+                .addService(peers.service())
+                .addService(new ClientService(loop))
+                .addService(new SiteFiles(store, signer, fileHost))
+                .build();
+    }
+
+    /** Takes the ports first, so that a start that fails leaves no engine behind. */
+    void start() throws IOException {
+        server.start();
+        if (site.console().isPresent()) {
+            new Console(loop, metrics).listen(site.console().get(), handlers);
+        }
+        engine.start();
+        peers.start();
+        LOG.info("site {} listens on {}", site.name(), site.listen());
+    }
+
+    /** Makes the calling thread the core thread, until {@link #stop}. */
+    void run() throws IOException, InterruptedException {
+        loop.run(this);
+    }
+
+    /** Nothing needs saving: whatever left this process was synced first. */
+    void stop() throws InterruptedException {
+        LOG.info("site {} is stopping", site.name());
+        loop.stop();
+        server.shutdownNow();
+        peers.close();
+        engine.stop();
+    }
+
+    @Override
+    public void save(List<Effects.JournalChange> changes) throws IOException {
+        for (CoordinatorHook hook : hooks) {
+            hook.beforeJournalWrite();
+        }
+        journal.commit(changes);
+    }
+
+    @Override
+    public void perform(Effects effects) {
+        effects.messages().forEach(peers::send);
+        effects.engine().forEach(this::command);
+        effects.store().forEach(store::perform);
+    }
+
+    private boolean command(EngineCommand command) {
+        return engine.send(command);
+    }
+
+    private SiteCore recoverCore(Context context) throws IOException {
+        Recovered recovered = journal.recover();
+        if (recovered.entries().isEmpty()) {
+            LOG.warn("the journal is empty, so this site catches up as one that lost its disk."
+                    + " (The sites of a new federation are prepared with --init.)");
+        }
+        SiteCore core = new Site(context, recovered, CoreLoop.nowMillis());
+        for (CoordinatorHook hook : hooks) {
+            LOG.warn("fault injection is on the classpath: {}", hook.getClass().getName());
+            core = hook.wrap(core, context);
+        }
+        return core;
+    }
+}

@@ -1,0 +1,118 @@
+package io.quorate.coordinator;
+
+import com.google.common.base.Throwables;
+import io.quorate.coordinator.core.Journal;
+import io.quorate.protocol.core.Effects;
+import io.quorate.protocol.register.Register;
+import io.quorate.transport.ConfigurationException;
+import io.quorate.transport.Identity;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A site's daemon. SIGTERM stops it and its engine. Any other end leaves the engine running, with
+ * its finished tasks, for the next coordinator to adopt.
+ */
+public final class Main {
+    private static final int EXIT_BROKEN = 1;
+    private static final int EXIT_CANNOT_START = 2;
+    private static final String USAGE =
+            "the arguments are SITE.toml, or --init SITE.toml..., or --identity FOLDER NAME";
+
+    private Main() {}
+
+    public static void main(String[] arguments) throws InterruptedException {
+        Thread.setDefaultUncaughtExceptionHandler(
+                (thread, failure) -> halt("a bug in thread " + thread.getName(), failure));
+        try {
+            if (arguments.length > 1 && arguments[0].equals("--init")) {
+                for (String file : List.of(arguments).subList(1, arguments.length)) {
+                    initialise(Path.of(file));
+                }
+            } else if (arguments.length == 3 && arguments[0].equals("--identity")) {
+                System.out.print(Identity.create(Path.of(arguments[1]), arguments[2])
+                        .member()
+                        .toToml());
+            } else if (arguments.length == 1 && !arguments[0].startsWith("-")) {
+                run(SiteConfiguration.read(Path.of(arguments[0])));
+            } else {
+                throw new ConfigurationException(USAGE);
+            }
+        } catch (ConfigurationException e) {
+            refuse(e.getMessage());
+        } catch (IOException e) {
+            refuse(e.getCause() == null ? e.toString() : e.getMessage() + ": " + Throwables.getRootCause(e));
+        }
+    }
+
+    /**
+     * Writes a site's first journal, which says that it has promised nothing yet. That is true only
+     * while its federation is being created: a site that lost its journal must start without one.
+     */
+    public static void initialise(Path siteFile) throws IOException {
+        SiteConfiguration site = SiteConfiguration.read(siteFile);
+        try (StateFolder state = StateFolder.lock(site.state())) {
+            if (Files.exists(state.journal())) {
+                throw new ConfigurationException(
+                        state.journal() + " exists, so the site needs no --init; start it as it is");
+            }
+            List<Effects.JournalChange> first = new ArrayList<>();
+            Register.firstJournal(site.federation().federation(), site.name())
+                    .forEach((key, value) -> first.add(new Effects.Put(key, value)));
+            try (Journal journal = Journal.open(state.journal(), site.journalOwner())) {
+                journal.commit(first);
+            }
+        }
+    }
+
+    private static void run(SiteConfiguration site) throws IOException, InterruptedException {
+        try (StateFolder state = StateFolder.lock(site.state())) {
+            state.moveIn();
+            try (Journal journal = Journal.open(state.journal(), site.journalOwner())) {
+                Coordinator coordinator = new Coordinator(site, journal);
+                Thread stopper = new Thread(() -> stop(coordinator), "stopper");
+                Runtime.getRuntime().addShutdownHook(stopper);
+                coordinator.start();
+                serve(coordinator);
+                // Holds the lock until the engine is gone, lest a successor adopt one that is being stopped.
+                stopper.join();
+            }
+        }
+    }
+
+    private static void serve(Coordinator coordinator) throws InterruptedException {
+        try {
+            coordinator.run();
+        } catch (IOException e) {
+            halt("the journal cannot be written; free or mend the disk, then start the site again", e);
+        } catch (RuntimeException | Error e) {
+            halt("an invariant is broken", e);
+        }
+    }
+
+    private static void stop(Coordinator coordinator) {
+        try {
+            coordinator.stop();
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+        }
+    }
+
+    /** Skips the shutdown hook, which would stop the engine. */
+    private static void halt(String reason, Throwable cause) {
+        try {
+            LoggerFactory.getLogger(Main.class).error("stopping at once: {}", reason, cause);
+        } finally {
+            Runtime.getRuntime().halt(EXIT_BROKEN);
+        }
+    }
+
+    private static void refuse(String problem) {
+        System.err.println("quorate coordinator: " + problem);
+        Runtime.getRuntime().halt(EXIT_CANNOT_START);
+    }
+}
