@@ -1,0 +1,129 @@
+package io.quorate.protocol.register;
+
+import static com.google.common.base.Preconditions.checkState;
+
+import com.google.protobuf.ByteString;
+import io.quorate.protocol.core.Context;
+import io.quorate.protocol.core.Effects;
+import io.quorate.protocol.core.Outbox;
+import io.quorate.protocol.core.Recovered;
+import io.quorate.protocol.core.Timing;
+import io.quorate.protocol.evidence.Verdict;
+import io.quorate.protocol.model.Names;
+import io.quorate.protocol.wire.JobBinding;
+import io.quorate.protocol.wire.Proposal;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.Function;
+
+/** One site's process and disk, around a real {@link Register}. Twins are two nodes of one site. */
+final class Node implements Register.Host {
+    final String site;
+    final List<String> told = new ArrayList<>();
+    SortedMap<String, ByteString> journal;
+    Function<Proposal, Verdict> judge = this::judgeByLabel;
+
+    private final Network network;
+    private Outbox outbox = new Outbox();
+    private Optional<Register> register = Optional.empty();
+
+    Node(Network network, String site) {
+        this.network = network;
+        this.site = site;
+        journal = Register.firstJournal(network.federation, site);
+    }
+
+    /** A value that its label tells apart from others, and that is valid unless the label is "bad". */
+    static Proposal proposal(String name, String label) {
+        return Proposal.newBuilder().setName(name).setJob(JobBinding.newBuilder().addOrder(label)).build();
+    }
+
+    Register register() {
+        return register.orElseThrow();
+    }
+
+    boolean isUp() {
+        return register.isPresent();
+    }
+
+    boolean isCaughtUp() {
+        return isUp() && register().isCaughtUp();
+    }
+
+    Optional<String> label(String name) {
+        return register.flatMap(it -> it.value(name)).map(value -> value.getJob().getOrder(0));
+    }
+
+    void start() {
+        outbox = new Outbox();
+        told.clear();
+        Context context = new Context(site, network.random.nextLong(), network.notary, network.signer(site), Timing.DEFAULT, outbox);
+        register = Optional.of(new Register(context, this, new Recovered(new TreeMap<>(journal)), network.nowMillis));
+    }
+
+    void crash() {
+        register = Optional.empty();
+    }
+
+    void restartWith(SortedMap<String, ByteString> disk) {
+        journal = new TreeMap<>(disk);
+        start();
+    }
+
+    void wipe() {
+        restartWith(new TreeMap<>());
+    }
+
+    void offer(String name, String label) {
+        step(it -> it.offer(proposal(name, label), network.nowMillis));
+    }
+
+    /** One turn of the shell: calls the register, syncs the journal, then sends. */
+    void step(Consumer<Register> call) {
+        if (!isUp()) {
+            return;
+        }
+        call.accept(register());
+        Effects effects = outbox.take();
+        if (!effects.journal().isEmpty() && network.random.nextDouble() < network.crashBeforeSync) {
+            crash();
+            return;
+        }
+        for (Effects.JournalChange change : effects.journal()) {
+            if (change instanceof Effects.Put put) {
+                journal.put(put.key(), put.value());
+            } else if (change instanceof Effects.Erase erase) {
+                journal.subMap(erase.prefix(), erase.prefix() + Character.MAX_VALUE).clear();
+            }
+        }
+        effects.messages().forEach(envelope -> network.send(this, envelope.to(), envelope.message().getRegister()));
+    }
+
+    @Override
+    public Verdict judge(Proposal proposal) {
+        return judge.apply(proposal);
+    }
+
+    @Override
+    public boolean isSilent(String peer) {
+        return network.silence.test(this, peer);
+    }
+
+    @Override
+    public void decided(Proposal proposal) {
+        checkState(!told.contains(proposal.getName()), "%s was told twice of %s", site, proposal.getName());
+        told.add(proposal.getName());
+    }
+
+    Verdict judgeByLabel(Proposal proposal) {
+        String job = Names.JOB + Names.subjectOf(proposal.getName());
+        if (!proposal.hasJob() || proposal.getJob().getOrderList().contains("bad")) {
+            return new Verdict.Invalid("it has no evidence");
+        }
+        return proposal.getName().startsWith(Names.OUTCOME) && register().decision(job).isEmpty() ? new Verdict.Needs(job) : new Verdict.Valid();
+    }
+}
