@@ -17,6 +17,9 @@ import java.util.stream.Collectors;
  * What a site does at every start before it signs a vote. From each peer it reads the open
  * instances and the marks, and then the decisions: in that order, so that a name which is decided
  * meanwhile is in one or the other.
+ *
+ * <p>With an empty or old disk it does so twice. The first time tells it which era to begin; the
+ * second announces that era, so that each peer either reports an earlier vote or never counts it.
  */
 final class CatchUp {
     private static final long RETRY_MILLIS = 500;
@@ -54,7 +57,11 @@ final class CatchUp {
     }
 
     /** A site answers others during its own catch-up, so that all can start together. */
-    OpenInstances answer(Survey survey) {
+    OpenInstances answer(String peer, Survey survey) {
+        if (survey.getAnnouncement().getSigner().equals(peer)) {
+            Vote.open(site.notary(), Vote.Step.PREVOTE, survey.getAnnouncement())
+                    .ifPresent(site.disk()::note);
+        }
         List<OpenInstance> page = instances
                 .openAfter(survey.getAfter())
                 .limit(INSTANCES_PER_PAGE)
@@ -112,6 +119,16 @@ final class CatchUp {
         if (isDone || answered().size() < needed()) {
             return;
         }
+        if (site.disk().isOld() && site.disk().announcement().isEmpty()) {
+            site.disk().beginEra();
+            answers.forEach((peer, answer) -> {
+                answer.rounds.clear();
+                answer.isSurveyed = false;
+                answer.nonce++;
+                ask(peer, answer, nowMillis);
+            });
+            return;
+        }
         if (site.disk().isOld()) {
             // One transaction holds the doubts and the trust, so a crash leaves both or neither.
             answered().forEach(peer -> answers.get(peer).rounds.forEach(instances::doubt));
@@ -154,6 +171,7 @@ final class CatchUp {
         Survey.Builder survey = Survey.newBuilder()
                 .setNonce(answer.nonce)
                 .setAfter(answer.rounds.isEmpty() ? "" : answer.rounds.lastKey());
+        site.disk().announcement().ifPresent(survey::setAnnouncement);
         site.links().send(peer, RegisterMessage.newBuilder().setSurvey(survey));
         answer.dueMillis = nowMillis + RETRY_MILLIS;
     }

@@ -131,6 +131,14 @@ final class Consensus {
         }
     }
 
+    /** The site's own go too: it votes in their place, but for no value. */
+    void dropVoidVotes() {
+        votes.latest(Vote.Step.PREVOTE, site.self())
+                .filter(site.disk()::isVoid)
+                .ifPresent(vote -> supportNothingBefore(vote.round() + 1));
+        votes.removeIf(site.disk()::isVoid);
+    }
+
     /** Takes in the polkas whose values have arrived, and joins the round of the latest. */
     void learnPolkas() {
         Stream.concat(polkaOfVotes().stream(), shownPolkas.values().stream())
@@ -215,7 +223,7 @@ final class Consensus {
         if (!maySupport()) {
             return Optional.of(Vote.NIL);
         }
-        if (polka.isPresent()) {
+        if (polka.isPresent() && isRemembered(polka.get().polka())) {
             locks.lockOn(polka.get());
             return Optional.of(polka.get().value().digest());
         }
@@ -230,13 +238,21 @@ final class Consensus {
                 : Optional.empty();
     }
 
+    /**
+     * Whether the polka's signers will tell this site of the round, should it lose its disk. A site
+     * that lost its own is led back to any later round that it voted in, but not always to the first.
+     */
+    private boolean isRemembered(Polka polka) {
+        return polka.round() > 0 || polka.prevotes().stream().noneMatch(site.disk()::isVoid);
+    }
+
     private boolean maybeLeaveRound(long nowMillis) {
         int number = round.number();
         if (hasQuorumPassed(Vote.Step.PRECOMMIT)) {
             roundDeadlineMillis = Math.min(roundDeadlineMillis, nowMillis + stragglerMillis());
         }
-        boolean isOver = nowMillis >= roundDeadlineMillis
-                || (hasQuorumPassed(Vote.Step.PRECOMMIT) && isNothingToWaitFor(Vote.Step.PRECOMMIT))
+        boolean isOver = (hasQuorumPassed(Vote.Step.PRECOMMIT)
+                        && (nowMillis >= roundDeadlineMillis || isNothingToWaitFor(Vote.Step.PRECOMMIT)))
                 || (hasPassed(Vote.Step.PRECOMMIT)
                         && hasQuorumPassed(Vote.Step.PREVOTE)
                         && mayHurry()

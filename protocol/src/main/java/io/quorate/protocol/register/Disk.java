@@ -10,6 +10,7 @@ import io.quorate.protocol.wire.RegisterDisk;
 import io.quorate.protocol.wire.Signed;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 
@@ -17,17 +18,20 @@ import java.util.TreeMap;
  * Whether this site's journal can be believed. Every vote carries a serial number, and each site
  * keeps the highest that it has seen of every other: its mark. A mark that the journal does not
  * account for shows that the journal is old.
+ *
+ * <p>The upper half of a serial is its signer's era. A site begins a new era after each loss of its
+ * disk, which voids the votes that it signed before and may no longer know of.
  */
 final class Disk {
     private static final String KEY = "register/disk";
     private static final String MARKS = "register/mark/";
 
-    /** Skipped after a loss, so as to pass the serials of votes that no peer had seen yet. */
-    private static final long SERIAL_GAP = 1L << 32;
+    private static final int ERA_SHIFT = 32;
 
     private final Context context;
     private final RegisterDisk.Builder state;
     private final SortedMap<String, Vote> marks = new TreeMap<>();
+    private Optional<Signed> announcement = Optional.empty();
 
     Disk(Context context, Recovered journal) {
         this.context = context;
@@ -54,7 +58,6 @@ final class Disk {
         return RegisterDisk.newBuilder()
                 .setFederationId(federation.id())
                 .setSite(site)
-                .setNextSerial(1)
                 .build();
     }
 
@@ -65,10 +68,31 @@ final class Disk {
 
     Vote sign(Vote.Step step, String name, int round, ByteString digest) {
         checkState(!isOld(), "a vote on %s from a disk that is not trusted", name);
-        long serial = state.getNextSerial();
-        state.setSerial(serial).setNextSerial(serial + 1);
+        state.setSerial(state.getSerial() + 1);
         save();
-        return Vote.sign(context.signer(), step, name, round, digest, serial);
+        return Vote.sign(context.signer(), step, name, round, digest, state.getSerial());
+    }
+
+    /** Begins an era later than any that the marks have shown. */
+    void beginEra() {
+        state.setSerial((eraOf(state.getSerial()) + 1) << ERA_SHIFT);
+        save();
+        announcement =
+                Optional.of(Vote.sign(context.signer(), Vote.Step.PREVOTE, Vote.NO_NAME, 0, Vote.NIL, state.getSerial())
+                        .signed());
+    }
+
+    /** A mark of the era that this process began, unless a peer has since shown a later mark. */
+    Optional<Signed> announcement() {
+        return announcement;
+    }
+
+    /** Whether its signer is known to have lost its disk since. */
+    boolean isVoid(Vote vote) {
+        long latest = vote.site().equals(context.self())
+                ? state.getSerial()
+                : marks.getOrDefault(vote.site(), vote).serial();
+        return eraOf(vote.serial()) < eraOf(latest);
     }
 
     void note(Vote vote) {
@@ -76,6 +100,7 @@ final class Disk {
         if (vote.site().equals(context.self())) {
             if (vote.serial() > state.getSerial()) {
                 state.setOld(true).setSerial(vote.serial());
+                announcement = Optional.empty();
                 save();
             }
         } else if (mark == null || vote.serial() > mark.serial()) {
@@ -89,8 +114,12 @@ final class Disk {
     }
 
     void trustAgain() {
-        state.setOld(false).setNextSerial(Math.max(state.getSerial(), state.getNextSerial()) + SERIAL_GAP);
+        state.setOld(false);
         save();
+    }
+
+    private static long eraOf(long serial) {
+        return serial >>> ERA_SHIFT;
     }
 
     private void save() {

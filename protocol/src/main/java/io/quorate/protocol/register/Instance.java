@@ -156,6 +156,7 @@ final class Instance {
 
     /** Does all that is due. {@code mayKnowMore} is told of peers that may have decisions which this site lacks. */
     Optional<Decision> advance(boolean mayVote, Consumer<String> mayKnowMore, long nowMillis) {
+        consensus.dropVoidVotes();
         consensus.values.judge(nowMillis, mayKnowMore);
         consensus.learnPolkas();
         if (!isOpen
@@ -258,7 +259,10 @@ final class Instance {
                     .filter(vote -> vote.name().equals(name))
                     .ifPresent(vote -> {
                         site.disk().note(vote);
-                        consensus.votes.add(vote);
+                        consensus.dropVoidVotes();
+                        if (!site.disk().isVoid(vote)) {
+                            consensus.votes.add(vote);
+                        }
                     });
         }
     }

@@ -120,7 +120,7 @@ public final class Register {
             case LISTING -> follower.onListing(message.getListing(), nowMillis);
             case FETCH -> reply.setFetched(site.log().fetch(message.getFetch().getNamesList()));
             case FETCHED -> follower.onFetched(learnAll(message.getFetched()), nowMillis);
-            case SURVEY -> reply.setOpenInstances(catchUp.answer(message.getSurvey()));
+            case SURVEY -> reply.setOpenInstances(catchUp.answer(from, message.getSurvey()));
             case OPEN_INSTANCES -> catchUp.onPage(from, message.getOpenInstances(), nowMillis);
             case INQUIRY ->
                 instances

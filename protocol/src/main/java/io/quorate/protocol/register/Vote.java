@@ -22,6 +22,9 @@ record Vote(Step step, String name, int round, ByteString digest, long serial, S
     /** The digest in a vote for no value. */
     static final ByteString NIL = ByteString.EMPTY;
 
+    /** The name in a vote that is signed only to show its serial. */
+    static final String NO_NAME = "";
+
     /** Out of reach of correct sites, and far enough from overflow to add to. */
     private static final int MAX_ROUND = 1 << 30;
 
@@ -82,7 +85,7 @@ record Vote(Step step, String name, int round, ByteString digest, long serial, S
                 && round <= MAX_ROUND
                 && serial >= 0
                 && (isNil() || digest.size() == Digests.BYTES)
-                && isName(name)
+                && (isName(name) || name.equals(NO_NAME))
                 && signed.getUnknownFields().getSerializedSize() == 0;
     }
 }

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 
 /**
  * Each site's latest prevote and precommit on one name. Earlier ones are dropped, so that a liar
@@ -22,6 +23,11 @@ final class Votes {
 
     void add(Vote vote) {
         of(vote.step()).merge(vote.site(), vote, (held, fresh) -> fresh.round() > held.round() ? fresh : held);
+    }
+
+    void removeIf(Predicate<Vote> isVoid) {
+        prevotes.values().removeIf(isVoid);
+        precommits.values().removeIf(isVoid);
     }
 
     Optional<Vote> latest(Vote.Step step, String site) {

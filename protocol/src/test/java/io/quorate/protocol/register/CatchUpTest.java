@@ -23,7 +23,9 @@ class CatchUpTest {
     @Test
     void aRestartTakesTwoFPeersAndSignsNothingBefore() {
         List<RegisterMessage> standings = new ArrayList<>();
-        network.tap = packet -> Optional.of(packet.message()).filter(RegisterMessage::hasStanding).ifPresent(standings::add);
+        network.tap = packet -> Optional.of(packet.message())
+                .filter(RegisterMessage::hasStanding)
+                .ifPresent(standings::add);
         c.crash();
         d.crash();
         a.start();
@@ -103,7 +105,11 @@ class CatchUpTest {
         network.run(200);
         network.takeHeld();
         network.hold(packet -> false);
-        network.delays = packet -> packet.message().getStanding().hasPrecommit() && roundOfPrecommit(packet) == 0 && !packet.from().equals(d) ? List.of() : List.of(Network.ONE_WAY_MILLIS);
+        network.delays = packet -> packet.message().getStanding().hasPrecommit()
+                        && roundOfPrecommit(packet) == 0
+                        && !packet.from().equals(d)
+                ? List.of()
+                : List.of(Network.ONE_WAY_MILLIS);
         a.wipe();
         awaitCaughtUp(a);
         d.crash();
@@ -130,11 +136,14 @@ class CatchUpTest {
         network.takeHeld();
 
         d.restartWith(Register.firstJournal(network.federation, "d"));
-        network.hold(packet -> packet.message().hasStanding() || (packet.to().equals(d) && packet.message().hasOpenInstances()));
+        network.hold(packet -> packet.message().hasStanding()
+                || (packet.to().equals(d) && packet.message().hasOpenInstances()));
         a.wipe();
         network.run(600);
         deliver(prevotes, c, b);
-        assertThat(network.referee.isDecidable(name)).as("a, b and d have precommitted v").isTrue();
+        assertThat(network.referee.isDecidable(name))
+                .as("a, b and d have precommitted v")
+                .isTrue();
 
         network.takeHeld();
         network.hold(packet -> packet.from().equals(b));
@@ -170,11 +179,15 @@ class CatchUpTest {
     }
 
     private int roundOfPrecommit(Network.Packet packet) {
-        return Vote.openEither(network.notary, packet.message().getStanding().getPrecommit()).orElseThrow().round();
+        return Vote.openEither(network.notary, packet.message().getStanding().getPrecommit())
+                .orElseThrow()
+                .round();
     }
 
     private void deliver(List<Network.Packet> packets, Node from, Node to) {
-        packets.stream().filter(packet -> packet.from().equals(from) && packet.to().equals(to)).forEach(network::deliver);
+        packets.stream()
+                .filter(packet -> packet.from().equals(from) && packet.to().equals(to))
+                .forEach(network::deliver);
     }
 
     private void decide(String name) {
@@ -183,6 +196,8 @@ class CatchUpTest {
     }
 
     private void awaitCaughtUp(Node node) {
-        assertThat(network.runUntil(node::isCaughtUp, 10_000)).as(() -> node.register().catchUpStatus()).isTrue();
+        assertThat(network.runUntil(node::isCaughtUp, 10_000))
+                .as(() -> node.register().catchUpStatus())
+                .isTrue();
     }
 }

@@ -65,10 +65,12 @@ final class Chaos {
         network.crashBeforeSync = pick(List.of(0.0, 0.01));
         network.tap = packet -> forger.overhear(packet.message());
         network.delays = packet -> delays(packet, loss, lateOneIn);
-        network.silence = (node, peer) -> !network.node(peer).isUp() || (isStormy && random.nextDouble() < wrongSilence);
+        network.silence =
+                (node, peer) -> !network.node(peer).isUp() || (isStormy && random.nextDouble() < wrongSilence);
         for (Node node : network.nodes) {
             // As when a job's code is still on its way.
-            node.judge = proposal -> isStormy && random.nextInt(3) == 0 ? new Verdict.Waiting("no code") : node.judgeByLabel(proposal);
+            node.judge = proposal ->
+                    isStormy && random.nextInt(3) == 0 ? new Verdict.Waiting("no code") : node.judgeByLabel(proposal);
         }
     }
 
@@ -93,7 +95,10 @@ final class Chaos {
             demand("learn the job of " + name, node -> isValidAt(node, name));
             offering.offer(name, "last");
         }
-        demand("decide every name", node -> names.stream().allMatch(name -> node.register().decision(name).isPresent()));
+        demand(
+                "decide every name",
+                node -> names.stream()
+                        .allMatch(name -> node.register().decision(name).isPresent()));
     }
 
     private void disturb() {
@@ -142,18 +147,24 @@ final class Chaos {
             network.referee.forgetful.add(node.site);
         }
         SortedMap<String, ByteString> backup = backups.getOrDefault(node, new TreeMap<>());
-        node.restartWith(isLiar(node) || (random.nextBoolean() && wouldBeExposed(node, backup)) ? backup : new TreeMap<>());
+        node.restartWith(
+                isLiar(node) || (random.nextBoolean() && wouldBeExposed(node, backup)) ? backup : new TreeMap<>());
     }
 
     /** A rollback that the answering peers do not expose makes a liar, and those are drawn elsewhere. */
     private boolean wouldBeExposed(Node node, SortedMap<String, ByteString> backup) {
-        long serial = new Recovered(backup).read("register/disk", RegisterDisk.parser()).map(RegisterDisk::getSerial).orElse(0L);
+        long serial = new Recovered(backup)
+                .read("register/disk", RegisterDisk.parser())
+                .map(RegisterDisk::getSerial)
+                .orElse(0L);
         // Every peer must know, since any of them may yet lose its own disk.
-        return correct().filter(peer -> !peer.equals(node)).allMatch(peer -> new Recovered(peer.journal)
-                .read("register/mark/" + node.site, Signed.parser())
-                .flatMap(mark -> Vote.openEither(network.notary, mark))
-                .filter(mark -> mark.serial() > serial)
-                .isPresent());
+        return correct()
+                .filter(peer -> !peer.equals(node))
+                .allMatch(peer -> new Recovered(peer.journal)
+                        .read("register/mark/" + node.site, Signed.parser())
+                        .flatMap(mark -> Vote.openEither(network.notary, mark))
+                        .filter(mark -> mark.serial() > serial)
+                        .isPresent());
     }
 
     private void advance() {
@@ -179,8 +190,12 @@ final class Chaos {
         long endMillis = network.nowMillis + CALM_MILLIS;
         while (!correct().filter(Node::isUp).allMatch(isMet)) {
             if (network.nowMillis > endMillis) {
-                throw new AssertionError("the correct sites did not " + what + ": " + correct().filter(Node::isUp).filter(isMet.negate())
-                        .map(node -> node.site + " (" + node.register().catchUpStatus() + ")").toList());
+                throw new AssertionError("the correct sites did not " + what + ": "
+                        + correct()
+                                .filter(Node::isUp)
+                                .filter(isMet.negate())
+                                .map(node -> node.site + " (" + node.register().catchUpStatus() + ")")
+                                .toList());
             }
             advance();
         }
@@ -193,7 +208,9 @@ final class Chaos {
         if (cutOff.contains(packet.from()) != cutOff.contains(packet.to()) || random.nextDouble() < loss) {
             return List.of();
         }
-        return Stream.generate(() -> (long) random.nextInt(random.nextInt(lateOneIn) == 0 ? 5_000 : 100)).limit(random.nextInt(20) == 0 ? 2 : 1).toList();
+        return Stream.generate(() -> (long) random.nextInt(random.nextInt(lateOneIn) == 0 ? 5_000 : 100))
+                .limit(random.nextInt(20) == 0 ? 2 : 1)
+                .toList();
     }
 
     private Stream<Node> correct() {

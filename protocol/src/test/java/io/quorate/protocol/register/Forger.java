@@ -46,7 +46,14 @@ final class Forger {
         if (prevotes.isEmpty() || victim.equals(liar.site)) {
             return;
         }
-        network.send(liar, victim, network.random.nextInt(5) == 0 ? pick(overheard) : RegisterMessage.newBuilder().setStanding(standing(liar.site)).build());
+        network.send(
+                liar,
+                victim,
+                network.random.nextInt(5) == 0
+                        ? pick(overheard)
+                        : RegisterMessage.newBuilder()
+                                .setStanding(standing(liar.site))
+                                .build());
     }
 
     private Standing standing(String liar) {
@@ -54,10 +61,12 @@ final class Forger {
         Vote model = pick(prevotes.subList(Math.max(0, prevotes.size() - 20), prevotes.size()));
         String name = model.name();
         int round = model.round() + pick(List.of(0, 0, 0, 0, 0, 0, 1, 1, 2));
-        ByteString invented = Node.proposal(name, pick(List.of("bad", "x", "y"))).toByteString();
+        ByteString invented =
+                Node.proposal(name, pick(List.of("bad", "x", "y"))).toByteString();
         ByteString value = pick(List.of(ByteString.EMPTY, invented, values.getOrDefault(model.digest(), invented)));
         ByteString digest = value.isEmpty() ? Vote.NIL : Digests.sha256(value);
-        Standing.Builder standing = Standing.newBuilder().setName(name).setPrevote(sign(liar, Vote.Step.PREVOTE, name, round, digest));
+        Standing.Builder standing =
+                Standing.newBuilder().setName(name).setPrevote(sign(liar, Vote.Step.PREVOTE, name, round, digest));
         if (random.nextBoolean()) {
             standing.setPrecommit(sign(liar, Vote.Step.PRECOMMIT, name, round, pick(List.of(digest, Vote.NIL))));
         }
@@ -70,16 +79,22 @@ final class Forger {
     /** Real if the correct sites' prevotes suffice, and otherwise filled up with a liar's, twice. */
     private List<Signed> polkaLike(Vote model) {
         SortedMap<String, Signed> bySite = new TreeMap<>();
-        network.referee.liars.forEach(liar -> bySite.put(liar, sign(liar, Vote.Step.PREVOTE, model.name(), model.round(), model.digest())));
+        network.referee.liars.forEach(
+                liar -> bySite.put(liar, sign(liar, Vote.Step.PREVOTE, model.name(), model.round(), model.digest())));
         Signed filler = bySite.get(bySite.firstKey());
         prevotes.stream()
-                .filter(vote -> vote.name().equals(model.name()) && vote.round() == model.round() && vote.digest().equals(model.digest()))
+                .filter(vote -> vote.name().equals(model.name())
+                        && vote.round() == model.round()
+                        && vote.digest().equals(model.digest()))
                 .forEach(vote -> bySite.put(vote.site(), vote.signed()));
-        return Stream.concat(bySite.values().stream(), Stream.generate(() -> filler)).limit(network.federation.quorum()).toList();
+        return Stream.concat(bySite.values().stream(), Stream.generate(() -> filler))
+                .limit(network.federation.quorum())
+                .toList();
     }
 
     private Signed sign(String liar, Vote.Step step, String name, int round, ByteString digest) {
-        return Vote.sign(network.signer(liar), step, name, round, digest, network.random.nextInt(1_000)).signed();
+        return Vote.sign(network.signer(liar), step, name, round, digest, network.random.nextInt(1_000))
+                .signed();
     }
 
     private <T> T pick(List<T> choices) {

@@ -68,8 +68,11 @@ final class Network {
 
     Network(int sites, int faults, long seed) {
         SortedMap<String, ByteString> keys = new TreeMap<>();
-        IntStream.range(0, sites).mapToObj(index -> Character.toString('a' + index)).forEach(site -> keys.put(site, ByteString.copyFromUtf8(site)));
-        federation = new Federation(ByteString.copyFromUtf8("test"), faults, ImmutableSortedMap.copyOf(keys), ImmutableSortedMap.of());
+        IntStream.range(0, sites)
+                .mapToObj(index -> Character.toString('a' + index))
+                .forEach(site -> keys.put(site, ByteString.copyFromUtf8(site)));
+        federation = new Federation(
+                ByteString.copyFromUtf8("test"), faults, ImmutableSortedMap.copyOf(keys), ImmutableSortedMap.of());
         notary = new Notary(federation, new KeyedHash());
         random = new Random(seed);
         referee = new Referee(notary);
@@ -96,7 +99,10 @@ final class Network {
     String nameProposedBy(String site) {
         return IntStream.iterate(0, index -> index + 1)
                 .mapToObj(index -> Names.JOB + index)
-                .filter(name -> federation.sites().get(Consensus.firstProposer(federation, name)).equals(site))
+                .filter(name -> federation
+                        .sites()
+                        .get(Consensus.firstProposer(federation, name))
+                        .equals(site))
                 .findFirst()
                 .orElseThrow();
     }
@@ -159,7 +165,11 @@ final class Network {
     /** How long it takes until every running node has decided the name. */
     long millisToDecide(String name) {
         long startMillis = nowMillis;
-        assertThat(runUntil(() -> nodes.stream().filter(Node::isUp).allMatch(node -> node.register().decision(name).isPresent()), 600_000))
+        assertThat(runUntil(
+                        () -> nodes.stream()
+                                .filter(Node::isUp)
+                                .allMatch(node -> node.register().decision(name).isPresent()),
+                        600_000))
                 .as("%s is decided", name)
                 .isTrue();
         return nowMillis - startMillis;

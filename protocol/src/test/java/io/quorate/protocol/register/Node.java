@@ -39,7 +39,10 @@ final class Node implements Register.Host {
 
     /** A value that its label tells apart from others, and that is valid unless the label is "bad". */
     static Proposal proposal(String name, String label) {
-        return Proposal.newBuilder().setName(name).setJob(JobBinding.newBuilder().addOrder(label)).build();
+        return Proposal.newBuilder()
+                .setName(name)
+                .setJob(JobBinding.newBuilder().addOrder(label))
+                .build();
     }
 
     Register register() {
@@ -55,13 +58,15 @@ final class Node implements Register.Host {
     }
 
     Optional<String> label(String name) {
-        return register.flatMap(it -> it.value(name)).map(value -> value.getJob().getOrder(0));
+        return register.flatMap(it -> it.value(name))
+                .map(value -> value.getJob().getOrder(0));
     }
 
     void start() {
         outbox = new Outbox();
         told.clear();
-        Context context = new Context(site, network.random.nextLong(), network.notary, network.signer(site), Timing.DEFAULT, outbox);
+        Context context = new Context(
+                site, network.random.nextLong(), network.notary, network.signer(site), Timing.DEFAULT, outbox);
         register = Optional.of(new Register(context, this, new Recovered(new TreeMap<>(journal)), network.nowMillis));
     }
 
@@ -97,10 +102,13 @@ final class Node implements Register.Host {
             if (change instanceof Effects.Put put) {
                 journal.put(put.key(), put.value());
             } else if (change instanceof Effects.Erase erase) {
-                journal.subMap(erase.prefix(), erase.prefix() + Character.MAX_VALUE).clear();
+                journal.subMap(erase.prefix(), erase.prefix() + Character.MAX_VALUE)
+                        .clear();
             }
         }
-        effects.messages().forEach(envelope -> network.send(this, envelope.to(), envelope.message().getRegister()));
+        effects.messages()
+                .forEach(envelope ->
+                        network.send(this, envelope.to(), envelope.message().getRegister()));
     }
 
     @Override
@@ -124,6 +132,9 @@ final class Node implements Register.Host {
         if (!proposal.hasJob() || proposal.getJob().getOrderList().contains("bad")) {
             return new Verdict.Invalid("it has no evidence");
         }
-        return proposal.getName().startsWith(Names.OUTCOME) && register().decision(job).isEmpty() ? new Verdict.Needs(job) : new Verdict.Valid();
+        return proposal.getName().startsWith(Names.OUTCOME)
+                        && register().decision(job).isEmpty()
+                ? new Verdict.Needs(job)
+                : new Verdict.Valid();
     }
 }

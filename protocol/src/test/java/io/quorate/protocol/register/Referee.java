@@ -49,7 +49,9 @@ final class Referee {
     }
 
     void checkDecided(String name, ByteString digest) {
-        assertThat(decided.computeIfAbsent(name, unused -> digest)).as("the one value of %s", name).isEqualTo(digest);
+        assertThat(decided.computeIfAbsent(name, unused -> digest))
+                .as("the one value of %s", name)
+                .isEqualTo(digest);
     }
 
     private void see(Vote.Step step, Signed signed) {
@@ -59,10 +61,13 @@ final class Referee {
         Vote vote = Vote.open(notary, step, signed).orElseThrow();
         Turn turn = new Turn(vote.site(), vote.name(), vote.round(), step);
         if (!forgetful.contains(vote.site())) {
-            assertThat(turns.computeIfAbsent(turn, unused -> vote.digest())).as("the one vote of %s", turn).isEqualTo(vote.digest());
+            assertThat(turns.computeIfAbsent(turn, unused -> vote.digest()))
+                    .as("the one vote of %s", turn)
+                    .isEqualTo(vote.digest());
         }
         if (step == Vote.Step.PRECOMMIT && !vote.isNil()) {
-            Set<String> signers = precommits.computeIfAbsent(new Ballot(vote.name(), vote.round(), vote.digest()), unused -> new HashSet<>());
+            Set<String> signers = precommits.computeIfAbsent(
+                    new Ballot(vote.name(), vote.round(), vote.digest()), unused -> new HashSet<>());
             signers.add(vote.site());
             signers.addAll(liars);
             Federation federation = notary.federation();
