@@ -1,0 +1,108 @@
+package io.quorate.protocol.simulation;
+
+import com.google.protobuf.ByteString;
+import io.quorate.protocol.model.Names;
+import io.quorate.protocol.wire.CancelJob;
+import io.quorate.protocol.wire.DatasetBinding;
+import io.quorate.protocol.wire.HoldingStatement;
+import io.quorate.protocol.wire.JobBinding;
+import io.quorate.protocol.wire.Proposal;
+import io.quorate.protocol.wire.RemoveDataset;
+import io.quorate.protocol.wire.Request;
+import io.quorate.protocol.wire.Signed;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SortedSet;
+import java.util.TreeSet;
+
+/** Clients that repeat a request until a site that they can reach has a decision on its name. */
+final class Client {
+    private static final int RETRY_MILLIS = 1_500;
+
+    private final World world;
+    private final SortedSet<String> awaited = new TreeSet<>();
+
+    Client(World world) {
+        this.world = world;
+    }
+
+    /** The names that have to be bound before a run is complete. */
+    SortedSet<String> awaited() {
+        return awaited;
+    }
+
+    /** Delivers the files to the holders, has them surveyed, and asks for the name. */
+    void adopt(FakeDataset dataset, List<String> holders) {
+        world.define(dataset);
+        DatasetBinding.Builder binding = DatasetBinding.newBuilder()
+                .setRequest(sign(Request.newBuilder().setBindDataset(dataset.request())));
+        for (String site : holders) {
+            world.nodesOf(site).forEach(node -> node.store().deliver(dataset));
+            binding.addStatements(world.keys()
+                    .sign(
+                            site,
+                            HoldingStatement.newBuilder()
+                                    .setRoot(dataset.root())
+                                    .setManifestDigest(dataset.manifestDigest())
+                                    .build()));
+        }
+        insist(named(Names.DATASET + dataset.name()).setDataset(binding), List.of(), false);
+    }
+
+    void remove(FakeDataset dataset) {
+        Signed request = sign(Request.newBuilder()
+                .setRemoveDataset(RemoveDataset.newBuilder().setName(dataset.name())));
+        insist(named(Names.REMOVAL + dataset.name()).setRemoval(request), List.of(), false);
+    }
+
+    /** @param viaOneSite as with {@code --via}, but another site is tried each time */
+    void submit(FakeJob job, boolean viaOneSite) {
+        world.define(job);
+        awaited.add(Names.OUTCOME + job.id());
+        Signed request = sign(Request.newBuilder().setSubmitJob(job.request()));
+        insist(
+                named(Names.JOB + job.id()).setJob(JobBinding.newBuilder().setRequest(request)),
+                List.of(job.specification().getCodeDigest()),
+                viaOneSite);
+    }
+
+    /** Cancels whichever specification wins the ID, once one has. */
+    void cancel(String jobId, boolean viaOneSite) {
+        FakeJob job = world.oracle().boundJob(jobId);
+        if (job == null) {
+            world.timeline().after(RETRY_MILLIS, () -> cancel(jobId, viaOneSite));
+            return;
+        }
+        Signed request = sign(Request.newBuilder()
+                .setCancelJob(CancelJob.newBuilder().setId(jobId).setSpecificationDigest(job.specificationDigest())));
+        insist(named(Names.OUTCOME + jobId).setCancelled(request), List.of(), viaOneSite);
+    }
+
+    private void insist(Proposal.Builder builder, List<ByteString> blobs, boolean viaOneSite) {
+        Proposal proposal = builder.build();
+        awaited.add(proposal.getName());
+        List<Node> reachable = new ArrayList<>();
+        for (Node node : world.nodes()) {
+            if (node.isReachable()) {
+                blobs.forEach(node::upload);
+                reachable.add(node);
+            }
+        }
+        for (Node node : viaOneSite && !reachable.isEmpty() ? List.of(world.dice().pick(reachable)) : reachable) {
+            node.offer(proposal);
+        }
+        world.timeline().after(RETRY_MILLIS, () -> {
+            if (world.nodes().stream().noneMatch(node -> node.isReachable() && world.oracle().knows(node, proposal.getName()))) {
+                insist(builder, blobs, viaOneSite);
+            }
+        });
+    }
+
+    private Signed sign(Request.Builder request) {
+        return world.keys().sign(Keys.CLIENT, request.build());
+    }
+
+    private static Proposal.Builder named(String name) {
+        return Proposal.newBuilder().setName(name);
+    }
+}

@@ -1,0 +1,56 @@
+package io.quorate.protocol.simulation;
+
+import io.quorate.protocol.simulation.Machine.Defect;
+import java.util.List;
+
+/** Picks a seed's Byzantine sites and their lies. They never mend their ways. */
+final class Conspiracy {
+    private static final double EACH_LIE = 0.25;
+
+    private Conspiracy() {}
+
+    static void draw(World world) {
+        Dice dice = world.dice();
+        for (String site : dice.shuffled(world.federation().sites()).subList(0, world.federation().faults())) {
+            if (dice.chance(0.5)) {
+                if (dice.chance(0.25)) {
+                    world.addTwin(site);
+                }
+                world.nodesOf(site).forEach(node -> corrupt(world, node));
+            }
+        }
+    }
+
+    private static void corrupt(World world, Node node) {
+        Dice dice = world.dice();
+        Liar liar = node.turnByzantine();
+        if (dice.chance(EACH_LIE)) {
+            liar.withheld.addAll(dice.some(List.of(Liar.Withheld.values())));
+            liar.victims = dice.some(world.federation().sites());
+        }
+        liar.mutationRate = dice.rateOrNone(0.4, 0.6);
+        liar.replayRate = dice.rateOrNone(EACH_LIE, 0.3);
+        liar.forgeryRate = dice.rateOrNone(EACH_LIE, 0.2);
+        liar.echoes = dice.chance(EACH_LIE);
+        liar.equivocates = dice.chance(0.4);
+        liar.boasts = dice.chance(EACH_LIE);
+        node.store().pretends = dice.chance(EACH_LIE);
+        if (dice.chance(0.15)) {
+            node.engine().pacePercent = dice.anyScale(300, 10_000);
+        }
+        if (dice.chance(0.5)) {
+            Defect defect = dice.pick(List.of(
+                    Defect.COLLUDES,
+                    Defect.COLLUDES,
+                    Defect.FLIPS_BITS,
+                    Defect.FRAMES_THE_JOB,
+                    Defect.LACKS_MEMORY,
+                    Defect.NEVER_FINISHES));
+            int oneIn = dice.anyScale(1, 6);
+            int residue = dice.below(oneIn);
+            node.engine().machines().forEach(each -> each.afflict(defect, task -> task % oneIn == residue, Integer.MAX_VALUE));
+            world.timeline().note(node.toString(), () -> defect + " on tasks " + residue + " modulo " + oneIn);
+        }
+        world.timeline().note(node.toString(), () -> "is Byzantine: " + liar);
+    }
+}

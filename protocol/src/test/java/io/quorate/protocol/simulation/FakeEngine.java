@@ -1,0 +1,325 @@
+package io.quorate.protocol.simulation;
+
+import static io.quorate.protocol.simulation.Violation.Promise.ENGINE_CONTRACT;
+import static io.quorate.protocol.simulation.Violation.require;
+
+import com.google.protobuf.ByteString;
+import io.quorate.protocol.simulation.Machine.Defect;
+import io.quorate.protocol.wire.Attempt;
+import io.quorate.protocol.wire.DamagedInput;
+import io.quorate.protocol.wire.EngineCommand;
+import io.quorate.protocol.wire.EngineEvent;
+import io.quorate.protocol.wire.FailureKind;
+import io.quorate.protocol.wire.Machines;
+import io.quorate.protocol.wire.Mended;
+import io.quorate.protocol.wire.OpenJob;
+import io.quorate.protocol.wire.RunTasks;
+import io.quorate.protocol.wire.TaskResult;
+import io.quorate.protocol.wire.Trouble;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+
+/** An engine that does what engine.proto says and no more. It outlives its coordinator. */
+final class FakeEngine {
+    private static final long COLLUDED_ERROR = 666;
+
+    private final World world;
+    private final Node node;
+    private final List<Machine> machines = new ArrayList<>();
+    private final Map<String, OpenedJob> jobs = new LinkedHashMap<>();
+    private final List<Attempt> computed = new ArrayList<>();
+    private List<String> quarantined = List.of();
+
+    /** How long its tasks take, in percent of the job's own time. */
+    int pacePercent = 100;
+    /** Tasks take up to this many percent longer, at random. */
+    int jitterPercent;
+    /** The next so many attempts that succeed lose their machine's JVM instead. */
+    int jvmDeaths;
+
+    FakeEngine(World world, Node node, int machineCount) {
+        this.world = world;
+        this.node = node;
+        for (int index = 1; index <= machineCount; index++) {
+            machines.add(new Machine(node.site() + index));
+        }
+    }
+
+    List<Machine> machines() {
+        return machines;
+    }
+
+    /** Every attempt that really ran, in the order of their ends, over all of the engine's lives. */
+    List<Attempt> computed() {
+        return computed;
+    }
+
+    boolean isBusy() {
+        return machines.stream().anyMatch(machine -> machine.running > 0);
+    }
+
+    void perform(EngineCommand command) {
+        switch (command.getKindCase()) {
+            case OPEN_JOB -> open(command.getOpenJob());
+            case RUN_TASKS -> ask(command.getRunTasks());
+            case CLOSE_JOB -> jobs.remove(command.getCloseJob());
+            case KEEP_JOBS -> jobs.keySet().retainAll(command.getKeepJobs().getIdsList());
+            case QUARANTINE -> quarantined = command.getQuarantine().getNamesList();
+            default -> throw new Violation(ENGINE_CONTRACT, node + " sent its engine " + command);
+        }
+        startTasks();
+    }
+
+    void announceMachines() {
+        Machines.Builder alive = Machines.newBuilder();
+        machines.stream().filter(machine -> machine.alive).forEach(machine -> alive.addNames(machine.name));
+        node.fromEngine(EngineEvent.newBuilder().setMachines(alive).build());
+    }
+
+    /** The process dies, and all that it held. */
+    void forgetEverything() {
+        jobs.clear();
+        quarantined = List.of();
+        for (Machine machine : machines) {
+            machine.life++;
+            machine.running = 0;
+        }
+    }
+
+    void kill(Machine machine) {
+        machine.alive = false;
+        machine.life++;
+        machine.running = 0;
+        for (OpenedJob open : jobs.values()) {
+            for (int task = 0; task < open.outputs.length; task++) {
+                if (open.outputs[task] != null && open.outputs[task].machine() == machine && !open.job.isLast(task)) {
+                    open.lose(task);
+                }
+            }
+        }
+        announceMachines();
+        startTasks();
+    }
+
+    void revive(Machine machine) {
+        machine.alive = true;
+        announceMachines();
+        startTasks();
+    }
+
+    /** Damages the task's stored segments in every job that has them. */
+    void rot(int task) {
+        for (OpenedJob open : jobs.values()) {
+            if (task < open.outputs.length && open.outputs[task] != null && !open.job.isLast(task)) {
+                open.rotten.set(task);
+            }
+        }
+    }
+
+    private void open(OpenJob command) {
+        jobs.computeIfAbsent(command.getJobId(), id -> new OpenedJob(id, world.jobOf(command.getSpecification())));
+        require(
+                node.isByzantine()
+                        || jobs.get(command.getJobId()).job.specification().equals(command.getSpecification()),
+                ENGINE_CONTRACT,
+                "%s opened %s with two specifications",
+                node,
+                command.getJobId());
+    }
+
+    private void ask(RunTasks command) {
+        OpenedJob open = jobs.get(command.getJobId());
+        require(open != null, ENGINE_CONTRACT, "%s asked for tasks of %s, which is not open", node, command.getJobId());
+        open.ask(command);
+    }
+
+    private void startTasks() {
+        for (OpenedJob open : jobs.values()) {
+            boolean more = !open.waiting.isEmpty();
+            while (more) {
+                more = startOrRepeat(open);
+            }
+        }
+    }
+
+    /** Whether that may have let further tasks start. */
+    private boolean startOrRepeat(OpenedJob open) {
+        boolean changed = false;
+        for (int task : open.startable()) {
+            if (!open.isStartable(task)) {
+                continue;
+            }
+            Output held = open.outputs[task];
+            if (held != null && !open.again.get(task) && held.inputError() == open.inputError(task)) {
+                open.waiting.clear(task);
+                report(attempt(open, task, held.machine()).setResult(held.result()).setRepeated(true));
+                changed = true;
+                continue;
+            }
+            Machine machine = freeMachine(open.avoided(task));
+            int rotten = open.rottenInputOf(task);
+            if (machine != null && rotten >= 0) {
+                mend(open, rotten);
+                return true;
+            } else if (machine != null) {
+                start(open, task, machine);
+            }
+        }
+        return changed;
+    }
+
+    private void mend(OpenedJob open, int task) {
+        open.lose(task);
+        node.fromEngine(EngineEvent.newBuilder()
+                .setMended(Mended.newBuilder().setJobId(open.id).setTask(task).setDescription("a bad checksum"))
+                .build());
+    }
+
+    private Machine freeMachine(List<String> avoided) {
+        Machine best = null;
+        int bestRank = Integer.MAX_VALUE;
+        // The search starts anywhere: nothing may depend on which machine Spark happens to choose.
+        int offset = world.dice().below(machines.size());
+        for (int index = 0; index < machines.size(); index++) {
+            Machine machine = machines.get((offset + index) % machines.size());
+            int rank = (quarantined.contains(machine.name) ? 4 : 0)
+                    + (avoided.contains(machine.name) ? 2 : 0)
+                    + (machine.hasFreeSlot() ? 0 : 1);
+            if (machine.alive && rank < bestRank) {
+                best = machine;
+                bestRank = rank;
+            }
+        }
+        return best != null && best.hasFreeSlot() ? best : null;
+    }
+
+    private void start(OpenedJob open, int task, Machine machine) {
+        open.waiting.clear(task);
+        open.running.set(task);
+        machine.running++;
+        Defect defect = machine.strike(task);
+        if (defect == Defect.NEVER_FINISHES) {
+            return;
+        }
+        int life = machine.life;
+        long inputError = open.inputError(task);
+        Attempt.Builder attempt = attempt(open, task, machine);
+        long millis = open.job.taskMillis() * (long) pacePercent * (100 + world.dice().between(0, jitterPercent)) / 10_000;
+        world.timeline().after(millis, () -> {
+            open.running.clear(task);
+            if (machine.life != life) {
+                open.waiting.set(task);
+            } else {
+                machine.running--;
+                if (jobs.get(open.id) == open) {
+                    finish(open, attempt, machine, defect, inputError);
+                }
+            }
+            startTasks();
+        });
+    }
+
+    private void finish(OpenedJob open, Attempt.Builder attempt, Machine machine, Defect defect, long inputError) {
+        int task = attempt.getTask();
+        FakeJob job = open.job;
+        Trouble trouble = troubleOf(job, task, defect);
+        TaskResult failure = trouble == null ? failureOf(job, task, machine, defect, inputError) : null;
+        if (trouble != null) {
+            attempt.setTrouble(trouble);
+        } else if (failure != null) {
+            attempt.setResult(failure).setInput("input of " + task).setDetail("at Job.run");
+        } else {
+            long error = inputError + errorOf(job, task, machine, defect);
+            TaskResult result = error == 0 ? job.truth(task) : job.output(task, error);
+            open.keep(task, new Output(result, machine, error, spoiledBy(error), inputError));
+            if (job.isLast(task)) {
+                node.store().write(FakeStore.partOf(job, task, result));
+            }
+            attempt.setResult(result);
+        }
+        machine.spoiledATask |= defect != null && defect != Defect.FULL_DISK && defect != Defect.LACKS_MEMORY;
+        Attempt finished = attempt.build();
+        computed.add(finished);
+        report(attempt);
+    }
+
+    private Trouble troubleOf(FakeJob job, int task, Defect defect) {
+        FakeStore store = node.store();
+        if (!store.hasBlobsOf(job)) {
+            return Trouble.newBuilder().setDescription("a blob is missing").build();
+        }
+        OptionalLong chunk = task < job.layout().maps() ? store.input().damagedChunk(job.specification().getManifestDigest(), task) : OptionalLong.empty();
+        if (chunk.isPresent()) {
+            return Trouble.newBuilder()
+                    .setDescription("the input does not match the manifest")
+                    .setDamagedInput(DamagedInput.newBuilder().setFile(task).setChunk(chunk.getAsLong()))
+                    .build();
+        }
+        if (defect == Defect.FULL_DISK || (job.isLast(task) && store.full)) {
+            return Trouble.newBuilder().setDescription("no space left on device").build();
+        }
+        if (defect == Defect.DAMAGES_SPILLS) {
+            return Trouble.newBuilder()
+                    .setDescription("a spill is damaged")
+                    .setMachineAtFault(true)
+                    .build();
+        }
+        return null;
+    }
+
+    private TaskResult failureOf(FakeJob job, int task, Machine machine, Defect defect, long inputError) {
+        if (defect == Defect.THROWS || defect == Defect.FRAMES_THE_JOB) {
+            return FakeJob.failure(FailureKind.FAILURE_KIND_EXCEPTION, defect == Defect.THROWS ? machine.name : "");
+        }
+        if (defect == Defect.LACKS_MEMORY) {
+            return FakeJob.failure(FailureKind.FAILURE_KIND_OUT_OF_MEMORY, "");
+        }
+        if (inputError != 0) {
+            // Garbage often makes a reducer throw, and alike at every site, whatever the garbage was.
+            return world.garbageThrows && inputError % 3 == 0
+                    ? FakeJob.failure(FailureKind.FAILURE_KIND_EXCEPTION, "")
+                    : null;
+        }
+        if (task == job.failingTask()) {
+            return job.truth(task);
+        }
+        if (jvmDeaths > 0) {
+            jvmDeaths--;
+            return FakeJob.failure(FailureKind.FAILURE_KIND_DEAD_JVM, "");
+        }
+        return null;
+    }
+
+    private long errorOf(FakeJob job, int task, Machine machine, Defect defect) {
+        if (defect == Defect.FLIPS_BITS || job.isNondeterministicAt(task)) {
+            return world.dice().anyLong();
+        }
+        if (defect == Defect.REPEATS_ERROR) {
+            return new Dice(((long) machine.name.hashCode() << 32) + task).anyLong();
+        }
+        return defect == Defect.COLLUDES ? COLLUDED_ERROR : 0;
+    }
+
+    /** Most flips spoil one partition's segment. Some spoil several, or only a counter. */
+    private long spoiledBy(long error) {
+        return error == 0 || error == COLLUDED_ERROR ? -1 : world.spoiledPartitions.applyAsLong(error);
+    }
+
+    private static Attempt.Builder attempt(OpenedJob open, int task, Machine machine) {
+        ByteString consumed = open.consumed(task);
+        return Attempt.newBuilder()
+                .setJobId(open.id)
+                .setTask(task)
+                .setMachine(machine.name)
+                .setConsumed(consumed);
+    }
+
+    private void report(Attempt.Builder builder) {
+        Attempt attempt = builder.build();
+        world.oracle().attempted(node, attempt);
+        node.fromEngine(EngineEvent.newBuilder().setAttempt(attempt).build());
+    }
+}

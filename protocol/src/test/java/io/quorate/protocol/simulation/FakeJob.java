@@ -1,0 +1,191 @@
+package io.quorate.protocol.simulation;
+
+import com.google.protobuf.ByteString;
+import io.quorate.protocol.model.Digests;
+import io.quorate.protocol.model.Hasher;
+import io.quorate.protocol.model.TaskLayout;
+import io.quorate.protocol.wire.FailureKind;
+import io.quorate.protocol.wire.JobResult;
+import io.quorate.protocol.wire.Part;
+import io.quorate.protocol.wire.Specification;
+import io.quorate.protocol.wire.SubmitJob;
+import io.quorate.protocol.wire.TaskResult;
+import java.util.ArrayList;
+import java.util.List;
+
+/** A job without code or data: it knows what each task gives on a sound machine, and how long that takes. */
+final class FakeJob {
+    private final SubmitJob.Builder request;
+    private final Specification specification;
+    private final ByteString specificationDigest;
+    private final TaskLayout layout;
+    private final TaskResult[] truths;
+
+    private int taskMillis = 200;
+    private long segmentBytes = 100_000_000;
+    private long partBytes = 2_000;
+    private int failingTask = -1;
+    private FailureKind failure = FailureKind.FAILURE_KIND_NONE;
+    private int nondeterministicTask = -1;
+
+    /** Jobs with one ID and different {@code code} race for the ID. */
+    FakeJob(String id, String code, FakeDataset dataset, List<Integer> partitions) {
+        specification = Specification.newBuilder()
+                .setDataset(dataset.name())
+                .setManifestDigest(dataset.manifestDigest())
+                .setCodeDigest(Digests.sha256(ByteString.copyFromUtf8(code)))
+                .setClassName(code)
+                .setSplitBytes(dataset.fileBytes())
+                .setMaps(dataset.files())
+                .addAllPartitions(partitions)
+                .build();
+        specificationDigest = Digests.of(specification);
+        request = SubmitJob.newBuilder().setId(id).setSpecification(specification);
+        layout = new TaskLayout(specification);
+        truths = new TaskResult[layout.tasks()];
+    }
+
+    FakeJob taking(int millisPerTask) {
+        taskMillis = millisPerTask;
+        return this;
+    }
+
+    FakeJob writing(long bytesPerTask, long bytesPerPart) {
+        segmentBytes = bytesPerTask;
+        partBytes = bytesPerPart;
+        return this;
+    }
+
+    FakeJob failingAt(int task, FailureKind kind) {
+        failingTask = task;
+        failure = kind;
+        return this;
+    }
+
+    FakeJob nondeterministicAt(int task) {
+        nondeterministicTask = task;
+        return this;
+    }
+
+    FakeJob preferring(List<String> sites) {
+        request.addAllPreferredSites(sites);
+        return this;
+    }
+
+    FakeJob withReplicas(int replicas) {
+        request.setReplicas(replicas);
+        return this;
+    }
+
+    FakeJob withDeadline(long millis) {
+        request.setDeadlineMillis(millis);
+        return this;
+    }
+
+    String id() {
+        return request.getId();
+    }
+
+    SubmitJob request() {
+        return request.build();
+    }
+
+    Specification specification() {
+        return specification;
+    }
+
+    ByteString specificationDigest() {
+        return specificationDigest;
+    }
+
+    TaskLayout layout() {
+        return layout;
+    }
+
+    int taskMillis() {
+        return taskMillis;
+    }
+
+    boolean fails() {
+        return failingTask >= 0;
+    }
+
+    int failingTask() {
+        return failingTask;
+    }
+
+    FailureKind failure() {
+        return failure;
+    }
+
+    boolean isNondeterministic() {
+        return nondeterministicTask >= 0;
+    }
+
+    boolean isNondeterministicAt(int task) {
+        return task == nondeterministicTask;
+    }
+
+    boolean isLast(int task) {
+        return task >= layout.first(layout.lastRound());
+    }
+
+    /** What the task gives on the right input and a sound machine. */
+    TaskResult truth(int task) {
+        if (truths[task] == null) {
+            truths[task] = task == failingTask ? failure(failure, "the job's own") : output(task, 0);
+        }
+        return truths[task];
+    }
+
+    /** Error 0 is none. Two sites are wrong in the same way only if they make the same error. */
+    TaskResult output(int task, long error) {
+        ByteString digest =
+                new Hasher("task").add(specificationDigest).add(task).add(error).finish();
+        TaskResult.Builder result = TaskResult.newBuilder().setDigest(digest).setOutputBytes(segmentBytes);
+        if (isLast(task)) {
+            result.setOutputBytes(partBytes).setPartSha256(Digests.sha256(digest));
+        }
+        return result.build();
+    }
+
+    static TaskResult failure(FailureKind kind, String cause) {
+        return TaskResult.newBuilder()
+                .setFailure(kind)
+                .setDigest(new Hasher("failure").add(kind.getNumber()).add(cause).finish())
+                .build();
+    }
+
+    long intermediateBytes() {
+        return segmentBytes * layout.first(layout.lastRound());
+    }
+
+    /** What a fault-free run commits. */
+    JobResult result() {
+        JobResult.Builder result = JobResult.newBuilder()
+                .setJobId(id())
+                .setSpecificationDigest(specificationDigest)
+                .setIntermediateBytes(intermediateBytes());
+        for (int round = 0; round <= layout.lastRound(); round++) {
+            List<ByteString> digests = new ArrayList<>();
+            for (int task = layout.first(round); task < layout.end(round); task++) {
+                digests.add(truth(task).getDigest());
+                if (isLast(task)) {
+                    result.addParts(Part.newBuilder()
+                            .setSha256(truth(task).getPartSha256())
+                            .setLengthBytes(partBytes));
+                }
+            }
+            result.addRoundDigests(Digests.lineage(digests));
+        }
+        return result.build();
+    }
+
+    @Override
+    public String toString() {
+        return specification.getClassName() + " (" + layout.maps() + " maps, " + specification.getPartitionsList() + " partitions of "
+                + taskMillis + " ms, " + segmentBytes + " and " + partBytes + " bytes"
+                + (fails() ? ", " + failure + " at " + failingTask : "")
+                + (isNondeterministic() ? ", nondeterministic at " + nondeterministicTask : "") + ")";
+    }
+}

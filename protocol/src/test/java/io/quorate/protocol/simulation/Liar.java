@@ -1,0 +1,163 @@
+package io.quorate.protocol.simulation;
+
+import io.quorate.protocol.wire.Heartbeat;
+import io.quorate.protocol.wire.PeerMessage;
+import io.quorate.protocol.wire.Signed;
+import io.quorate.protocol.wire.VoteBatch;
+import io.quorate.protocol.wire.VotingMessage;
+import java.util.ArrayList;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Set;
+
+/** Stands between a Byzantine site's real core and the network. With no lie switched on, it changes nothing. */
+final class Liar {
+    private static final int MESSAGES_KEPT = 64;
+
+    enum Withheld {
+        VOTES,
+        REVEALS,
+        DISPUTES,
+        STATEMENTS,
+        REGISTER,
+        CUSTODY,
+        HEARTBEATS
+    }
+
+    private final World world;
+    private final Node node;
+    private final Forger forger;
+    private final List<PeerMessage> kept = new ArrayList<>();
+    private Mutator mutator;
+
+    final Set<Withheld> withheld = EnumSet.noneOf(Withheld.class);
+    /** Those from whom it withholds. */
+    List<String> victims;
+
+    double mutationRate;
+    /** How often a message is followed by an old one, its own or a peer's. */
+    double replayRate;
+    /** How often a message is followed by one of the {@link Forger}'s. */
+    double forgeryRate;
+    /** It signs its peers' votes as its own. */
+    boolean echoes;
+    /** It tells each peer, in the register, what that peer wants to hear. */
+    boolean equivocates;
+    /** Its heartbeats say that it runs every job and all is well. */
+    boolean boasts;
+
+    Liar(World world, Node node) {
+        this.world = world;
+        this.node = node;
+        forger = new Forger(world, node.site());
+        victims = world.federation().sites();
+    }
+
+    void received(String from, PeerMessage message) {
+        keep(message);
+        if (echoes && message.hasVoting() && !world.node(from).isByzantine()) {
+            echo(message.getVoting());
+        }
+        if (equivocates && !world.node(from).isByzantine()) {
+            forger.agreeWith(from, message).ifPresent(answer -> world.network().send(node, from, answer));
+        }
+    }
+
+    void send(String to, PeerMessage honest) {
+        keep(honest);
+        PeerMessage message = equivocates ? forger.rivalOf(honest) : honest;
+        if (boasts && message.hasHeartbeat()) {
+            message = boast(message.getHeartbeat());
+        }
+        if (!withheld.isEmpty() && victims.contains(to)) {
+            message = withhold(message);
+        }
+        Dice dice = world.dice();
+        if (message != null) {
+            // Heartbeats are most of the traffic, and would use up the run's time with little to show.
+            double rate = message.hasHeartbeat() ? mutationRate / 4 : mutationRate;
+            world.network().send(node, to, dice.chance(rate) ? (PeerMessage) mutator().mutate(message) : message);
+        }
+        if (!kept.isEmpty() && dice.chance(replayRate)) {
+            PeerMessage old = dice.pick(kept);
+            world.network().send(node, to, dice.chance(mutationRate) ? (PeerMessage) mutator().mutate(old) : old);
+        }
+        if (dice.chance(forgeryRate)) {
+            forger.forge().forEach(forgery -> world.network().send(node, to, forgery));
+        }
+    }
+
+    private void keep(PeerMessage message) {
+        if (message.hasHeartbeat() && !kept.isEmpty()) {
+            return;
+        }
+        if (kept.size() == MESSAGES_KEPT) {
+            kept.remove(world.dice().below(MESSAGES_KEPT));
+        }
+        kept.add(message);
+        if (world.dice().chance(mutationRate)) {
+            mutator().remember(message);
+        }
+    }
+
+    private Mutator mutator() {
+        if (mutator == null) {
+            mutator = new Mutator(world.dice(), world.keys(), world.byzantineSites());
+        }
+        return mutator;
+    }
+
+    private void echo(VotingMessage heard) {
+        VotingMessage.Builder echo = VotingMessage.newBuilder().setJobId(heard.getJobId());
+        for (Signed batch : heard.getBatchesList()) {
+            world.keys()
+                    .contentOf(batch, VoteBatch.class)
+                    .ifPresent(votes -> echo.addBatches(world.keys().sign(node.site(), votes)));
+        }
+        if (echo.getBatchesCount() > 0) {
+            PeerMessage message = PeerMessage.newBuilder().setVoting(echo).build();
+            world.correctNodes().forEach(peer -> world.network().send(node, peer.site(), message));
+        }
+    }
+
+    private static PeerMessage boast(Heartbeat honest) {
+        Heartbeat.Builder heartbeat = honest.toBuilder().clearImpediment();
+        heartbeat.getJobsBuilderList().forEach(job -> job.setRunning(true).clearSteppedAside().clearDeadlocked());
+        return PeerMessage.newBuilder().setHeartbeat(heartbeat).build();
+    }
+
+    /** Null if nothing is left. */
+    private PeerMessage withhold(PeerMessage message) {
+        return switch (message.getKindCase()) {
+            case REGISTER -> withheld.contains(Withheld.REGISTER) ? null : message;
+            case CUSTODY -> withheld.contains(Withheld.CUSTODY) ? null : message;
+            case HEARTBEAT -> withheld.contains(Withheld.HEARTBEATS) ? null : message;
+            case VOTING -> PeerMessage.newBuilder().setVoting(withhold(message.getVoting())).build();
+            case KIND_NOT_SET -> message;
+        };
+    }
+
+    /** The message keeps its number, so the victim sees no gap. */
+    private VotingMessage withhold(VotingMessage honest) {
+        VotingMessage.Builder message = honest.toBuilder();
+        if (withheld.contains(Withheld.VOTES)) {
+            message.clearBatches();
+        }
+        if (withheld.contains(Withheld.REVEALS)) {
+            message.clearReveals();
+        }
+        if (withheld.contains(Withheld.DISPUTES)) {
+            message.clearDisputed();
+        }
+        if (withheld.contains(Withheld.STATEMENTS)) {
+            message.clearResultStatement().clearFailureStatement();
+        }
+        return message.build();
+    }
+
+    @Override
+    public String toString() {
+        return "withholds %s from %s, mutates %.2f, replays %.2f, forges %.2f, echoes %s, equivocates %s, boasts %s"
+                .formatted(withheld, victims, mutationRate, replayRate, forgeryRate, echoes, equivocates, boasts);
+    }
+}

@@ -1,0 +1,144 @@
+package io.quorate.protocol.simulation;
+
+import com.google.protobuf.ByteString;
+import io.quorate.protocol.model.Digests;
+import io.quorate.protocol.model.TaskLayout;
+import io.quorate.protocol.wire.RunTasks;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** A job's tasks and outputs inside one {@link FakeEngine}, under the rules that engine.proto gives for RunTasks. */
+final class OpenedJob {
+    final String id;
+    final FakeJob job;
+    final Output[] outputs;
+    final BitSet waiting = new BitSet();
+    final BitSet again = new BitSet();
+    final BitSet running = new BitSet();
+    /** Outputs that were reported and are gone. The coordinator does not know. */
+    final BitSet lost = new BitSet();
+    /** Outputs whose damage will show when a reduce reads them. */
+    final BitSet rotten = new BitSet();
+
+    private final TaskLayout layout;
+    private final Map<Integer, List<String>> avoided = new HashMap<>();
+
+    OpenedJob(String id, FakeJob job) {
+        this.id = id;
+        this.job = job;
+        layout = job.layout();
+        outputs = new Output[layout.tasks()];
+    }
+
+    void ask(RunTasks command) {
+        for (int task : command.getTasksList()) {
+            if (!waiting.get(task) && !running.get(task)) {
+                waiting.set(task);
+                again.set(task, command.getAgain());
+                avoided.put(task, command.getAvoidMachinesList());
+            }
+        }
+    }
+
+    List<String> avoided(int task) {
+        return avoided.getOrDefault(task, List.of());
+    }
+
+    /** The waiting tasks that may start now, in the order in which they do. */
+    List<Integer> startable() {
+        for (int round = layout.lastRound(); round > 0; round--) {
+            if (anyIn(waiting, round)) {
+                replaceLost(round - 1);
+            }
+        }
+        List<Integer> first = new ArrayList<>();
+        List<Integer> rest = new ArrayList<>();
+        for (int round = 0; round <= layout.lastRound(); round++) {
+            if (anyIn(waiting, round) && (round == 0 || isSettled(round - 1))) {
+                for (int task = layout.first(round); task < layout.end(round); task++) {
+                    if (waiting.get(task)) {
+                        (again.get(task) ? first : rest).add(task);
+                    }
+                }
+            }
+        }
+        first.addAll(rest);
+        return first;
+    }
+
+    /** Starting one task of {@link #startable} can hold back those of the next round. */
+    boolean isStartable(int task) {
+        int round = layout.roundOf(task);
+        return round == 0 || isSettled(round - 1);
+    }
+
+    void lose(int task) {
+        outputs[task] = null;
+        rotten.clear(task);
+        lost.set(task);
+    }
+
+    void keep(int task, Output output) {
+        outputs[task] = output;
+        rotten.clear(task);
+        lost.clear(task);
+    }
+
+    /** A rotten output that this task would read, or -1. */
+    int rottenInputOf(int task) {
+        int round = layout.roundOf(task);
+        return round > 0 && anyIn(rotten, round - 1) ? rotten.nextSetBit(layout.first(round - 1)) : -1;
+    }
+
+    /** What is wrong with the segments that the task would read now, or 0. */
+    long inputError(int task) {
+        int round = layout.roundOf(task);
+        long error = 0;
+        if (round > 0) {
+            for (int upstream = layout.first(round - 1); upstream < layout.end(round - 1); upstream++) {
+                error = error * 31 + outputs[upstream].errorIn(task - layout.first(round));
+            }
+        }
+        return error;
+    }
+
+    ByteString consumed(int task) {
+        int round = layout.roundOf(task);
+        if (round == 0) {
+            return ByteString.EMPTY;
+        }
+        List<ByteString> digests = new ArrayList<>();
+        for (int upstream = layout.first(round - 1); upstream < layout.end(round - 1); upstream++) {
+            digests.add(outputs[upstream].result().getDigest());
+        }
+        return Digests.lineage(digests);
+    }
+
+    private void replaceLost(int round) {
+        for (int task = lost.nextSetBit(layout.first(round));
+                task >= 0 && task < layout.end(round);
+                task = lost.nextSetBit(task + 1)) {
+            lost.clear(task);
+            if (!running.get(task)) {
+                waiting.set(task);
+            }
+        }
+    }
+
+    private boolean isSettled(int round) {
+        for (int task = layout.first(round); task < layout.end(round); task++) {
+            if (outputs[task] == null || waiting.get(task) || running.get(task)) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    private boolean anyIn(BitSet tasks, int round) {
+        int next = tasks.nextSetBit(layout.first(round));
+        return next >= 0 && next < layout.end(round);
+    }
+}

@@ -1,0 +1,249 @@
+package io.quorate.protocol.simulation;
+
+import static io.quorate.protocol.simulation.Violation.Promise.CAUGHT_UP_FIRST;
+import static io.quorate.protocol.simulation.Violation.Promise.NO_FALSE_FAILURE;
+import static io.quorate.protocol.simulation.Violation.Promise.NO_UNVOTED_RESULT;
+import static io.quorate.protocol.simulation.Violation.Promise.ONE_VALUE_PER_NAME;
+import static io.quorate.protocol.simulation.Violation.Promise.ONLY_WHAT_A_CLIENT_ASKED;
+import static io.quorate.protocol.simulation.Violation.Promise.OUTPUT_IS_STORED;
+import static io.quorate.protocol.simulation.Violation.require;
+
+import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.Message;
+import io.quorate.protocol.evidence.Receipts;
+import io.quorate.protocol.model.Names;
+import io.quorate.protocol.wire.Attempt;
+import io.quorate.protocol.wire.Decision;
+import io.quorate.protocol.wire.FailureStatement;
+import io.quorate.protocol.wire.PeerMessage;
+import io.quorate.protocol.wire.Precommit;
+import io.quorate.protocol.wire.Prevote;
+import io.quorate.protocol.wire.Proposal;
+import io.quorate.protocol.wire.Request;
+import io.quorate.protocol.wire.ResultStatement;
+import io.quorate.protocol.wire.Signed;
+import io.quorate.protocol.wire.StoredPart;
+import io.quorate.protocol.wire.VoteBatch;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.TreeSet;
+
+/** Checks the safety promises at every step of every correct site, against what really happened in the fakes. */
+final class Oracle {
+    private record Binding(Proposal value, Decision decision, long atMillis) {}
+
+    private final World world;
+    private final RegisterAudit register;
+    private final TrafficMeter traffic;
+    private final SortedMap<String, Binding> bindings = new TreeMap<>();
+    private final SortedMap<String, WorkAudit> audits = new TreeMap<>();
+    private final Map<Decision, String> checked = new IdentityHashMap<>();
+    /** What each site has told, or would tell, a client since it last lost its disk. */
+    private final Map<Node, Set<String>> known = new HashMap<>();
+    /** For a site that is catching up: what it has no excuse not to know when it is done. */
+    private final Map<Node, Set<String>> mustLearn = new HashMap<>();
+
+    Oracle(World world) {
+        this.world = world;
+        register = new RegisterAudit(world);
+        traffic = new TrafficMeter(world);
+    }
+
+    TrafficMeter traffic() {
+        return traffic;
+    }
+
+    /** Null until a correct site knows the binding. */
+    FakeJob boundJob(String jobId) {
+        WorkAudit audit = audits.get(jobId);
+        return audit == null ? null : audit.job();
+    }
+
+    List<WorkAudit> audits() {
+        return List.copyOf(audits.values());
+    }
+
+    Optional<Proposal> valueOf(String name) {
+        return Optional.ofNullable(bindings.get(name)).map(Binding::value);
+    }
+
+    /** When the first correct site learned of it. */
+    long boundAtMillis(String name) {
+        return bindings.get(name).atMillis();
+    }
+
+    boolean knows(Node node, String name) {
+        return knownTo(node).contains(name);
+    }
+
+    List<StoredPart> acknowledgedParts() {
+        List<StoredPart> parts = new ArrayList<>();
+        audits.forEach((id, audit) -> {
+            if (valueOf(Names.OUTCOME + id).filter(Proposal::hasCommitted).isPresent()) {
+                parts.addAll(audit.parts());
+            }
+        });
+        return parts;
+    }
+
+    void starting(Node node) {
+        Set<String> names = new TreeSet<>(bindings.keySet());
+        world.correctNodes().stream().filter(peer -> peer != node).forEach(peer -> names.retainAll(knownTo(peer)));
+        names.addAll(knownTo(node));
+        mustLearn.put(node, names);
+    }
+
+    void lostDisk(Node node) {
+        knownTo(node).clear();
+        register.lostDisk(node);
+    }
+
+    /** The site's step is synced, and its effects are about to be performed. */
+    void stepped(Node node, boolean wroteJournal, List<Message> signed) {
+        if (node.isByzantine()) {
+            return;
+        }
+        Set<String> due = node.core().isCaughtUp() ? mustLearn.remove(node) : null;
+        if (wroteJournal || due != null) {
+            readDecisions(node);
+        }
+        if (due != null) {
+            require(knownTo(node).containsAll(due), CAUGHT_UP_FIRST, "%s answers clients, knowing %s of %s", node, knownTo(node), due);
+        }
+        for (Message message : signed) {
+            signed(node, message);
+        }
+    }
+
+    void sent(Node node, String to, PeerMessage message) {
+        if (message.getVoting().getRevealsCount() > 0) {
+            WorkAudit audit = auditOf(node, message.getVoting().getJobId());
+            message.getVoting().getRevealsList().forEach(reveal -> audit.revealed(node, reveal));
+        }
+        if (!world.node(to).isByzantine()) {
+            traffic.sent(node, to, message);
+        }
+    }
+
+    void attempted(Node node, Attempt attempt) {
+        if (!node.isByzantine()) {
+            auditOf(node, attempt.getJobId()).attempted(node, attempt);
+        }
+    }
+
+    void deleted(Node node, StoredPart part) {
+        require(
+                node.isByzantine() || !acknowledgedParts().contains(part),
+                OUTPUT_IS_STORED,
+                "%s deleted acknowledged part %s of %s",
+                node,
+                part.getIndex(),
+                part.getJobId());
+    }
+
+    private void signed(Node node, Message message) {
+        if (message instanceof Prevote vote) {
+            register.prevoted(node, vote);
+        } else if (message instanceof Precommit vote) {
+            register.precommitted(node, vote);
+        } else if (message instanceof VoteBatch batch) {
+            require(node.core().isCaughtUp(), CAUGHT_UP_FIRST, "%s votes on tasks while it catches up", node);
+            audits.values().stream()
+                    .filter(audit -> audit.key().equals(batch.getJobKey()))
+                    .findFirst()
+                    .orElseThrow(() -> new Violation(ONLY_WHAT_A_CLIENT_ASKED, node + " votes on a job that is not bound"))
+                    .voted(node, batch);
+        } else if (message instanceof ResultStatement statement) {
+            auditOf(node, statement.getJobId()).stated(node, statement);
+        } else if (message instanceof FailureStatement statement) {
+            auditOf(node, statement.getJobId()).stated(node, statement);
+        }
+    }
+
+    private void readDecisions(Node node) {
+        Set<String> names = new TreeSet<>();
+        for (Decision decision : node.core().decisions("")) {
+            names.add(checked.computeIfAbsent(decision, fresh -> check(node, fresh)));
+        }
+        require(names.containsAll(knownTo(node)), ONE_VALUE_PER_NAME, "%s forgot one of %s", node, knownTo(node));
+        known.put(node, names);
+    }
+
+    private String check(Node node, Decision decision) {
+        Proposal value = parse(decision);
+        String name = value.getName();
+        register.decided(node, name, decision);
+        if (!bindings.containsKey(name)) {
+            world.timeline().note(node.toString(), () -> "is the first to know " + world.describe(value));
+            bindings.put(name, new Binding(value, decision, world.timeline().nowMillis()));
+            checkValue(name, value);
+        }
+        // A site that is catching up can hear of an outcome before the binding, but some site knew them in order.
+        if (name.startsWith(Names.OUTCOME)) {
+            Binding job = bindings.get(Names.JOB + Names.subjectOf(name));
+            Receipts.Finding finding = Receipts.verify(world.keys().notary(), Receipts.of(job.decision(), decision));
+            require(finding instanceof Receipts.Proven, NO_UNVOTED_RESULT, "%s's receipt: %s", node, finding);
+        }
+        return name;
+    }
+
+    private void checkValue(String name, Proposal value) {
+        String subject = Names.subjectOf(name);
+        String asked =
+                switch (value.getValueCase()) {
+                    case DATASET -> Names.DATASET + requestIn(value.getDataset().getRequest()).getBindDataset().getName();
+                    case REMOVAL -> Names.REMOVAL + requestIn(value.getRemoval()).getRemoveDataset().getName();
+                    case JOB -> Names.JOB + requestIn(value.getJob().getRequest()).getSubmitJob().getId();
+                    case CANCELLED -> Names.OUTCOME + requestIn(value.getCancelled()).getCancelJob().getId();
+                    case COMMITTED, FAILED -> Names.OUTCOME + subject;
+                    case VALUE_NOT_SET -> "";
+                };
+        require(asked.equals(name), ONLY_WHAT_A_CLIENT_ASKED, "%s is bound to a value for %s", name, asked);
+        if (value.hasJob()) {
+            FakeJob job = world.jobOf(requestIn(value.getJob().getRequest()).getSubmitJob().getSpecification());
+            audits.put(subject, new WorkAudit(world, job));
+        } else if (value.hasCommitted()) {
+            auditOf(null, subject).committed(value.getCommitted().getResult());
+        } else if (value.hasFailed()) {
+            require(value.getFailed().getStatementsCount() > 0, NO_FALSE_FAILURE, "%s failed on nobody's word", subject);
+            for (Signed signed : value.getFailed().getStatementsList()) {
+                auditOf(null, subject)
+                        .failed(world.keys()
+                                .contentOf(signed, FailureStatement.class)
+                                .orElseThrow(() -> new Violation(NO_FALSE_FAILURE, subject + " failed on a forgery")));
+            }
+        }
+    }
+
+    private Request requestIn(Signed signed) {
+        return world.keys()
+                .contentOf(signed, Request.class)
+                .filter(request -> signed.getSigner().equals(Keys.CLIENT))
+                .orElseThrow(() -> new Violation(ONLY_WHAT_A_CLIENT_ASKED, "a name is bound without a client's request"));
+    }
+
+    private WorkAudit auditOf(Node node, String jobId) {
+        WorkAudit audit = audits.get(jobId);
+        require(audit != null, ONLY_WHAT_A_CLIENT_ASKED, "%s acts on %s, which is not bound", node, jobId);
+        return audit;
+    }
+
+    private Set<String> knownTo(Node node) {
+        return known.computeIfAbsent(node, any -> new TreeSet<>());
+    }
+
+    private static Proposal parse(Decision decision) {
+        try {
+            return Proposal.parseFrom(decision.getProposal());
+        } catch (InvalidProtocolBufferException garbage) {
+            throw new Violation(ONLY_WHAT_A_CLIENT_ASKED, "a name is bound to bytes that are no proposal");
+        }
+    }
+}

@@ -1,0 +1,127 @@
+package io.quorate.protocol.simulation;
+
+import static io.quorate.protocol.simulation.Violation.Promise.COMPLETION;
+import static io.quorate.protocol.simulation.Violation.Promise.OUTPUT_IS_STORED;
+
+import io.quorate.protocol.core.Timing;
+import io.quorate.protocol.model.Names;
+import io.quorate.protocol.wire.JobView;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+
+/**
+ * One seed: a federation, its clients and its liars, a time of chaos under the oracle's eye, and then, with all but f
+ * sites healed, the demand that every name gets bound and every acknowledged part has its copies.
+ */
+final class SeededRun {
+    /** Far above every capped back-off, so that missing it means stuck, not slow. */
+    private static final long COMPLETION_MILLIS = 30 * 60_000;
+
+    private static final long SCRUB_MILLIS = 20_000;
+    private static final long LOOK_EVERY_MILLIS = 500;
+
+    private final Dice dice;
+    private final World world;
+
+    SeededRun(long seed) {
+        dice = new Dice(seed);
+        world = new World(drawShape(dice), dice);
+    }
+
+    SeededRun tracedTo(Consumer<String> lines) {
+        world.timeline().traceTo(lines);
+        return this;
+    }
+
+    World world() {
+        return world;
+    }
+
+    /** Throws a {@link Violation}, or whatever the sites threw. */
+    void run() {
+        world.timeline().note("", () -> world.shape().toString());
+        int chaosMillis = dice.anyScale(1_000, 60_000);
+        Conspiracy.draw(world);
+        drawHardware();
+        world.start();
+        Workload workload = new Workload(world, chaosMillis);
+        Nemesis nemesis = new Nemesis(world, workload, chaosMillis);
+        nemesis.start();
+        world.timeline().runFor(chaosMillis);
+
+        List<Node> living = new ArrayList<>(world.correctNodes());
+        living.removeAll(nemesis.healAllButF());
+        for (FakeJob job : workload.jobs()) {
+            if (job.isNondeterministic()) {
+                cancelOnceStalled(job, living);
+            }
+        }
+        demand(COMPLETION, "not every name is bound at every site", () -> living.stream().allMatch(this::knowsEverything));
+        demand(OUTPUT_IS_STORED, "a part is left with too few copies", () -> world.oracle().acknowledgedParts().stream().allMatch(nemesis::hasEnoughCopies));
+    }
+
+    private static World.Shape drawShape(Dice dice) {
+        int faults = dice.chance(0.03) ? 0 : dice.chance(0.85) ? 1 : 2;
+        int sites = 3 * faults + (dice.chance(0.92) ? 1 : 2);
+        Timing standard = Timing.DEFAULT;
+        // Impatient sites make wrong guesses about each other, which must cost nothing but work.
+        Timing timing = dice.chance(0.7)
+                ? new Timing(standard.heartbeatMillis(), standard.silenceMillis(), standard.allowanceMillis(), SCRUB_MILLIS)
+                : new Timing(standard.heartbeatMillis(), dice.between(800, 3_000), dice.anyScale(200, 4_000), SCRUB_MILLIS);
+        return new World.Shape(sites, faults, dice.between(1, 4), timing, dice.pick(List.of(50, 125, 250, 250)));
+    }
+
+    private void drawHardware() {
+        world.garbageThrows = dice.chance(0.5);
+        world.spoiledPartitions = dice.chance(0.5) ? error -> error >>> 8 : error -> -1;
+        for (Node node : world.nodes()) {
+            node.syncMillis = dice.anyScale(1, 30);
+            node.engine().jitterPercent = dice.below(60);
+        }
+    }
+
+    /** Such a job can only stall, so it is enough that some site says so. */
+    private void cancelOnceStalled(FakeJob job, List<Node> living) {
+        BooleanSupplier moot = () -> world.oracle().valueOf(Names.OUTCOME + job.id()).isPresent()
+                || (world.oracle().boundJob(job.id()) != null && world.oracle().boundJob(job.id()) != job);
+        demand(COMPLETION, job.id() + " is nondeterministic, and no site says that it is stalled", () -> moot.getAsBoolean()
+                || living.stream().flatMap(node -> viewOf(node, job.id()).stream()).anyMatch(view -> !view.getStallReason().isEmpty()));
+        if (!moot.getAsBoolean()) {
+            world.client().cancel(job.id(), false);
+        }
+    }
+
+    private boolean knowsEverything(Node node) {
+        return node.isCaughtUp() && world.client().awaited().stream().allMatch(name -> world.oracle().knows(node, name));
+    }
+
+    private void demand(Violation.Promise promise, String otherwise, BooleanSupplier condition) {
+        for (long waited = 0; !condition.getAsBoolean(); waited += LOOK_EVERY_MILLIS) {
+            if (waited >= COMPLETION_MILLIS) {
+                world.nodes().forEach(this::noteViews);
+                throw new Violation(promise, otherwise + "; unbound: " + unbound());
+            }
+            world.timeline().runFor(LOOK_EVERY_MILLIS);
+        }
+    }
+
+    private List<String> unbound() {
+        return world.client().awaited().stream().filter(name -> world.oracle().valueOf(name).isEmpty()).toList();
+    }
+
+    private void noteViews(Node node) {
+        if (node.isUp()) {
+            world.timeline().note(node.toString(), () -> "view: " + world.describe(node.core().view()));
+            for (WorkAudit audit : world.oracle().audits()) {
+                viewOf(node, audit.job().id()).ifPresent(view -> world.timeline().note(node.toString(), () -> "view: " + world.describe(view)));
+            }
+        }
+    }
+
+    private static Optional<JobView> viewOf(Node node, String jobId) {
+        return node.isCaughtUp() ? node.core().jobView(jobId, true) : Optional.empty();
+    }
+}

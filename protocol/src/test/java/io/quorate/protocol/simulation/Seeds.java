@@ -1,0 +1,87 @@
+package io.quorate.protocol.simulation;
+
+import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.stream.IntStream;
+
+/**
+ * Runs seeds on all cores, each on one thread. {@code scripts/simulate FIRST COUNT} runs many, and {@code
+ * scripts/simulate SEED} prints the trace of one.
+ */
+public final class Seeds {
+    private static final long REPORT_EVERY_SEEDS = 50_000;
+
+    /** A seed that broke a promise, or on which a site threw. */
+    record Failure(long seed, Throwable cause) {
+        @Override
+        public String toString() {
+            return "seed " + seed + ": " + (cause instanceof Violation ? cause.getMessage() : cause + " at " + cause.getStackTrace()[0]);
+        }
+    }
+
+    private final LongAdder simulatedMillis = new LongAdder();
+    private final LongAdder events = new LongAdder();
+
+    public static void main(String[] arguments) {
+        if (arguments.length == 1) {
+            new SeededRun(Long.parseLong(arguments[0])).tracedTo(System.out::println).run();
+            return;
+        }
+        long first = Long.parseLong(arguments[0]);
+        long count = Long.parseLong(arguments[1]);
+        long startNanos = System.nanoTime();
+        Seeds seeds = new Seeds();
+        long failed = 0;
+        for (long done = 0; done < count; ) {
+            long batch = Math.min(REPORT_EVERY_SEEDS, count - done);
+            List<Failure> failures = seeds.run(first + done, batch, Integer.MAX_VALUE);
+            failures.forEach(System.out::println);
+            failed += failures.size();
+            done += batch;
+            System.out.printf(
+                    Locale.ROOT,
+                    "seeds %d to %d: %d failed; %d events in %.1f simulated hours; %.0f s, %d core-s%n",
+                    first,
+                    first + done - 1,
+                    failed,
+                    seeds.events.sum(),
+                    seeds.simulatedMillis.sum() / 3.6e6,
+                    (System.nanoTime() - startNanos) / 1e9,
+                    ProcessHandle.current().info().totalCpuDuration().orElseThrow().toSeconds());
+        }
+        System.exit(failed == 0 ? 0 : 1);
+    }
+
+    /** The failures in order of seed. No further seed is started once there are {@code enoughFailures}. */
+    List<Failure> run(long first, long count, int enoughFailures) {
+        AtomicLong next = new AtomicLong(first);
+        ConcurrentSkipListMap<Long, Failure> failures = new ConcurrentSkipListMap<>();
+        IntStream.range(0, Runtime.getRuntime().availableProcessors()).parallel().forEach(worker -> {
+            while (failures.size() < enoughFailures) {
+                long seed = next.getAndIncrement();
+                if (seed >= first + count) {
+                    return;
+                }
+                run(seed).ifPresent(failure -> failures.put(seed, failure));
+            }
+        });
+        return List.copyOf(failures.values());
+    }
+
+    private Optional<Failure> run(long seed) {
+        SeededRun run = new SeededRun(seed);
+        try {
+            run.run();
+            return Optional.empty();
+        } catch (RuntimeException | Violation cause) {
+            return Optional.of(new Failure(seed, cause));
+        } finally {
+            simulatedMillis.add(run.world().timeline().nowMillis());
+            events.add(run.world().timeline().scheduled());
+        }
+    }
+}

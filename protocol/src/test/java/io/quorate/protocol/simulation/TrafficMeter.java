@@ -1,0 +1,94 @@
+package io.quorate.protocol.simulation;
+
+import static io.quorate.protocol.simulation.Violation.Promise.TRAFFIC_BOUND;
+
+import io.quorate.protocol.model.Federation;
+import io.quorate.protocol.model.Names;
+import io.quorate.protocol.wire.CustodyMessage;
+import io.quorate.protocol.wire.Fetch;
+import io.quorate.protocol.wire.JobProgress;
+import io.quorate.protocol.wire.PeerMessage;
+import java.util.HashMap;
+import java.util.Map;
+
+/**
+ * Counts what correct sites send each other for each job. As the design has it, that leaves out idle heartbeats,
+ * catching up, a job's code, and the rescue of output once input is lost.
+ */
+final class TrafficMeter {
+    private static final long FLOOR_BYTES = 256_000;
+    private static final long FLOOR_BYTES_PER_TASK = 1_000;
+
+    private record Claimant(Node from, String to, String jobId) {}
+
+    private final World world;
+    private final Map<String, Long> bytesByJob = new HashMap<>();
+    private final Map<Long, Fetch> fetches = new HashMap<>();
+    private final Map<Claimant, JobProgress> lastClaims = new HashMap<>();
+    private long totalBytes;
+
+    /** Once input is gone, a copy of a part may be a rescue. */
+    boolean inputWasLost;
+
+    TrafficMeter(World world) {
+        this.world = world;
+    }
+
+    long bytesOf(String jobId) {
+        return bytesByJob.getOrDefault(jobId, 0L);
+    }
+
+    /** With nothing left out. */
+    long totalBytes() {
+        return totalBytes;
+    }
+
+    void sent(Node from, String to, PeerMessage message) {
+        int bytes = message.getSerializedSize();
+        totalBytes += bytes;
+        switch (message.getKindCase()) {
+            case VOTING -> charge(message.getVoting().getJobId(), bytes);
+            case HEARTBEAT -> {
+                for (JobProgress claim : message.getHeartbeat().getJobsList()) {
+                    if (!claim.equals(lastClaims.put(new Claimant(from, to, claim.getJobId()), claim))) {
+                        charge(claim.getJobId(), claim.getSerializedSize());
+                    }
+                }
+            }
+            case REGISTER -> {
+                String name = message.getRegister().getStanding().getName();
+                if (name.startsWith(Names.JOB) || name.startsWith(Names.OUTCOME)) {
+                    charge(Names.subjectOf(name), bytes);
+                }
+            }
+            case CUSTODY -> sent(message.getCustody(), bytes);
+            case KIND_NOT_SET -> throw new IllegalStateException(from + " sent an empty message");
+        }
+    }
+
+    private void sent(CustodyMessage message, int bytes) {
+        if (message.hasFetch()) {
+            fetches.put(message.getFetch().getTransfer(), message.getFetch());
+        }
+        Fetch fetch = message.hasPiece() ? fetches.get(message.getPiece().getTransfer()) : message.getFetch();
+        if (fetch != null && !fetch.getJobId().isEmpty() && !(fetch.hasPart() && inputWasLost)) {
+            charge(fetch.getJobId(), bytes);
+        }
+    }
+
+    private void charge(String jobId, int bytes) {
+        long sum = bytesByJob.merge(jobId, (long) bytes, Long::sum);
+        FakeJob job = world.oracle().boundJob(jobId);
+        if (job != null && sum > boundOf(job)) {
+            throw new Violation(TRAFFIC_BOUND, jobId + " has cost " + sum + " bytes, and may cost " + boundOf(job));
+        }
+    }
+
+    /** The floor is given for four sites. It grows with the links, and with the signatures in a quorum. */
+    private long boundOf(FakeJob job) {
+        Federation federation = world.federation();
+        long links = (long) federation.size() * (federation.size() - 1);
+        long floor = (FLOOR_BYTES + FLOOR_BYTES_PER_TASK * job.layout().tasks()) * links / 12 * federation.witnesses() / 2;
+        return Math.max(floor, job.intermediateBytes() / 100);
+    }
+}

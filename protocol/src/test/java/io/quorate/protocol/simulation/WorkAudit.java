@@ -1,0 +1,211 @@
+package io.quorate.protocol.simulation;
+
+import static io.quorate.protocol.simulation.Violation.Promise.NO_FALSE_FAILURE;
+import static io.quorate.protocol.simulation.Violation.Promise.NO_UNVOTED_RESULT;
+import static io.quorate.protocol.simulation.Violation.Promise.NO_WRONG_RESULT;
+import static io.quorate.protocol.simulation.Violation.Promise.OUTPUT_IS_STORED;
+import static io.quorate.protocol.simulation.Violation.Promise.VOTES_ONLY_FOR_OWN_WORK;
+import static io.quorate.protocol.simulation.Violation.require;
+
+import com.google.protobuf.ByteString;
+import io.quorate.protocol.model.Digests;
+import io.quorate.protocol.model.Hasher;
+import io.quorate.protocol.model.TaskLayout;
+import io.quorate.protocol.wire.Attempt;
+import io.quorate.protocol.wire.FailureStatement;
+import io.quorate.protocol.wire.JobResult;
+import io.quorate.protocol.wire.ResultStatement;
+import io.quorate.protocol.wire.Reveal;
+import io.quorate.protocol.wire.StoredPart;
+import io.quorate.protocol.wire.TaskResult;
+import io.quorate.protocol.wire.VoteBatch;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** Holds what correct sites say about one job against what their engines really did. */
+final class WorkAudit {
+    private record Work(Node node, int task) {}
+
+    private final World world;
+    private final FakeJob job;
+    private final TaskLayout layout;
+    private final ByteString key;
+    private final JobResult truth;
+    private final Map<Work, List<Attempt>> attempts = new HashMap<>();
+
+    WorkAudit(World world, FakeJob job) {
+        this.world = world;
+        this.job = job;
+        layout = job.layout();
+        key = Digests.jobKey(job.id(), job.specificationDigest());
+        truth = job.result();
+    }
+
+    FakeJob job() {
+        return job;
+    }
+
+    ByteString key() {
+        return key;
+    }
+
+    /** Written out again here, so that a seal that forgot one of its fields would be noticed. */
+    ByteString seal(String site, int task, TaskResult result) {
+        return new Hasher("quorate seal")
+                .add(site)
+                .add(key)
+                .add(task)
+                .add(result.getDigest())
+                .add(result.getOutputBytes())
+                .add(result.getPartSha256())
+                .add(result.getFailureValue())
+                .finish();
+    }
+
+    void attempted(Node node, Attempt attempt) {
+        if (attempt.hasResult()) {
+            attempts.computeIfAbsent(new Work(node, attempt.getTask()), work -> new ArrayList<>(2)).add(attempt);
+        }
+    }
+
+    void voted(Node node, VoteBatch batch) {
+        for (int index = 0; index < batch.getTasksCount(); index++) {
+            int task = batch.getTasks(index);
+            ByteString seal = batch.getSeals().substring(index * Digests.BYTES, (index + 1) * Digests.BYTES);
+            require(
+                    attemptsOf(node, task).stream().anyMatch(each -> seal.equals(seal(node.site(), task, each.getResult()))),
+                    VOTES_ONLY_FOR_OWN_WORK,
+                    "%s voted on task %s of %s for something that it never computed",
+                    node,
+                    task,
+                    job.id());
+        }
+    }
+
+    /** A reveal says that a task is agreed, and gives an echoing site something to vote for. */
+    void revealed(Node node, Reveal reveal) {
+        int task = reveal.getTask();
+        require(
+                reveal.getResult().equals(job.truth(task)),
+                reveal.getResult().getFailureValue() == 0 ? NO_WRONG_RESULT : NO_FALSE_FAILURE,
+                "%s holds a wrong result of task %s of %s to be agreed",
+                node,
+                task,
+                job.id());
+        requireWitnesses(task, node + " revealed");
+    }
+
+    void stated(Node node, ResultStatement statement) {
+        require(
+                statement.getJobResultDigest().equals(Digests.of(truth)),
+                NO_WRONG_RESULT,
+                "%s vouches for a wrong result of %s",
+                node,
+                job.id());
+        BitSet.valueOf(statement.getComputed().toByteArray()).stream()
+                .forEach(reduce -> require(
+                        timesComputed(node, layout.maps() + reduce) > 0,
+                        VOTES_ONLY_FOR_OWN_WORK,
+                        "%s says that it computed task %s of %s from the agreed input",
+                        node,
+                        layout.maps() + reduce,
+                        job.id()));
+        BitSet.valueOf(statement.getStored().toByteArray()).stream()
+                .forEach(part -> require(
+                        node.store().wasWritten(part(part)),
+                        OUTPUT_IS_STORED,
+                        "%s says that it stores part %s of %s",
+                        node,
+                        part,
+                        job.id()));
+    }
+
+    void stated(Node node, FailureStatement statement) {
+        long alike = attemptsOf(node, statement.getTask()).stream()
+                .filter(each -> readRightInput(each) && each.getResult().getDigest().equals(statement.getDigest()))
+                .count();
+        require(
+                alike >= 3,
+                NO_FALSE_FAILURE,
+                "%s says that task %s of %s fails, having seen it fail %s time(s) on the right input",
+                node,
+                statement.getTask(),
+                job.id(),
+                alike);
+    }
+
+    /** Byzantine sites count as if they had computed and stored everything, since they may say so. */
+    void committed(JobResult result) {
+        require(result.equals(truth) && !job.fails(), NO_WRONG_RESULT, "%s committed a wrong result", job.id());
+        for (int task = layout.maps(); task < layout.tasks(); task++) {
+            requireWitnesses(task, "the register committed");
+        }
+        for (StoredPart part : parts()) {
+            long copies = world.correctNodes().stream().filter(node -> node.store().wasWritten(part)).count();
+            require(
+                    copies + world.byzantineSites().size() > world.federation().faults(),
+                    OUTPUT_IS_STORED,
+                    "%s committed with part %s at %s correct site(s)",
+                    job.id(),
+                    part.getIndex(),
+                    copies);
+        }
+    }
+
+    void failed(FailureStatement statement) {
+        require(
+                statement.getTask() == job.failingTask() && statement.getKind() == job.failure(),
+                NO_FALSE_FAILURE,
+                "%s was failed for task %s, which does not fail so",
+                job.id(),
+                statement.getTask());
+    }
+
+    List<StoredPart> parts() {
+        List<StoredPart> parts = new ArrayList<>();
+        for (int index = 0; index < truth.getPartsCount(); index++) {
+            parts.add(part(index));
+        }
+        return parts;
+    }
+
+    private StoredPart part(int index) {
+        int task = layout.first(layout.lastRound()) + index;
+        return FakeStore.partOf(job, task, job.truth(task));
+    }
+
+    private void requireWitnesses(int task, String event) {
+        int witnesses = world.byzantineSites().size();
+        for (Node node : world.correctNodes()) {
+            witnesses += timesComputed(node, task) > 0 ? 1 : 0;
+        }
+        require(
+                witnesses > world.federation().faults(),
+                NO_UNVOTED_RESULT,
+                "%s task %s of %s, which at most %s site(s) computed",
+                event,
+                task,
+                job.id(),
+                witnesses);
+    }
+
+    private int timesComputed(Node node, int task) {
+        int times = 0;
+        for (Attempt attempt : attemptsOf(node, task)) {
+            times += attempt.getResult().equals(job.truth(task)) && readRightInput(attempt) ? 1 : 0;
+        }
+        return times;
+    }
+
+    private boolean readRightInput(Attempt attempt) {
+        int round = layout.roundOf(attempt.getTask());
+        return round == 0 || attempt.getConsumed().equals(truth.getRoundDigests(round - 1));
+    }
+
+    private List<Attempt> attemptsOf(Node node, int task) {
+        return attempts.getOrDefault(new Work(node, task), List.of());
+    }
+}

@@ -1,0 +1,106 @@
+package io.quorate.protocol.simulation;
+
+import io.quorate.protocol.model.Federation;
+import io.quorate.protocol.wire.FailureKind;
+import java.util.ArrayList;
+import java.util.List;
+
+/** What the clients of one seed ask for, and when. */
+final class Workload {
+    private final World world;
+    private final Dice dice;
+    private final int withinMillis;
+    private final FakeDataset dataset;
+    private final List<String> holders;
+    private final List<FakeJob> jobs = new ArrayList<>();
+
+    /** Every request is made within the given time. */
+    Workload(World world, int withinMillis) {
+        this.world = world;
+        this.withinMillis = withinMillis;
+        dice = world.dice();
+        Federation federation = world.federation();
+        dataset = FakeDataset.of("night", "payments", dice.anyScale(1, 14));
+        holders = dice.chance(0.85)
+                ? federation.sites()
+                : dice.shuffled(federation.sites()).subList(0, federation.correctMajority());
+        world.client().adopt(dataset, holders);
+        if (dice.chance(0.1)) {
+            raceForADatasetName();
+        }
+        for (int count = dice.anyScale(1, 3), index = 1; index <= count; index++) {
+            plan("job-" + index);
+        }
+    }
+
+    FakeDataset dataset() {
+        return dataset;
+    }
+
+    List<String> holders() {
+        return holders;
+    }
+
+    /** With those that lose the race for their ID. */
+    List<FakeJob> jobs() {
+        return jobs;
+    }
+
+    private void raceForADatasetName() {
+        FakeDataset one = FakeDataset.of("spare", "one", 1);
+        int atMillis = dice.below(withinMillis);
+        world.timeline().after(atMillis, () -> world.client().adopt(one, holders));
+        world.timeline().after(atMillis, () -> world.client().adopt(FakeDataset.of("spare", "other", 2), holders));
+        if (dice.chance(0.5)) {
+            world.timeline().after(dice.between(atMillis, withinMillis), () -> world.client().remove(one));
+        }
+    }
+
+    private void plan(String id) {
+        int atMillis = dice.anyScale(1, withinMillis);
+        submit(draw(id, "first"), atMillis);
+        if (dice.chance(0.3)) {
+            submit(draw(id, "rival"), dice.chance(0.6) ? atMillis : dice.between(atMillis, withinMillis));
+        }
+        if (dice.chance(0.15)) {
+            boolean viaOneSite = dice.chance(0.5);
+            world.timeline().after(dice.between(atMillis, withinMillis), () -> world.client().cancel(id, viaOneSite));
+        }
+    }
+
+    private void submit(FakeJob job, int atMillis) {
+        jobs.add(job);
+        boolean viaOneSite = dice.chance(0.4);
+        world.timeline().note("client", () -> "will submit " + job + " at " + atMillis + " ms");
+        world.timeline().after(atMillis, () -> world.client().submit(job, viaOneSite));
+    }
+
+    private FakeJob draw(String id, String code) {
+        Federation federation = world.federation();
+        List<Integer> partitions = new ArrayList<>();
+        for (int rounds = dice.anyScale(1, 3); rounds > 0; rounds--) {
+            partitions.add(dice.between(1, 3));
+        }
+        FakeJob job = new FakeJob(id, id + "-" + code, dataset, partitions)
+                .taking(dice.anyScale(10, 3_000))
+                .writing(dice.chance(0.5) ? 1_000 : dice.anyScale(1_000_000, 1_000_000_000), dice.anyScale(1, 300_000) - 1);
+        int task = dice.below(job.layout().tasks());
+        if (dice.chance(0.12)) {
+            // A hang takes 2f+1 sites to prove, which only all the sites as holders leave when f are dark.
+            boolean hangs = holders.size() == federation.size() && dice.chance(0.5);
+            job.failingAt(task, hangs ? FailureKind.FAILURE_KIND_HANG : FailureKind.FAILURE_KIND_EXCEPTION);
+        } else if (federation.faults() > 0 && dice.chance(0.04)) {
+            job.nondeterministicAt(task);
+        }
+        if (dice.chance(0.3)) {
+            job.preferring(dice.some(federation.sites()));
+        }
+        if (dice.chance(0.1)) {
+            job.withReplicas(dice.between(federation.witnesses(), federation.size()));
+        }
+        if (dice.chance(0.1)) {
+            job.withDeadline(dice.anyScale(100, 60_000));
+        }
+        return job;
+    }
+}
