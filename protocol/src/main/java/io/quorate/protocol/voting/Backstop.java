@@ -87,6 +87,11 @@ final class Backstop {
                 Math.max(ALLOWANCES_WITHOUT_ANY_VOTE * clock.allowanceMillisAt(0), progressAtMillis));
     }
 
+    /** Whether so many sites could each have waited its turn, and then redone all that was done so far. */
+    boolean isBeyondEveryStandby(int sites) {
+        return millisWithoutProgress() > sites * (clock.allowanceMillisAt(progressAtMillis) + progressAtMillis);
+    }
+
     private boolean hasPassed(Patience patience, long sinceMillis, long allowanceMillis) {
         return clock.millis() > sinceMillis + patience.shiftMillis() + patience.rank() * allowanceMillis;
     }

@@ -81,7 +81,25 @@ final class Diagnosis {
                             .formatted(
                                     job.layout().describe(nondeterministicTask().getAsInt())));
         }
-        return backstop.millisWithoutProgress() > clock.allowanceMillisAt(0) ? disagreement() : Optional.empty();
+        return backstop.millisWithoutProgress() > clock.allowanceMillisAt(0)
+                ? disagreement().or(this::missingVotes)
+                : Optional.empty();
+    }
+
+    /** Believes no site's claim to be working on it, once every standby has had the time for a whole run. */
+    private Optional<String> missingVotes() {
+        if (!backstop.isBeyondEveryStandby(federation.size())) {
+            return Optional.empty();
+        }
+        return tally.unagreed().stream()
+                .filter(task -> !tally.ballot(task).voters().isEmpty())
+                .mapToObj(task -> "no %d sites agree on %s after %s, and only sites %s have voted on it. It is retried; look at the other sites, and for random numbers or clocks in the job"
+                        .formatted(
+                                federation.witnesses(),
+                                job.layout().describe(task),
+                                Texts.seconds(backstop.millisWithoutProgress()),
+                                Texts.list(tally.ballot(task).voters())))
+                .findFirst();
     }
 
     /** Only tasks on which every site that can has voted: until then a standby is still on its way. */

@@ -4,6 +4,7 @@ import io.quorate.protocol.wire.Attempt;
 import io.quorate.protocol.wire.FailureKind;
 import io.quorate.protocol.wire.TaskResult;
 import java.util.BitSet;
+import java.util.List;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.SortedSet;
@@ -80,6 +81,13 @@ final class Findings {
                         + trust.quarantine(
                                 machine, job.id(), "spoiled " + job.layout().describe(task));
         ofTask(task, predicate + consequence);
+    }
+
+    /** The task has long got nowhere on these machines. */
+    void machinesExhausted(int task, List<String> machines) {
+        if (trust.releaseAllIfLeftWith(machines)) {
+            ofTask(task, "gets nowhere on " + Texts.list(machines) + ", so the machines in quarantine get another chance.");
+        }
     }
 
     void demerit(String site, String reason) {

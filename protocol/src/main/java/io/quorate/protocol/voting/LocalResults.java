@@ -53,7 +53,7 @@ final class LocalResults {
                 .latest()
                 .filter(this::readAgreedInput)
                 .filter(attempt ->
-                        !Tally.isFailure(attempt.getResult()) || state(task).timesAlike() >= FAILURES_BEFORE_VOTE);
+                        !Tally.isFailure(attempt.getResult()) || state(task).timesFailedAlike() >= FAILURES_BEFORE_VOTE);
     }
 
     /** Compares the task's attempts with its agreed result, once both that and its input are known. */

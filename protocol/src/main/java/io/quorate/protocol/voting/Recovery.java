@@ -19,6 +19,7 @@ import java.util.PriorityQueue;
  */
 final class Recovery {
     private static final int REDOS_BEFORE_STUCK = LocalResults.FAILURES_BEFORE_VOTE - 1;
+    private static final int REDOS_BEFORE_IGNORING_QUARANTINE = REDOS_BEFORE_STUCK + 3;
     private static final long FIRST_PROBE_MILLIS = 2_000;
     private static final long MAX_PROBE_MILLIS = 30_000;
 
@@ -218,6 +219,9 @@ final class Recovery {
 
     private void probe(int task) {
         if (!engine.isUnanswered(task)) {
+            if (results.state(task).redos() >= REDOS_BEFORE_IGNORING_QUARANTINE) {
+                findings.machinesExhausted(task, results.state(task).suspects());
+            }
             runAgain(task);
         }
     }

@@ -68,6 +68,20 @@ final class TaskState {
         return count;
     }
 
+    /**
+     * How often the task has failed as it did last, since it last succeeded. Other failures in between
+     * do not matter: retries take turns among the machines, and a bad one may fail in its own way.
+     */
+    int timesFailedAlike() {
+        int count = 0;
+        for (int index = unjudged.size() - 1;
+                index >= 0 && Tally.isFailure(unjudged.get(index).getResult());
+                index--) {
+            count += isAlike(unjudged.get(index)) ? 1 : 0;
+        }
+        return count;
+    }
+
     /** Whether the same input has given this site two results. */
     boolean hasWavered() {
         return latest != null

@@ -94,6 +94,20 @@ public final class Trust {
         return released;
     }
 
+    /**
+     * Ends every quarantine if these are all the machines that it leaves. A machine that erred once may
+     * be the only one that can still do a task, and goes back into quarantine if it errs again.
+     */
+    boolean releaseAllIfLeftWith(List<String> machines) {
+        boolean released = aliveMachines.stream()
+                        .allMatch(alive -> machines.contains(alive) || quarantineOf(alive).isPresent())
+                && quarantines.removeIf(quarantine -> aliveMachines.contains(quarantine.getSubject()));
+        if (released) {
+            quarantinesChanged();
+        }
+        return released;
+    }
+
     /** The job turned out not to repeat itself, so losing one of its votes was nobody's fault. */
     void forgive(String jobId) {
         demerits.removeIf(demerit -> demerit.getJobId().equals(jobId));
