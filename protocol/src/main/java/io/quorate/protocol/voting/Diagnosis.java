@@ -93,12 +93,13 @@ final class Diagnosis {
         }
         return tally.unagreed().stream()
                 .filter(task -> !tally.ballot(task).voters().isEmpty())
-                .mapToObj(task -> "no %d sites agree on %s after %s, and only sites %s have voted on it. It is retried; look at the other sites, and for random numbers or clocks in the job"
-                        .formatted(
-                                federation.witnesses(),
-                                job.layout().describe(task),
-                                Texts.seconds(backstop.millisWithoutProgress()),
-                                Texts.list(tally.ballot(task).voters())))
+                .mapToObj(task ->
+                        "no %d sites agree on %s after %s, and only sites %s have voted on it. It is retried; look at the other sites, and for random numbers or clocks in the job"
+                                .formatted(
+                                        federation.witnesses(),
+                                        job.layout().describe(task),
+                                        Texts.seconds(backstop.millisWithoutProgress()),
+                                        Texts.list(tally.ballot(task).voters())))
                 .findFirst();
     }
 

@@ -4,8 +4,8 @@ import io.quorate.protocol.wire.Attempt;
 import io.quorate.protocol.wire.FailureKind;
 import io.quorate.protocol.wire.TaskResult;
 import java.util.BitSet;
-import java.util.List;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.SortedSet;
 
@@ -86,7 +86,9 @@ final class Findings {
     /** The task has long got nowhere on these machines. */
     void machinesExhausted(int task, List<String> machines) {
         if (trust.releaseAllIfLeftWith(machines)) {
-            ofTask(task, "gets nowhere on " + Texts.list(machines) + ", so the machines in quarantine get another chance.");
+            ofTask(
+                    task,
+                    "gets nowhere on " + Texts.list(machines) + ", so the machines in quarantine get another chance.");
         }
     }
 

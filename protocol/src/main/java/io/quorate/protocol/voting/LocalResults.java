@@ -52,8 +52,8 @@ final class LocalResults {
         return state(task)
                 .latest()
                 .filter(this::readAgreedInput)
-                .filter(attempt ->
-                        !Tally.isFailure(attempt.getResult()) || state(task).timesFailedAlike() >= FAILURES_BEFORE_VOTE);
+                .filter(attempt -> !Tally.isFailure(attempt.getResult())
+                        || state(task).timesFailedAlike() >= FAILURES_BEFORE_VOTE);
     }
 
     /** Compares the task's attempts with its agreed result, once both that and its input are known. */

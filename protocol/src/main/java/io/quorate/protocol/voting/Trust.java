@@ -100,7 +100,8 @@ public final class Trust {
      */
     boolean releaseAllIfLeftWith(List<String> machines) {
         boolean released = aliveMachines.stream()
-                        .allMatch(alive -> machines.contains(alive) || quarantineOf(alive).isPresent())
+                        .allMatch(alive ->
+                                machines.contains(alive) || quarantineOf(alive).isPresent())
                 && quarantines.removeIf(quarantine -> aliveMachines.contains(quarantine.getSubject()));
         if (released) {
             quarantinesChanged();

@@ -34,8 +34,8 @@ final class Client {
     /** Delivers the files to the holders, has them surveyed, and asks for the name. */
     void adopt(FakeDataset dataset, List<String> holders) {
         world.define(dataset);
-        DatasetBinding.Builder binding = DatasetBinding.newBuilder()
-                .setRequest(sign(Request.newBuilder().setBindDataset(dataset.request())));
+        DatasetBinding.Builder binding =
+                DatasetBinding.newBuilder().setRequest(sign(Request.newBuilder().setBindDataset(dataset.request())));
         for (String site : holders) {
             world.nodesOf(site).forEach(node -> node.store().deliver(dataset));
             binding.addStatements(world.keys()
@@ -50,8 +50,8 @@ final class Client {
     }
 
     void remove(FakeDataset dataset) {
-        Signed request = sign(Request.newBuilder()
-                .setRemoveDataset(RemoveDataset.newBuilder().setName(dataset.name())));
+        Signed request = sign(
+                Request.newBuilder().setRemoveDataset(RemoveDataset.newBuilder().setName(dataset.name())));
         insist(named(Names.REMOVAL + dataset.name()).setRemoval(request), List.of(), false);
     }
 
@@ -88,11 +88,13 @@ final class Client {
                 reachable.add(node);
             }
         }
-        for (Node node : viaOneSite && !reachable.isEmpty() ? List.of(world.dice().pick(reachable)) : reachable) {
+        for (Node node :
+                viaOneSite && !reachable.isEmpty() ? List.of(world.dice().pick(reachable)) : reachable) {
             node.offer(proposal);
         }
         world.timeline().after(RETRY_MILLIS, () -> {
-            if (world.nodes().stream().noneMatch(node -> node.isReachable() && world.oracle().knows(node, proposal.getName()))) {
+            if (world.nodes().stream()
+                    .noneMatch(node -> node.isReachable() && world.oracle().knows(node, proposal.getName()))) {
                 insist(builder, blobs, viaOneSite);
             }
         });

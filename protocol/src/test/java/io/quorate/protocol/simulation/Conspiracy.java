@@ -11,7 +11,8 @@ final class Conspiracy {
 
     static void draw(World world) {
         Dice dice = world.dice();
-        for (String site : dice.shuffled(world.federation().sites()).subList(0, world.federation().faults())) {
+        for (String site : dice.shuffled(world.federation().sites())
+                .subList(0, world.federation().faults())) {
             if (dice.chance(0.5)) {
                 if (dice.chance(0.25)) {
                     world.addTwin(site);
@@ -48,7 +49,9 @@ final class Conspiracy {
                     Defect.NEVER_FINISHES));
             int oneIn = dice.anyScale(1, 6);
             int residue = dice.below(oneIn);
-            node.engine().machines().forEach(each -> each.afflict(defect, task -> task % oneIn == residue, Integer.MAX_VALUE));
+            node.engine()
+                    .machines()
+                    .forEach(each -> each.afflict(defect, task -> task % oneIn == residue, Integer.MAX_VALUE));
             world.timeline().note(node.toString(), () -> defect + " on tasks " + residue + " modulo " + oneIn);
         }
         world.timeline().note(node.toString(), () -> "is Byzantine: " + liar);

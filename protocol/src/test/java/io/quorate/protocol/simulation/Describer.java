@@ -16,7 +16,9 @@ record Describer(Keys keys) {
     String describe(Message message) {
         if (message instanceof Signed signed) {
             return signed.getSigner() + ":"
-                    + keys.contentOf(signed).map(content -> "{" + describe(content) + "}").orElse("FORGED");
+                    + keys.contentOf(signed)
+                            .map(content -> "{" + describe(content) + "}")
+                            .orElse("FORGED");
         }
         return message.getAllFields().entrySet().stream()
                 .map(field -> describe(field.getKey(), field.getValue()))

@@ -155,7 +155,9 @@ final class FakeEngine {
             Output held = open.outputs[task];
             if (held != null && !open.again.get(task) && held.inputError() == open.inputError(task)) {
                 open.waiting.clear(task);
-                report(attempt(open, task, held.machine()).setResult(held.result()).setRepeated(true));
+                report(attempt(open, task, held.machine())
+                        .setResult(held.result())
+                        .setRepeated(true));
                 changed = true;
                 continue;
             }
@@ -207,7 +209,8 @@ final class FakeEngine {
         int life = machine.life;
         long inputError = open.inputError(task);
         Attempt.Builder attempt = attempt(open, task, machine);
-        long millis = open.job.taskMillis() * (long) pacePercent * (100 + world.dice().between(0, jitterPercent)) / 10_000;
+        long millis =
+                open.job.taskMillis() * (long) pacePercent * (100 + world.dice().between(0, jitterPercent)) / 10_000;
         world.timeline().after(millis, () -> {
             open.running.clear(task);
             if (machine.life != life) {
@@ -251,7 +254,9 @@ final class FakeEngine {
         if (!store.hasBlobsOf(job)) {
             return Trouble.newBuilder().setDescription("a blob is missing").build();
         }
-        OptionalLong chunk = task < job.layout().maps() ? store.input().damagedChunk(job.specification().getManifestDigest(), task) : OptionalLong.empty();
+        OptionalLong chunk = task < job.layout().maps()
+                ? store.input().damagedChunk(job.specification().getManifestDigest(), task)
+                : OptionalLong.empty();
         if (chunk.isPresent()) {
             return Trouble.newBuilder()
                     .setDescription("the input does not match the manifest")
@@ -259,7 +264,9 @@ final class FakeEngine {
                     .build();
         }
         if (defect == Defect.FULL_DISK || (job.isLast(task) && store.full)) {
-            return Trouble.newBuilder().setDescription("no space left on device").build();
+            return Trouble.newBuilder()
+                    .setDescription("no space left on device")
+                    .build();
         }
         if (defect == Defect.DAMAGES_SPILLS) {
             return Trouble.newBuilder()

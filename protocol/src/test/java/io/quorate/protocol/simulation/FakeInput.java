@@ -61,7 +61,8 @@ final class FakeInput {
     }
 
     boolean isWhole(FakeDataset dataset) {
-        return IntStream.range(0, dataset.files()).allMatch(file -> damagedChunk(dataset.manifestDigest(), file).isEmpty());
+        return IntStream.range(0, dataset.files())
+                .allMatch(file -> damagedChunk(dataset.manifestDigest(), file).isEmpty());
     }
 
     /** The first chunk at which a map of this file would stop. */
@@ -77,7 +78,10 @@ final class FakeInput {
 
     boolean holds(InputChunk chunk) {
         FileCopy copy = copyOf(chunk.getManifestDigest(), chunk.getFile());
-        return copy.indexed && chunk.getChunk() >= 0 && chunk.getChunk() < CHUNKS && !copy.bad().get((int) chunk.getChunk());
+        return copy.indexed
+                && chunk.getChunk() >= 0
+                && chunk.getChunk() < CHUNKS
+                && !copy.bad().get((int) chunk.getChunk());
     }
 
     boolean holdsDigestsOf(InputChunk file) {
@@ -100,10 +104,14 @@ final class FakeInput {
         for (int file = 0; file < dataset.files(); file++) {
             FileCopy copy = copyOf(dataset.manifestDigest(), file);
             if (!copy.absent.isEmpty()) {
-                checked.setMissingBytes(checked.getMissingBytes() + (long) copy.absent.cardinality() * Manifests.CHUNK_BYTES)
+                checked.setMissingBytes(
+                                checked.getMissingBytes() + (long) copy.absent.cardinality() * Manifests.CHUNK_BYTES)
                         .setMissingPath("file-" + file);
             }
-            boolean suspected = check.getSuspectsList().stream().map(DamagedInput::getFile).toList().contains(file);
+            boolean suspected = check.getSuspectsList().stream()
+                    .map(DamagedInput::getFile)
+                    .toList()
+                    .contains(file);
             if (suspected && !copy.bad().isEmpty()) {
                 DamagedFile.Builder damaged = checked.addDamagedBuilder()
                         .setFile(file)

@@ -152,7 +152,8 @@ final class FakeJob {
     static TaskResult failure(FailureKind kind, String cause) {
         return TaskResult.newBuilder()
                 .setFailure(kind)
-                .setDigest(new Hasher("failure").add(kind.getNumber()).add(cause).finish())
+                .setDigest(
+                        new Hasher("failure").add(kind.getNumber()).add(cause).finish())
                 .build();
     }
 
@@ -183,7 +184,8 @@ final class FakeJob {
 
     @Override
     public String toString() {
-        return specification.getClassName() + " (" + layout.maps() + " maps, " + specification.getPartitionsList() + " partitions of "
+        return specification.getClassName() + " (" + layout.maps() + " maps, " + specification.getPartitionsList()
+                + " partitions of "
                 + taskMillis + " ms, " + segmentBytes + " and " + partBytes + " bytes"
                 + (fails() ? ", " + failure + " at " + failingTask : "")
                 + (isNondeterministic() ? ", nondeterministic at " + nondeterministicTask : "") + ")";

@@ -113,10 +113,13 @@ final class FakeStore {
     void perform(StoreCommand command) {
         long delayMillis = world.dice().between(1, latencyMillis);
         if (command.hasWrite() || command.hasAbandon()) {
-            delayMillis = Math.max(delayMillis, lastWriteAtMillis - world.timeline().nowMillis());
+            delayMillis =
+                    Math.max(delayMillis, lastWriteAtMillis - world.timeline().nowMillis());
             lastWriteAtMillis = world.timeline().nowMillis() + delayMillis;
         }
-        node.inThisLife(delayMillis, () -> node.fromStore(answer(command).setId(command.getId()).build()));
+        node.inThisLife(
+                delayMillis,
+                () -> node.fromStore(answer(command).setId(command.getId()).build()));
     }
 
     private StoreEvent.Builder answer(StoreCommand command) {
@@ -125,7 +128,9 @@ final class FakeStore {
             case CHECK_BLOB -> event.setIntact(blobs.contains(command.getCheckBlob()));
             case CHECK_INPUT ->
                 blobs.contains(command.getCheckInput().getManifestDigest())
-                        ? event.setInputChecked(input.check(command.getCheckInput(), world.datasetOf(command.getCheckInput().getManifestDigest())))
+                        ? event.setInputChecked(input.check(
+                                command.getCheckInput(),
+                                world.datasetOf(command.getCheckInput().getManifestDigest())))
                         : event.setError("the manifest is missing");
             case SCRUB -> event.setIntactParts(scrub(command.getScrub()));
             case READ -> read(command.getRead());
@@ -167,14 +172,13 @@ final class FakeStore {
 
     private StoreEvent.Builder read(ReadPiece read) {
         StoredItem item = read.getItem();
-        boolean held =
-                switch (item.getKindCase()) {
-                    case BLOB -> blobs.contains(item.getBlob());
-                    case PART -> parts.contains(item.getPart());
-                    case CHUNK -> input.holds(item.getChunk());
-                    case CHUNK_DIGESTS -> input.holdsDigestsOf(item.getChunkDigests());
-                    case KIND_NOT_SET -> false;
-                };
+        boolean held = switch (item.getKindCase()) {
+            case BLOB -> blobs.contains(item.getBlob());
+            case PART -> parts.contains(item.getPart());
+            case CHUNK -> input.holds(item.getChunk());
+            case CHUNK_DIGESTS -> input.holdsDigestsOf(item.getChunkDigests());
+            case KIND_NOT_SET -> false;
+        };
         if (!held || read.getOffsetBytes() < 0 || read.getOffsetBytes() > lengthOf(item)) {
             return StoreEvent.newBuilder().setIntact(false);
         }

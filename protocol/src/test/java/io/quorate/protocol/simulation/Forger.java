@@ -62,7 +62,9 @@ final class Forger {
             return message;
         }
         Proposal.Builder rival = value.get().toBuilder();
-        rival.getJobBuilder().clearOrder().addAllOrder(world.dice().shuffled(world.federation().sites()));
+        rival.getJobBuilder()
+                .clearOrder()
+                .addAllOrder(world.dice().shuffled(world.federation().sites()));
         return propose(rival.build(), prevote.get().getRound());
     }
 
@@ -81,9 +83,15 @@ final class Forger {
             case 1 -> List.of(voting(voting.addDisputed(task)));
             case 2 -> List.of(voting(voting.setResultStatement(sign(claimsAll(job, job.result())))));
             case 3 -> List.of(voting(voting.setFailureStatement(sign(claimsFailure(job, task)))));
-            case 4 -> List.of(voting(voting.setResend(Resend.newBuilder().setTasks(allOf(job.layout().tasks())).setWithBacking(true))));
+            case 4 ->
+                List.of(voting(voting.setResend(Resend.newBuilder()
+                        .setTasks(allOf(job.layout().tasks()))
+                        .setWithBacking(true))));
             case 5 -> List.of(drainBudget(job));
-            case 6 -> List.of(propose(outcome(job, task), world.dice().below(world.federation().size())));
+            case 6 ->
+                List.of(propose(
+                        outcome(job, task),
+                        world.dice().below(world.federation().size())));
             default -> decide(outcome(job, task));
         };
     }
@@ -98,9 +106,19 @@ final class Forger {
                 .addReveals(Reveal.newBuilder().setTask(task).setResult(wrong));
         for (String liar : world.byzantineSites()) {
             ByteString seal = audit.seal(liar, task, wrong);
-            VoteBatch once = VoteBatch.newBuilder().setJobKey(audit.key()).addTasks(task).setSeals(seal).build();
+            VoteBatch once = VoteBatch.newBuilder()
+                    .setJobKey(audit.key())
+                    .addTasks(task)
+                    .setSeals(seal)
+                    .build();
             message.addBatches(world.keys().sign(liar, once))
-                    .addBatches(world.keys().sign(liar, once.toBuilder().addTasks(task).setSeals(seal.concat(seal)).build()));
+                    .addBatches(world.keys()
+                            .sign(
+                                    liar,
+                                    once.toBuilder()
+                                            .addTasks(task)
+                                            .setSeals(seal.concat(seal))
+                                            .build()));
         }
         return message;
     }
@@ -117,15 +135,22 @@ final class Forger {
         int witnesses = world.federation().witnesses();
         switch (world.dice().below(3)) {
             case 0 -> {
-                JobResult wrong = job.result().toBuilder().setIntermediateBytes(FORGED_ERROR).build();
+                JobResult wrong = job.result().toBuilder()
+                        .setIntermediateBytes(FORGED_ERROR)
+                        .build();
                 outcome.setCommitted(Committed.newBuilder()
                         .setResult(wrong)
                         .addAllStatements(signedByLiars(claimsAll(job, wrong), witnesses)));
             }
-            case 1 -> outcome.setFailed(Failed.newBuilder().addAllStatements(signedByLiars(claimsFailure(job, task), witnesses)));
-            default -> outcome.setCancelled(sign(Request.newBuilder()
-                    .setCancelJob(CancelJob.newBuilder().setId(job.id()).setSpecificationDigest(job.specificationDigest()))
-                    .build()));
+            case 1 ->
+                outcome.setFailed(
+                        Failed.newBuilder().addAllStatements(signedByLiars(claimsFailure(job, task), witnesses)));
+            default ->
+                outcome.setCancelled(sign(Request.newBuilder()
+                        .setCancelJob(CancelJob.newBuilder()
+                                .setId(job.id())
+                                .setSpecificationDigest(job.specificationDigest()))
+                        .build()));
         }
         return outcome.build();
     }
@@ -141,7 +166,8 @@ final class Forger {
                 .addAllPrecommits(signedByLiars(precommit, world.federation().quorum()))
                 .build();
         return List.of(PeerMessage.newBuilder()
-                .setRegister(RegisterMessage.newBuilder().setFetched(RegisterMessage.Fetched.newBuilder().addDecisions(decision)))
+                .setRegister(RegisterMessage.newBuilder()
+                        .setFetched(RegisterMessage.Fetched.newBuilder().addDecisions(decision)))
                 .build());
     }
 
@@ -163,8 +189,16 @@ final class Forger {
     private RegisterMessage.Standing.Builder standing(String name, int round, ByteString value) {
         return RegisterMessage.Standing.newBuilder()
                 .setName(name)
-                .setPrevote(sign(Prevote.newBuilder().setName(name).setRound(round).setProposalSha256(value).build()))
-                .setPrecommit(sign(Precommit.newBuilder().setName(name).setRound(round).setProposalSha256(value).build()));
+                .setPrevote(sign(Prevote.newBuilder()
+                        .setName(name)
+                        .setRound(round)
+                        .setProposalSha256(value)
+                        .build()))
+                .setPrecommit(sign(Precommit.newBuilder()
+                        .setName(name)
+                        .setRound(round)
+                        .setProposalSha256(value)
+                        .build()));
     }
 
     private static ResultStatement claimsAll(FakeJob job, JobResult result) {
@@ -177,7 +211,8 @@ final class Forger {
     }
 
     private FailureStatement claimsFailure(FakeJob job, int task) {
-        FailureKind kind = world.dice().chance(0.5) ? FailureKind.FAILURE_KIND_EXCEPTION : FailureKind.FAILURE_KIND_OUT_OF_MEMORY;
+        FailureKind kind =
+                world.dice().chance(0.5) ? FailureKind.FAILURE_KIND_EXCEPTION : FailureKind.FAILURE_KIND_OUT_OF_MEMORY;
         return FailureStatement.newBuilder()
                 .setJobId(job.id())
                 .setSpecificationDigest(job.specificationDigest())
@@ -202,6 +237,8 @@ final class Forger {
     }
 
     private static PeerMessage register(RegisterMessage.Standing.Builder standing) {
-        return PeerMessage.newBuilder().setRegister(RegisterMessage.newBuilder().setStanding(standing)).build();
+        return PeerMessage.newBuilder()
+                .setRegister(RegisterMessage.newBuilder().setStanding(standing))
+                .build();
     }
 }

@@ -76,11 +76,16 @@ final class Liar {
         if (message != null) {
             // Heartbeats are most of the traffic, and would use up the run's time with little to show.
             double rate = message.hasHeartbeat() ? mutationRate / 4 : mutationRate;
-            world.network().send(node, to, dice.chance(rate) ? (PeerMessage) mutator().mutate(message) : message);
+            world.network()
+                    .send(node, to, dice.chance(rate) ? (PeerMessage) mutator().mutate(message) : message);
         }
         if (!kept.isEmpty() && dice.chance(replayRate)) {
             PeerMessage old = dice.pick(kept);
-            world.network().send(node, to, dice.chance(mutationRate) ? (PeerMessage) mutator().mutate(old) : old);
+            world.network()
+                    .send(
+                            node,
+                            to,
+                            dice.chance(mutationRate) ? (PeerMessage) mutator().mutate(old) : old);
         }
         if (dice.chance(forgeryRate)) {
             forger.forge().forEach(forgery -> world.network().send(node, to, forgery));
@@ -122,7 +127,9 @@ final class Liar {
 
     private static PeerMessage boast(Heartbeat honest) {
         Heartbeat.Builder heartbeat = honest.toBuilder().clearImpediment();
-        heartbeat.getJobsBuilderList().forEach(job -> job.setRunning(true).clearSteppedAside().clearDeadlocked());
+        heartbeat
+                .getJobsBuilderList()
+                .forEach(job -> job.setRunning(true).clearSteppedAside().clearDeadlocked());
         return PeerMessage.newBuilder().setHeartbeat(heartbeat).build();
     }
 
@@ -132,7 +139,10 @@ final class Liar {
             case REGISTER -> withheld.contains(Withheld.REGISTER) ? null : message;
             case CUSTODY -> withheld.contains(Withheld.CUSTODY) ? null : message;
             case HEARTBEAT -> withheld.contains(Withheld.HEARTBEATS) ? null : message;
-            case VOTING -> PeerMessage.newBuilder().setVoting(withhold(message.getVoting())).build();
+            case VOTING ->
+                PeerMessage.newBuilder()
+                        .setVoting(withhold(message.getVoting()))
+                        .build();
             case KIND_NOT_SET -> message;
         };
     }

@@ -72,7 +72,8 @@ final class Mutator {
 
     private Signed mutateSigned(Signed signed, Message content) {
         return switch (dice.below(8)) {
-            case 0 -> signed.toBuilder().setPayload(mutate(content).toByteString()).build();
+            case 0 ->
+                signed.toBuilder().setPayload(mutate(content).toByteString()).build();
             case 1 -> keys.sign(dice.pick(ownSites), content);
             default -> keys.sign(dice.pick(ownSites), mutate(content));
         };
@@ -135,7 +136,8 @@ final class Mutator {
 
     static Optional<Proposal> proposalIn(ByteString bytes) {
         try {
-            return Optional.of(Proposal.parseFrom(bytes)).filter(proposal -> proposal.getName().contains("/"));
+            return Optional.of(Proposal.parseFrom(bytes))
+                    .filter(proposal -> proposal.getName().contains("/"));
         } catch (InvalidProtocolBufferException somethingElse) {
             return Optional.empty();
         }

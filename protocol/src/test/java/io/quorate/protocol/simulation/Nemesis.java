@@ -79,7 +79,6 @@ final class Nemesis {
         world.network().weather = new Network.Weather(0, 0, dice.below(30), 0, 0);
         world.network().unblockAll();
         repairs.forEach(Runnable::run);
-        world.nodes().forEach(node -> node.duringNextSync(null));
         List<Node> dark = new ArrayList<>();
         for (Node node : dice.shuffled(world.correctNodes())) {
             if (dice.chance(0.4) && budget.charge(node, () -> false)) {
@@ -130,7 +129,12 @@ final class Nemesis {
                 later(node::resume);
             }
             case CRASH -> crash(node);
-            case CRASH_WHILE_SYNCING -> node.duringNextSync(() -> crash(node));
+            case CRASH_WHILE_SYNCING ->
+                node.duringNextSync(() -> {
+                    if (!healed) {
+                        crash(node);
+                    }
+                });
             case CRASH_OF_ALL -> world.nodes().forEach(this::crash);
             case EMPTY_JOURNAL -> replaceJournal(node, new TreeMap<>(), () -> true);
             case OLD_JOURNAL -> rollBack(node);
@@ -202,12 +206,17 @@ final class Nemesis {
     /** A rollback that no peer exposes lets a site vote twice, so it counts until all that it knew of is bound. */
     private void rollBack(Node node) {
         Set<String> open = Set.copyOf(world.client().awaited());
-        replaceJournal(node, dice.pick(backups.get(node)), () -> world.correctNodes().stream()
-                .allMatch(peer -> open.stream().allMatch(name -> world.oracle().knows(peer, name))));
+        replaceJournal(
+                node,
+                dice.pick(backups.get(node)),
+                () -> world.correctNodes().stream()
+                        .allMatch(peer ->
+                                open.stream().allMatch(name -> world.oracle().knows(peer, name))));
     }
 
     private void wipe(Node node) {
-        BooleanSupplier refilled = () -> !workload.holders().contains(node.site()) || node.store().input().isWhole(workload.dataset());
+        BooleanSupplier refilled = () -> !workload.holders().contains(node.site())
+                || node.store().input().isWhole(workload.dataset());
         if (replaceJournal(node, new TreeMap<>(), () -> refilled.getAsBoolean() && isOutputSafe())) {
             node.engine().forgetEverything();
             node.store().wipe();
@@ -239,12 +248,15 @@ final class Nemesis {
 
     /** Whether every job has ended, and each acknowledged part is back at f+1 sites. */
     private boolean isOutputSafe() {
-        return world.client().awaited().stream().allMatch(name -> world.oracle().valueOf(name).isPresent())
+        return world.client().awaited().stream()
+                        .allMatch(name -> world.oracle().valueOf(name).isPresent())
                 && world.oracle().acknowledgedParts().stream().allMatch(this::hasEnoughCopies);
     }
 
     boolean hasEnoughCopies(StoredPart part) {
-        long copies = world.correctNodes().stream().filter(node -> node.store().holds(part)).count();
+        long copies = world.correctNodes().stream()
+                .filter(node -> node.store().holds(part))
+                .count();
         return copies + world.byzantineSites().size() > world.federation().faults();
     }
 
@@ -259,7 +271,8 @@ final class Nemesis {
             return;
         }
         int oneIn = dice.anyScale(1, 4);
-        Defect defect = dice.pick(List.of(Defect.REPEATS_ERROR, Defect.FLIPS_BITS, Defect.THROWS, Defect.FULL_DISK, Defect.DAMAGES_SPILLS));
+        Defect defect = dice.pick(List.of(
+                Defect.REPEATS_ERROR, Defect.FLIPS_BITS, Defect.THROWS, Defect.FULL_DISK, Defect.DAMAGES_SPILLS));
         machine.afflict(defect, task -> task % oneIn == 0, Integer.MAX_VALUE);
         world.timeline().note("fault", () -> machine.name + " " + defect + " on one task in " + oneIn);
         // Each site may keep one bad machine for good, if it has another.

@@ -111,10 +111,18 @@ final class Node {
         }
         world.timeline().note(label, () -> "starts");
         clockOffsetMillis = world.dice().below(1_000_000) - world.timeline().nowMillis();
-        Context context =
-                new Context(site, world.dice().anyLong(), world.keys().notary(), this::sign, world.timing(), new Outbox());
+        Context context = new Context(
+                site, world.dice().anyLong(), world.keys().notary(), this::sign, world.timing(), new Outbox());
         world.oracle().starting(this);
-        core = new Site(context, new Recovered(new TreeMap<>(journal)), nowMillis());
+        try {
+            core = new Site(context, new Recovered(new TreeMap<>(journal)), nowMillis());
+        } catch (IllegalStateException refusal) {
+            // What a liar signs with a site's own key can poison that site's journal. It then stays down.
+            if (isByzantine()) {
+                return;
+            }
+            throw refusal;
+        }
         inThisLife(world.dice().below(world.tickMillis()), this::tick);
         inThisLife(world.dice().between(1, 30), this::attachEngine);
     }
@@ -293,7 +301,8 @@ final class Node {
             if (change instanceof Effects.Put put) {
                 journal.put(put.key(), put.value());
             } else if (change instanceof Effects.Erase erase) {
-                journal.subMap(erase.prefix(), erase.prefix() + Character.MAX_VALUE).clear();
+                journal.subMap(erase.prefix(), erase.prefix() + Character.MAX_VALUE)
+                        .clear();
             }
         }
     }

@@ -96,6 +96,10 @@ final class Oracle {
     void starting(Node node) {
         Set<String> names = new TreeSet<>(bindings.keySet());
         world.correctNodes().stream().filter(peer -> peer != node).forEach(peer -> names.retainAll(knownTo(peer)));
+        if (world.federation().faults() == 0) {
+            // It has to hear from 2f peers, which is none.
+            names.clear();
+        }
         names.addAll(knownTo(node));
         mustLearn.put(node, names);
     }
@@ -115,7 +119,13 @@ final class Oracle {
             readDecisions(node);
         }
         if (due != null) {
-            require(knownTo(node).containsAll(due), CAUGHT_UP_FIRST, "%s answers clients, knowing %s of %s", node, knownTo(node), due);
+            require(
+                    knownTo(node).containsAll(due),
+                    CAUGHT_UP_FIRST,
+                    "%s answers clients, knowing %s of %s",
+                    node,
+                    knownTo(node),
+                    due);
         }
         for (Message message : signed) {
             signed(node, message);
@@ -158,7 +168,8 @@ final class Oracle {
             audits.values().stream()
                     .filter(audit -> audit.key().equals(batch.getJobKey()))
                     .findFirst()
-                    .orElseThrow(() -> new Violation(ONLY_WHAT_A_CLIENT_ASKED, node + " votes on a job that is not bound"))
+                    .orElseThrow(
+                            () -> new Violation(ONLY_WHAT_A_CLIENT_ASKED, node + " votes on a job that is not bound"))
                     .voted(node, batch);
         } else if (message instanceof ResultStatement statement) {
             auditOf(node, statement.getJobId()).stated(node, statement);
@@ -196,23 +207,35 @@ final class Oracle {
 
     private void checkValue(String name, Proposal value) {
         String subject = Names.subjectOf(name);
-        String asked =
-                switch (value.getValueCase()) {
-                    case DATASET -> Names.DATASET + requestIn(value.getDataset().getRequest()).getBindDataset().getName();
-                    case REMOVAL -> Names.REMOVAL + requestIn(value.getRemoval()).getRemoveDataset().getName();
-                    case JOB -> Names.JOB + requestIn(value.getJob().getRequest()).getSubmitJob().getId();
-                    case CANCELLED -> Names.OUTCOME + requestIn(value.getCancelled()).getCancelJob().getId();
-                    case COMMITTED, FAILED -> Names.OUTCOME + subject;
-                    case VALUE_NOT_SET -> "";
-                };
+        String asked = switch (value.getValueCase()) {
+            case DATASET ->
+                Names.DATASET
+                        + requestIn(value.getDataset().getRequest())
+                                .getBindDataset()
+                                .getName();
+            case REMOVAL ->
+                Names.REMOVAL + requestIn(value.getRemoval()).getRemoveDataset().getName();
+            case JOB ->
+                Names.JOB
+                        + requestIn(value.getJob().getRequest()).getSubmitJob().getId();
+            case CANCELLED ->
+                Names.OUTCOME + requestIn(value.getCancelled()).getCancelJob().getId();
+            case COMMITTED, FAILED -> Names.OUTCOME + subject;
+            case VALUE_NOT_SET -> "";
+        };
         require(asked.equals(name), ONLY_WHAT_A_CLIENT_ASKED, "%s is bound to a value for %s", name, asked);
         if (value.hasJob()) {
-            FakeJob job = world.jobOf(requestIn(value.getJob().getRequest()).getSubmitJob().getSpecification());
+            FakeJob job = world.jobOf(
+                    requestIn(value.getJob().getRequest()).getSubmitJob().getSpecification());
             audits.put(subject, new WorkAudit(world, job));
         } else if (value.hasCommitted()) {
             auditOf(null, subject).committed(value.getCommitted().getResult());
         } else if (value.hasFailed()) {
-            require(value.getFailed().getStatementsCount() > 0, NO_FALSE_FAILURE, "%s failed on nobody's word", subject);
+            require(
+                    value.getFailed().getStatementsCount() > 0,
+                    NO_FALSE_FAILURE,
+                    "%s failed on nobody's word",
+                    subject);
             for (Signed signed : value.getFailed().getStatementsList()) {
                 auditOf(null, subject)
                         .failed(world.keys()
@@ -226,7 +249,8 @@ final class Oracle {
         return world.keys()
                 .contentOf(signed, Request.class)
                 .filter(request -> signed.getSigner().equals(Keys.CLIENT))
-                .orElseThrow(() -> new Violation(ONLY_WHAT_A_CLIENT_ASKED, "a name is bound without a client's request"));
+                .orElseThrow(
+                        () -> new Violation(ONLY_WHAT_A_CLIENT_ASKED, "a name is bound without a client's request"));
     }
 
     private WorkAudit auditOf(Node node, String jobId) {

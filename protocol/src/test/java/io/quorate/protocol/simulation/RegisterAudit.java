@@ -64,7 +64,8 @@ final class RegisterAudit {
         for (Signed signed : decision.getPrecommitsList()) {
             world.keys()
                     .contentOf(signed, Precommit.class)
-                    .filter(vote -> vote.getName().equals(name) && vote.getProposalSha256().equals(value))
+                    .filter(vote -> vote.getName().equals(name)
+                            && vote.getProposalSha256().equals(value))
                     .ifPresent(vote -> signersByRound
                             .computeIfAbsent(vote.getRound(), round -> new HashSet<>())
                             .add(signed.getSigner()));

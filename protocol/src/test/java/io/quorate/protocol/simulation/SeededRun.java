@@ -59,8 +59,14 @@ final class SeededRun {
                 cancelOnceStalled(job, living);
             }
         }
-        demand(COMPLETION, "not every name is bound at every site", () -> living.stream().allMatch(this::knowsEverything));
-        demand(OUTPUT_IS_STORED, "a part is left with too few copies", () -> world.oracle().acknowledgedParts().stream().allMatch(nemesis::hasEnoughCopies));
+        demand(
+                COMPLETION,
+                "not every name is bound at every site",
+                () -> living.stream().allMatch(this::knowsEverything));
+        demand(
+                OUTPUT_IS_STORED,
+                "a part is left with too few copies",
+                () -> world.oracle().acknowledgedParts().stream().allMatch(nemesis::hasEnoughCopies));
     }
 
     private static World.Shape drawShape(Dice dice) {
@@ -69,8 +75,10 @@ final class SeededRun {
         Timing standard = Timing.DEFAULT;
         // Impatient sites make wrong guesses about each other, which must cost nothing but work.
         Timing timing = dice.chance(0.7)
-                ? new Timing(standard.heartbeatMillis(), standard.silenceMillis(), standard.allowanceMillis(), SCRUB_MILLIS)
-                : new Timing(standard.heartbeatMillis(), dice.between(800, 3_000), dice.anyScale(200, 4_000), SCRUB_MILLIS);
+                ? new Timing(
+                        standard.heartbeatMillis(), standard.silenceMillis(), standard.allowanceMillis(), SCRUB_MILLIS)
+                : new Timing(
+                        standard.heartbeatMillis(), dice.between(800, 3_000), dice.anyScale(200, 4_000), SCRUB_MILLIS);
         return new World.Shape(sites, faults, dice.between(1, 4), timing, dice.pick(List.of(50, 125, 250, 250)));
     }
 
@@ -85,17 +93,26 @@ final class SeededRun {
 
     /** Such a job can only stall, so it is enough that some site says so. */
     private void cancelOnceStalled(FakeJob job, List<Node> living) {
-        BooleanSupplier moot = () -> world.oracle().valueOf(Names.OUTCOME + job.id()).isPresent()
-                || (world.oracle().boundJob(job.id()) != null && world.oracle().boundJob(job.id()) != job);
-        demand(COMPLETION, job.id() + " is nondeterministic, and no site says that it is stalled", () -> moot.getAsBoolean()
-                || living.stream().flatMap(node -> viewOf(node, job.id()).stream()).anyMatch(view -> !view.getStallReason().isEmpty()));
+        BooleanSupplier moot =
+                () -> world.oracle().valueOf(Names.OUTCOME + job.id()).isPresent()
+                        || (world.oracle().boundJob(job.id()) != null
+                                && world.oracle().boundJob(job.id()) != job);
+        demand(
+                COMPLETION,
+                job.id() + " is nondeterministic, and no site says that it is stalled",
+                () -> moot.getAsBoolean()
+                        || living.stream()
+                                .flatMap(node -> viewOf(node, job.id()).stream())
+                                .anyMatch(view -> !view.getStallReason().isEmpty()));
         if (!moot.getAsBoolean()) {
             world.client().cancel(job.id(), false);
         }
     }
 
     private boolean knowsEverything(Node node) {
-        return node.isCaughtUp() && world.client().awaited().stream().allMatch(name -> world.oracle().knows(node, name));
+        return node.isCaughtUp()
+                && world.client().awaited().stream()
+                        .allMatch(name -> world.oracle().knows(node, name));
     }
 
     private void demand(Violation.Promise promise, String otherwise, BooleanSupplier condition) {
@@ -109,14 +126,21 @@ final class SeededRun {
     }
 
     private List<String> unbound() {
-        return world.client().awaited().stream().filter(name -> world.oracle().valueOf(name).isEmpty()).toList();
+        return world.client().awaited().stream()
+                .filter(name -> world.oracle().valueOf(name).isEmpty())
+                .toList();
     }
 
     private void noteViews(Node node) {
         if (node.isUp()) {
-            world.timeline().note(node.toString(), () -> "view: " + world.describe(node.core().view()));
+            world.timeline()
+                    .note(
+                            node.toString(),
+                            () -> "view: " + world.describe(node.core().view()));
             for (WorkAudit audit : world.oracle().audits()) {
-                viewOf(node, audit.job().id()).ifPresent(view -> world.timeline().note(node.toString(), () -> "view: " + world.describe(view)));
+                viewOf(node, audit.job().id())
+                        .ifPresent(
+                                view -> world.timeline().note(node.toString(), () -> "view: " + world.describe(view)));
             }
         }
     }

@@ -19,7 +19,8 @@ public final class Seeds {
     record Failure(long seed, Throwable cause) {
         @Override
         public String toString() {
-            return "seed " + seed + ": " + (cause instanceof Violation ? cause.getMessage() : cause + " at " + cause.getStackTrace()[0]);
+            return "seed " + seed + ": "
+                    + (cause instanceof Violation ? cause.getMessage() : cause + " at " + cause.getStackTrace()[0]);
         }
     }
 
@@ -28,7 +29,9 @@ public final class Seeds {
 
     public static void main(String[] arguments) {
         if (arguments.length == 1) {
-            new SeededRun(Long.parseLong(arguments[0])).tracedTo(System.out::println).run();
+            new SeededRun(Long.parseLong(arguments[0]))
+                    .tracedTo(System.out::println)
+                    .run();
             return;
         }
         long first = Long.parseLong(arguments[0]);
@@ -51,7 +54,11 @@ public final class Seeds {
                     seeds.events.sum(),
                     seeds.simulatedMillis.sum() / 3.6e6,
                     (System.nanoTime() - startNanos) / 1e9,
-                    ProcessHandle.current().info().totalCpuDuration().orElseThrow().toSeconds());
+                    ProcessHandle.current()
+                            .info()
+                            .totalCpuDuration()
+                            .orElseThrow()
+                            .toSeconds());
         }
         System.exit(failed == 0 ? 0 : 1);
     }
@@ -60,15 +67,17 @@ public final class Seeds {
     List<Failure> run(long first, long count, int enoughFailures) {
         AtomicLong next = new AtomicLong(first);
         ConcurrentSkipListMap<Long, Failure> failures = new ConcurrentSkipListMap<>();
-        IntStream.range(0, Runtime.getRuntime().availableProcessors()).parallel().forEach(worker -> {
-            while (failures.size() < enoughFailures) {
-                long seed = next.getAndIncrement();
-                if (seed >= first + count) {
-                    return;
-                }
-                run(seed).ifPresent(failure -> failures.put(seed, failure));
-            }
-        });
+        IntStream.range(0, Runtime.getRuntime().availableProcessors())
+                .parallel()
+                .forEach(worker -> {
+                    while (failures.size() < enoughFailures) {
+                        long seed = next.getAndIncrement();
+                        if (seed >= first + count) {
+                            return;
+                        }
+                        run(seed).ifPresent(failure -> failures.put(seed, failure));
+                    }
+                });
         return List.copyOf(failures.values());
     }
 

@@ -88,7 +88,8 @@ final class TrafficMeter {
     private long boundOf(FakeJob job) {
         Federation federation = world.federation();
         long links = (long) federation.size() * (federation.size() - 1);
-        long floor = (FLOOR_BYTES + FLOOR_BYTES_PER_TASK * job.layout().tasks()) * links / 12 * federation.witnesses() / 2;
+        long floor =
+                (FLOOR_BYTES + FLOOR_BYTES_PER_TASK * job.layout().tasks()) * links / 12 * federation.witnesses() / 2;
         return Math.max(floor, job.intermediateBytes() / 100);
     }
 }

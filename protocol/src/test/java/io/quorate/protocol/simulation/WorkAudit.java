@@ -67,7 +67,8 @@ final class WorkAudit {
 
     void attempted(Node node, Attempt attempt) {
         if (attempt.hasResult()) {
-            attempts.computeIfAbsent(new Work(node, attempt.getTask()), work -> new ArrayList<>(2)).add(attempt);
+            attempts.computeIfAbsent(new Work(node, attempt.getTask()), work -> new ArrayList<>(2))
+                    .add(attempt);
         }
     }
 
@@ -76,7 +77,8 @@ final class WorkAudit {
             int task = batch.getTasks(index);
             ByteString seal = batch.getSeals().substring(index * Digests.BYTES, (index + 1) * Digests.BYTES);
             require(
-                    attemptsOf(node, task).stream().anyMatch(each -> seal.equals(seal(node.site(), task, each.getResult()))),
+                    attemptsOf(node, task).stream()
+                            .anyMatch(each -> seal.equals(seal(node.site(), task, each.getResult()))),
                     VOTES_ONLY_FOR_OWN_WORK,
                     "%s voted on task %s of %s for something that it never computed",
                     node,
@@ -125,7 +127,8 @@ final class WorkAudit {
 
     void stated(Node node, FailureStatement statement) {
         long alike = attemptsOf(node, statement.getTask()).stream()
-                .filter(each -> readRightInput(each) && each.getResult().getDigest().equals(statement.getDigest()))
+                .filter(each ->
+                        readRightInput(each) && each.getResult().getDigest().equals(statement.getDigest()))
                 .count();
         require(
                 alike >= 3,
@@ -144,7 +147,9 @@ final class WorkAudit {
             requireWitnesses(task, "the register committed");
         }
         for (StoredPart part : parts()) {
-            long copies = world.correctNodes().stream().filter(node -> node.store().wasWritten(part)).count();
+            long copies = world.correctNodes().stream()
+                    .filter(node -> node.store().wasWritten(part))
+                    .count();
             require(
                     copies + world.byzantineSites().size() > world.federation().faults(),
                     OUTPUT_IS_STORED,

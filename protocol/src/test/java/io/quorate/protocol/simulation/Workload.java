@@ -52,7 +52,10 @@ final class Workload {
         world.timeline().after(atMillis, () -> world.client().adopt(one, holders));
         world.timeline().after(atMillis, () -> world.client().adopt(FakeDataset.of("spare", "other", 2), holders));
         if (dice.chance(0.5)) {
-            world.timeline().after(dice.between(atMillis, withinMillis), () -> world.client().remove(one));
+            world.timeline()
+                    .after(
+                            dice.between(atMillis, withinMillis),
+                            () -> world.client().remove(one));
         }
     }
 
@@ -64,7 +67,10 @@ final class Workload {
         }
         if (dice.chance(0.15)) {
             boolean viaOneSite = dice.chance(0.5);
-            world.timeline().after(dice.between(atMillis, withinMillis), () -> world.client().cancel(id, viaOneSite));
+            world.timeline()
+                    .after(
+                            dice.between(atMillis, withinMillis),
+                            () -> world.client().cancel(id, viaOneSite));
         }
     }
 
@@ -83,7 +89,9 @@ final class Workload {
         }
         FakeJob job = new FakeJob(id, id + "-" + code, dataset, partitions)
                 .taking(dice.anyScale(10, 3_000))
-                .writing(dice.chance(0.5) ? 1_000 : dice.anyScale(1_000_000, 1_000_000_000), dice.anyScale(1, 300_000) - 1);
+                .writing(
+                        dice.chance(0.5) ? 1_000 : dice.anyScale(1_000_000, 1_000_000_000),
+                        dice.anyScale(1, 300_000) - 1);
         int task = dice.below(job.layout().tasks());
         if (dice.chance(0.12)) {
             // A hang takes 2f+1 sites to prove, which only all the sites as holders leave when f are dark.

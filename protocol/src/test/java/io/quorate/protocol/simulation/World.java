@@ -72,7 +72,8 @@ final class World {
 
     FakeJob jobOf(Specification specification) {
         FakeJob job = jobs.get(specification);
-        Violation.require(job != null, Violation.Promise.ONLY_WHAT_A_CLIENT_ASKED, "no client submitted %s", specification);
+        Violation.require(
+                job != null, Violation.Promise.ONLY_WHAT_A_CLIENT_ASKED, "no client submitted %s", specification);
         return job;
     }
 
@@ -93,7 +94,9 @@ final class World {
     }
 
     List<String> byzantineSites() {
-        return federation().sites().stream().filter(site -> node(site).isByzantine()).toList();
+        return federation().sites().stream()
+                .filter(site -> node(site).isByzantine())
+                .toList();
     }
 
     String describe(Message message) {

@@ -1,0 +1,34 @@
+package io.quorate.protocol.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class SeededRunTest {
+    @Test
+    void everyPromiseHoldsOnTwoThousandSeeds() {
+        assertThat(new Seeds().run(0, 2_000, 5))
+                .as("replay one with `scripts/simulate SEED`")
+                .isEmpty();
+    }
+
+    @Test
+    void aSeedReplaysExactlyWhetherOrNotItIsTraced() {
+        for (long seed = 0; seed < 12; seed++) {
+            List<String> first = new ArrayList<>();
+            List<String> second = new ArrayList<>();
+            SeededRun traced = new SeededRun(seed).tracedTo(first::add);
+            SeededRun untraced = new SeededRun(seed);
+
+            traced.run();
+            untraced.run();
+            new SeededRun(seed).tracedTo(second::add).run();
+
+            assertThat(second).isNotEmpty().isEqualTo(first);
+            assertThat(untraced.world().timeline().scheduled())
+                    .isEqualTo(traced.world().timeline().scheduled());
+        }
+    }
+}
