@@ -1,7 +1,5 @@
 package io.quorate.kernel;
 
-import java.util.Arrays;
-
 /** A movable view of one record. The fields are read directly, since every record passes through several. */
 class Cursor {
     byte[] array;
@@ -41,15 +39,15 @@ class Cursor {
     }
 
     final boolean hasKey(byte[] other, int offset, int length) {
-        return Arrays.equals(array, keyOffset, keyOffset + keyLength, other, offset, offset + length);
+        return keyLength == length && Records.compare(array, keyOffset, length, other, offset, length) == 0;
     }
 
     /** The canonical order within a partition: by key, then by value, as unsigned bytes. */
     final int compareWith(Cursor other) {
-        int byKey = Arrays.compareUnsigned(
-                array, keyOffset, valueOffset(), other.array, other.keyOffset, other.valueOffset());
+        int byKey = Records.compare(array, keyOffset, keyLength, other.array, other.keyOffset, other.keyLength);
         return byKey != 0
                 ? byKey
-                : Arrays.compareUnsigned(array, valueOffset(), end(), other.array, other.valueOffset(), other.end());
+                : Records.compare(
+                        array, valueOffset(), valueLength, other.array, other.valueOffset(), other.valueLength);
     }
 }
