@@ -25,6 +25,8 @@ final class CanonicalDigests {
     private static final int MAX_FRAMES = 32;
 
     private static final String KERNEL_PACKAGE = "io.quorate.kernel.";
+    private static final List<String> CALLERS_OF_JOB =
+            List.of(JobRunner.class.getName(), SegmentWriter.class.getName(), LoadedJob.class.getName());
 
     private final MessageDigest sha256 = sha256();
 
@@ -74,15 +76,10 @@ final class CanonicalDigests {
         return Digest.of(hash.sha256.digest(), 0);
     }
 
-    /** Whatever lies beneath the kernel's outermost frame is the engine's. */
+    /** Whatever lies beneath the frame that called the job is the kernel's or the engine's. */
     private static List<StackTraceElement> framesOfJob(StackTraceElement[] frames) {
-        int end = frames.length;
-        for (int index = 0; index < frames.length; index++) {
-            if (isKernel(frames[index])) {
-                end = index;
-            }
-        }
-        return Arrays.stream(frames, 0, end)
+        return Arrays.stream(frames)
+                .takeWhile(frame -> !CALLERS_OF_JOB.contains(frame.getClassName()))
                 .filter(frame -> !isKernel(frame) && !isJdkOrApi(frame))
                 .limit(MAX_FRAMES)
                 .toList();

@@ -1,0 +1,46 @@
+package io.quorate.api;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+class JobsTest {
+    /** Has as many rounds as its parameter says; all but the first have one partition. */
+    public static final class Rounds implements Job {
+        @Override
+        public Plan plan(Parameters parameters) {
+            Plan plan = Plan.map(() -> (line, context) -> {});
+            Round round = Round.of(() -> (key, values, context) -> {});
+            for (long index = 0; index < parameters.getLong("rounds", 0); index++) {
+                plan = plan.reduce(index == 0 ? round : round.inPartitions(1));
+            }
+            return plan;
+        }
+    }
+
+    @Test
+    void theSubmitterLearnsTheRoundsAndTheirPartitions() throws InvalidJobException {
+        assertThat(plan(Rounds.class.getName(), "2").partitions(64)).containsExactly(64, 1);
+    }
+
+    @Test
+    void aClassThatCannotRunIsRefusedWithTheReason() {
+        assertRefused("no.such.Job", "1", "the jar has no class no.such.Job");
+        assertRefused("java.lang.String", "1", "does not implement io.quorate.api.Job");
+        assertRefused(Job.class.getName(), "1", "public constructor");
+        assertRefused(Rounds.class.getName(), "0", "no reduce round");
+        assertRefused(Rounds.class.getName(), "two", "parameter rounds must be a whole number");
+    }
+
+    private static void assertRefused(String className, String rounds, String reason) {
+        assertThatThrownBy(() -> plan(className, rounds))
+                .isInstanceOf(InvalidJobException.class)
+                .hasMessageContaining(reason);
+    }
+
+    private static Plan plan(String className, String rounds) throws InvalidJobException {
+        return Jobs.plan(JobsTest.class.getClassLoader(), className, new Parameters(Map.of("rounds", rounds)));
+    }
+}

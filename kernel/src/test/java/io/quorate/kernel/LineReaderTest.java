@@ -1,0 +1,74 @@
+package io.quorate.kernel;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import org.junit.jupiter.api.Test;
+
+class LineReaderTest {
+    private static final String TOO_LONG = "<too long>";
+
+    @Property(tries = 300)
+    void everyLineBelongsToExactlyOneSplit(@ForAll long seed) throws IOException {
+        Random random = new Random(seed);
+        int scale = random.nextInt(21);
+        List<String> lines = new ArrayList<>();
+        for (int left = 1 + random.nextInt(12); left > 0; left--) {
+            // 0x0B is what the word-wise search can mistake for LF.
+            lines.add(String.valueOf("a\r\u000b\u008a".charAt(left % 4)).repeat(nearPowerOfTwo(random, scale)));
+        }
+        boolean finalLineFeed = lines.get(lines.size() - 1).isEmpty() || random.nextBoolean();
+        String text = String.join("\n", lines) + (finalLineFeed ? "\n" : "");
+        int longest = Math.max(1, nearPowerOfTwo(random, scale));
+        int splitBytes = Math.max(1 + text.length() / 200, nearPowerOfTwo(random, scale + 2));
+
+        List<String> expected = lines.stream()
+                .map(line -> line.length() > longest ? TOO_LONG : line)
+                .toList();
+        assertThat(read(text, longest, splitBytes, random.nextBoolean()).equals(expected))
+                .isTrue();
+    }
+
+    @Test
+    void anEmptyFileHasNoLineAndALoneLineFeedHasOne() throws IOException {
+        assertThat(read("", 10, 10, false)).isEmpty();
+        assertThat(read("\n", 10, 10, false)).containsExactly("");
+    }
+
+    @Test
+    void aSplitAtTheStartOrInTheMiddleOfAnEndlessLineReadsLittleBeyondItself() throws IOException {
+        long[] readBytes = {0};
+        Dataset endless = Tasks.dataset(1L << 50, (position, target, offset, length) -> readBytes[0] += length);
+        LineReader reader = new LineReader(endless, 1000, new byte[LineReader.BUFFER_BYTES]);
+        reader.open(new Split(0, 0, 1 << 20));
+        assertThat(reader.next() && reader.isTooLong()).isTrue();
+        assertThat(reader.next()).isFalse();
+        reader.open(new Split(0, 1L << 40, 1 << 20));
+        assertThat(reader.next()).isFalse();
+        assertThat(readBytes[0]).isLessThan(3 << 20);
+    }
+
+    private static int nearPowerOfTwo(Random random, int largestExponent) {
+        return Math.max(0, (1 << Math.max(0, largestExponent - random.nextInt(6))) + random.nextInt(5) - 3);
+    }
+
+    private static List<String> read(String text, int longest, int splitBytes, boolean oneReader) throws IOException {
+        Dataset dataset = Tasks.dataset(text);
+        byte[] buffer = new byte[LineReader.BUFFER_BYTES];
+        LineReader shared = new LineReader(dataset, longest, buffer);
+        List<String> lines = new ArrayList<>();
+        for (long offset = 0; offset == 0 || offset < text.length(); offset += splitBytes) {
+            LineReader reader = oneReader ? shared : new LineReader(dataset, longest, buffer);
+            reader.open(new Split(0, offset, splitBytes));
+            while (reader.next()) {
+                lines.add(reader.isTooLong() ? TOO_LONG : Tasks.text(reader.line()));
+            }
+        }
+        return lines;
+    }
+}

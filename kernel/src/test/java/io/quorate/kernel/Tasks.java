@@ -1,0 +1,136 @@
+package io.quorate.kernel;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import io.quorate.api.Bytes;
+import io.quorate.api.Context;
+import io.quorate.api.Mapper;
+import io.quorate.api.Plan;
+import io.quorate.api.Reducer;
+import io.quorate.api.Round;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+
+/** Short ways to run single tasks. Text is Latin-1, so that it can hold any byte and sorts as bytes do. */
+final class Tasks {
+    static final long ROOMY = 64 << 20;
+    static final Path SCRATCH = Path.of(System.getProperty("java.io.tmpdir"));
+
+    static final Reducer COPY = (key, values, context) -> {
+        while (values.next()) {
+            context.emit(key, values.value());
+        }
+    };
+
+    record Pair(String key, String value) {}
+
+    record Finished(List<Piece> pieces, TaskOutcome outcome) {}
+
+    private Tasks() {}
+
+    static Resources resources(long memoryBytes, boolean compress) {
+        return new Resources(memoryBytes, SCRATCH, compress, Tamper.NONE, () -> {});
+    }
+
+    static LoadedJob job(Plan plan, int partitions) {
+        return new LoadedJob(plan, plan.partitions(partitions), Map.of());
+    }
+
+    static Plan emitting(List<Pair> pairs) {
+        return Plan.map(atStart(
+                context -> pairs.forEach(pair -> context.emit(bytes(pair.key()), bytes(pair.value())))));
+    }
+
+    static Supplier<Mapper> atStart(Consumer<Context> action) {
+        return () -> new Mapper() {
+            @Override
+            public void start(Context context) {
+                action.accept(context);
+            }
+
+            @Override
+            public void map(Bytes line, Context context) {}
+        };
+    }
+
+    static Round copying() {
+        return Round.of(() -> COPY);
+    }
+
+    static Finished map(LoadedJob job, int task, Resources resources) throws IOException, JobFailure {
+        return map(job, task, "", resources);
+    }
+
+    static Finished map(LoadedJob job, int task, String input, Resources resources) throws IOException, JobFailure {
+        return finish(job.map(task, dataset(input), new Split(0, 0, input.length()), resources));
+    }
+
+    static Finished finish(TaskOutput output) throws IOException, JobFailure {
+        try (output) {
+            List<Piece> pieces = new ArrayList<>();
+            for (Piece piece = output.next(); piece != null; piece = output.next()) {
+                pieces.add(withBytes(piece, piece.toArray()));
+            }
+            return new Finished(pieces, output.outcome());
+        }
+    }
+
+    static Piece withBytes(Piece piece, byte[] bytes) {
+        return new Piece(piece.task(), piece.partition(), bytes, 0, bytes.length);
+    }
+
+    static PieceSource source(List<Piece> pieces) {
+        Iterator<Piece> iterator = pieces.iterator();
+        return () -> iterator.hasNext() ? iterator.next() : null;
+    }
+
+    static Dataset dataset(String text) {
+        byte[] content = text.getBytes(ISO_8859_1);
+        return dataset(
+                content.length,
+                (position, target, offset, length) ->
+                        System.arraycopy(content, (int) position, target, offset, length));
+    }
+
+    interface Content {
+        void read(long position, byte[] target, int offset, int length) throws IOException;
+    }
+
+    /** One file. */
+    static Dataset dataset(long fileBytes, Content content) {
+        return new Dataset() {
+            @Override
+            public int files() {
+                return 1;
+            }
+
+            @Override
+            public long lengthBytes(int file) {
+                return fileBytes;
+            }
+
+            @Override
+            public void read(int file, long position, byte[] target, int offset, int length) throws IOException {
+                long end = position + length;
+                if (position % 65_536 != 0 || end > fileBytes || (end % 65_536 != 0 && end != fileBytes)) {
+                    throw new AssertionError("not whole chunks: " + length + " bytes at " + position);
+                }
+                content.read(position, target, offset, length);
+            }
+        };
+    }
+
+    static Bytes bytes(String text) {
+        return Bytes.of(text.getBytes(ISO_8859_1));
+    }
+
+    static String text(Bytes bytes) {
+        return new String(bytes.toArray(), ISO_8859_1);
+    }
+}
