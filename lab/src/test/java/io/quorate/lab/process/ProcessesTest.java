@@ -1,0 +1,67 @@
+package io.quorate.lab.process;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+@Timeout(60)
+class ProcessesTest {
+    private Path home;
+    private Processes processes;
+
+    @BeforeEach
+    void create(@TempDir Path folder) throws IOException {
+        home = folder.toRealPath();
+        processes = new Processes(home, home.resolve("records"));
+    }
+
+    @AfterEach
+    void killAll() throws Exception {
+        processes.killAll();
+    }
+
+    @Test
+    void aPausedEngineWhoseCoordinatorDiedIsStillFoundAndKilled() throws Exception {
+        start("sleep 600 & wait");
+        while (processes.list().size() < 2) {
+            Thread.sleep(10);
+        }
+        processes.kill(process -> process.role() == Role.COORDINATOR);
+        processes.pause(process -> true);
+        while (!processes.list().get(0).paused()) {
+            Thread.sleep(10);
+        }
+        List<LabProcess> left = processes.list();
+        assertThat(left).extracting(LabProcess::role).containsExactly(Role.ENGINE);
+
+        processes.killAll();
+        assertThat(left).noneMatch(LabProcess::isAlive);
+    }
+
+    @Test
+    void aStrangerThatGotARecordedPidIsLeftAlone() throws Exception {
+        LabProcess stranger = start("exec sleep 600");
+        String name = stranger.pid() + "-" + stranger.startTicks() + ".json";
+        String earlier = Files.readString(home.resolve("records").resolve(name))
+                .replace("\"startTicks\": " + stranger.startTicks(), "\"startTicks\": 1");
+        Path staleRecords = Files.createDirectory(home.resolve("stale"));
+        Files.writeString(staleRecords.resolve(name), earlier);
+
+        new Processes(home, staleRecords).killAll();
+        assertThat(stranger.isAlive()).isTrue();
+    }
+
+    private LabProcess start(String script) throws IOException {
+        return processes.start(
+                new Launch(Role.COORDINATOR, "a", List.of("sh", "-c", script), Map.of(), home, home.resolve("log")));
+    }
+}
