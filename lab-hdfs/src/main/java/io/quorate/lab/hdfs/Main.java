@@ -9,6 +9,7 @@ import org.apache.hadoop.hdfs.DFSConfigKeys;
 import org.apache.hadoop.hdfs.HdfsConfiguration;
 import org.apache.hadoop.hdfs.server.datanode.DataNode;
 import org.apache.hadoop.hdfs.server.namenode.NameNode;
+import org.apache.hadoop.metrics2.lib.DefaultMetricsSystem;
 
 /** Runs {@code namenode} or {@code datanode}, with the rest of the arguments as its {@code key=value} settings. */
 public final class Main {
@@ -38,6 +39,8 @@ public final class Main {
         Path folder = Path.of(URI.create(configuration.get(DFSConfigKeys.DFS_NAMENODE_NAME_DIR_KEY)));
         if (!Files.exists(folder.resolve("current/VERSION"))) {
             NameNode.format(configuration);
+            // Formatting has registered metrics that the daemon would find taken.
+            DefaultMetricsSystem.shutdown();
         }
         NameNode.createNameNode(new String[0], configuration).join();
     }

@@ -19,14 +19,17 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** The commands that reach into the sites' stores. */
-record DataCommands(Root root) {
+final class DataCommands {
+    private DataCommands() {}
 
     @Command(description = "Deliver a made-up night of payments to every site, and adopt it as a dataset.")
-    void generate(
+    static void generate(
+            @Mixin Home home,
             @Parameters(paramLabel = "NAME") String name,
             @Option(names = "--size", required = true, paramLabel = "SIZE") String size,
             @Option(names = "--night", defaultValue = "ordinary", paramLabel = "ordinary|quarter-end|storm|dirty")
@@ -43,7 +46,7 @@ record DataCommands(Root root) {
                 && !Files.isDirectory(expected.get().toAbsolutePath().resolveSibling(""))) {
             throw LabException.usage("the folder for %s does not exist", expected.get());
         }
-        Lab lab = root.lab();
+        Lab lab = home.lab();
         lab.runningPlan();
         try (Client client = Client.open(lab.home().root())) {
             Generation.Generated generated = generation.run(lab, client, patience);
@@ -62,13 +65,14 @@ record DataCommands(Root root) {
     }
 
     @Command(description = "Put the files under DIR under PATH in each site's store, for 'dataset adopt'.")
-    void deliver(
+    static void deliver(
+            @Mixin Home home,
             @Parameters(paramLabel = "DIR") Path folder,
             @Parameters(paramLabel = "PATH") String path,
             @Option(names = "--to", split = ",", paramLabel = "SITE", description = "Only these sites (all).")
                     List<String> names)
             throws IOException, InterruptedException {
-        Lab lab = root.lab();
+        Lab lab = home.lab();
         LabPlan plan = lab.runningPlan();
         List<SiteSetup> sites = (names == null ? plan.siteNames() : names)
                 .stream().map(name -> lab.setup(plan, plan.site(name))).toList();
@@ -76,7 +80,8 @@ record DataCommands(Root root) {
     }
 
     @Command(description = "Spoil a file of a dataset or of a job's output in one site's store.")
-    void damage(
+    static void damage(
+            @Mixin Home home,
             @Parameters(paramLabel = "SITE") String name,
             @Option(names = "--input", paramLabel = "NAME", description = "A dataset.") Optional<String> input,
             @Option(names = "--output", paramLabel = "ID", description = "A job.") Optional<String> output,
@@ -86,7 +91,7 @@ record DataCommands(Root root) {
         if (input.isPresent() == output.isPresent()) {
             throw LabException.usage("give either --input NAME or --output ID");
         }
-        Lab lab = root.lab();
+        Lab lab = home.lab();
         LabPlan plan = lab.runningPlan();
         Damage damage = new Damage(lab.setup(plan, plan.site(name)), how, all);
         damage.applyUnder(input.isPresent() ? rootOf(input.get(), lab) : outputsOf(output.get()))

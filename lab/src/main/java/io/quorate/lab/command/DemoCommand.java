@@ -6,13 +6,16 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** {@code quorate demo}. */
-record DemoCommand(Root root) {
+final class DemoCommand {
+    private DemoCommand() {}
 
     @Command(description = "Settle a night of payments through a corruption and an outage, in a lab of its own.")
-    void demo(
+    static void demo(
+            @Mixin Home home,
             @Option(names = "--workers", defaultValue = "0", paramLabel = "N", description = "Spark workers per site.")
                     int workers,
             @Option(names = "--size", defaultValue = "256M", paramLabel = "SIZE", description = "Of the input (256M).")
@@ -20,8 +23,8 @@ record DemoCommand(Root root) {
             throws IOException, InterruptedException {
         long sizeBytes = Units.bytes(size);
         // A folder of its own, so that the demo never disturbs a lab.
-        Path parent = root.chosenHome().orElse(Path.of(System.getProperty("java.io.tmpdir")));
-        Path home = Files.createTempDirectory(Files.createDirectories(parent), "quorate-demo-");
-        new Demo(Root.labAt(home), System.out).run(workers, sizeBytes);
+        Path parent = home.chosen().orElse(Path.of(System.getProperty("java.io.tmpdir")));
+        Path folder = Files.createTempDirectory(Files.createDirectories(parent), "quorate-demo-");
+        new Demo(Home.labAt(folder), System.out).run(workers, sizeBytes);
     }
 }

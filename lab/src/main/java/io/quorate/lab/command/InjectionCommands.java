@@ -16,11 +16,14 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** The commands that order a site's own processes to misbehave. */
-record InjectionCommands(Root root) {
+final class InjectionCommands {
     private static final String TARGET = "A site (a) or a machine (a1).";
 
+    private InjectionCommands() {}
+
     @Command(description = "Flip one bit in each task that is hit.")
-    void corrupt(
+    static void corrupt(
+            @Mixin Home home,
             @Parameters(paramLabel = "TARGET", description = TARGET) String target,
             @Option(names = "--at", required = true, paramLabel = "map|spill|shuffle|reduce|output") Fault.Stage at,
             @Option(names = "--count", paramLabel = "N", description = "Hit exactly N tasks (1).") Optional<Long> count,
@@ -36,25 +39,28 @@ record InjectionCommands(Root root) {
         }
         long limit = count.orElse(rate.isPresent() ? Long.MAX_VALUE : 1);
         double chance = fraction("--rate", rate.orElse(1.0));
-        order(target, machine -> new Fault.Corrupt(machine, at, limit, chance, tasks.toFilter()));
+        order(home, target, machine -> new Fault.Corrupt(machine, at, limit, chance, tasks.toFilter()));
     }
 
     @Command(description = "Fail the target's writes as a full disk would, until heal.")
-    void fill(@Parameters(paramLabel = "TARGET", description = TARGET) String target) throws IOException {
-        order(target, Fault.Fill::new);
+    static void fill(@Mixin Home home, @Parameters(paramLabel = "TARGET", description = TARGET) String target)
+            throws IOException {
+        order(home, target, Fault.Fill::new);
     }
 
     @Command(description = "Run the target's tasks at a share of their speed, until heal.")
-    void slow(
+    static void slow(
+            @Mixin Home home,
             @Parameters(paramLabel = "TARGET", description = TARGET) String target,
             @Option(names = "--speed", paramLabel = "SHARE", defaultValue = "0.8", description = "Such as 0.8.")
                     double speed)
             throws IOException {
-        order(target, machine -> new Fault.Slow(machine, fraction("--speed", speed)));
+        order(home, target, machine -> new Fault.Slow(machine, fraction("--speed", speed)));
     }
 
     @Command(description = "Make a site attack the others with its own key, until heal.")
-    void lie(
+    static void lie(
+            @Mixin Home home,
             @Parameters(paramLabel = "SITE") String site,
             @Option(
                             names = "--how",
@@ -77,7 +83,7 @@ record InjectionCommands(Root root) {
                     List<Fault.Withheld> what,
             @Mixin TaskOptions tasks)
             throws IOException {
-        Mishaps mishaps = new Mishaps(root.lab());
+        Mishaps mishaps = new Mishaps(home.lab());
         List<String> victims = Objects.requireNonNullElse(peers, List.of());
         victims.forEach(mishaps::site);
         TaskFilter filter = tasks.toFilter();
@@ -94,8 +100,8 @@ record InjectionCommands(Root root) {
         mishaps.site(site).faults().order(new Fault.Lie(trick, victims, withheld, filter));
     }
 
-    private void order(String text, Function<Optional<String>, Fault> faultAt) throws IOException {
-        Mishaps mishaps = new Mishaps(root.lab());
+    private static void order(Home home, String text, Function<Optional<String>, Fault> faultAt) throws IOException {
+        Mishaps mishaps = new Mishaps(home.lab());
         Target target = mishaps.target(text);
         if (target.part() != Target.Part.SITE && target.part() != Target.Part.MACHINE) {
             throw LabException.usage("this fault strikes a site or a machine, not '%s'", text);

@@ -13,12 +13,13 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** {@code lab up}, {@code status} and {@code down}. */
-record LifeCommands(Root root) {
+final class LifeCommands {
+    private LifeCommands() {}
 
     @Command(description = "Start the sites, or restart them with their data. Returns when all are ready.")
-    void up(@Mixin Wishes wishes) throws IOException, InterruptedException {
+    static void up(@Mixin Home home, @Mixin Wishes wishes) throws IOException, InterruptedException {
         long startNanos = System.nanoTime();
-        Lab lab = root.lab();
+        Lab lab = home.lab();
         LabPlan plan = lab.up(wishes);
         System.out.printf(
                 "sites %s are ready after %.1f s (f=%d, %d ms, %d Mbit/s) in %s%n",
@@ -31,13 +32,14 @@ record LifeCommands(Root root) {
     }
 
     @Command(description = "Stop every process of the lab. Its data stays.")
-    void down() throws IOException, InterruptedException {
-        root.lab().down();
+    static void down(@Mixin Home home) throws IOException, InterruptedException {
+        home.lab().down();
     }
 
     @Command(description = "Show the sites, their processes and faults, and the bytes on the links.")
-    void status(@Option(names = "--json", description = "One JSON document.") boolean json) throws IOException {
-        LabStatus status = LabStatus.of(root.lab());
+    static void status(@Mixin Home home, @Option(names = "--json", description = "One JSON document.") boolean json)
+            throws IOException {
+        LabStatus status = LabStatus.of(home.lab());
         if (json) {
             System.out.println(Json.document(status));
             return;

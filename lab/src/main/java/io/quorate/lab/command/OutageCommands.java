@@ -6,40 +6,44 @@ import io.quorate.lab.site.SiteStarter;
 import java.io.IOException;
 import java.util.List;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** The commands that strike processes, links and whole disks. */
-record OutageCommands(Root root) {
+final class OutageCommands {
     private static final String TARGET = "A site (a), a machine (a1), a:coordinator or a:engine.";
 
+    private OutageCommands() {}
+
     @Command(description = "SIGKILL the target's processes.")
-    void kill(@Parameters(paramLabel = "TARGET", description = TARGET) String target)
+    static void kill(@Mixin Home home, @Parameters(paramLabel = "TARGET", description = TARGET) String target)
             throws IOException, InterruptedException {
-        Mishaps mishaps = mishaps();
+        Mishaps mishaps = new Mishaps(home.lab());
         mishaps.kill(mishaps.target(target));
     }
 
     @Command(description = "Freeze the target's processes.")
-    void pause(@Parameters(paramLabel = "TARGET", description = TARGET) String target)
+    static void pause(@Mixin Home home, @Parameters(paramLabel = "TARGET", description = TARGET) String target)
             throws IOException, InterruptedException {
-        Mishaps mishaps = mishaps();
+        Mishaps mishaps = new Mishaps(home.lab());
         mishaps.pause(mishaps.target(target));
     }
 
     @Command(description = "Let the target's frozen processes go on.")
-    void resume(@Parameters(paramLabel = "TARGET", description = TARGET) String target)
+    static void resume(@Mixin Home home, @Parameters(paramLabel = "TARGET", description = TARGET) String target)
             throws IOException, InterruptedException {
-        Mishaps mishaps = mishaps();
+        Mishaps mishaps = new Mishaps(home.lab());
         mishaps.resume(mishaps.target(target));
     }
 
     @Command(description = "Start whatever of the target is down.")
-    void restart(
+    static void restart(
+            @Mixin Home home,
             @Parameters(paramLabel = "TARGET", description = TARGET) String target,
             @Option(names = "--wait", description = "Return only when the site is ready.") boolean wait)
             throws IOException, InterruptedException {
-        Mishaps mishaps = mishaps();
+        Mishaps mishaps = new Mishaps(home.lab());
         SiteStarter starter = mishaps.restart(mishaps.target(target));
         if (wait) {
             starter.awaitReady();
@@ -47,43 +51,45 @@ record OutageCommands(Root root) {
     }
 
     @Command(description = "Silently drop a site's traffic, the clients' too.")
-    void cut(
+    static void cut(
+            @Mixin Home home,
             @Parameters(paramLabel = "SITE") String site,
             @Option(names = "--one-way", description = "Drop only what the site sends.") boolean oneWay)
             throws IOException {
-        Mishaps mishaps = mishaps();
+        Mishaps mishaps = new Mishaps(home.lab());
         mishaps.cut(mishaps.site(site), oneWay);
     }
 
     @Command(description = "Silently drop the traffic between groups of sites. Clients still reach all.")
-    void partition(@Parameters(paramLabel = "SITE,...", arity = "2..*") List<String> sides) throws IOException {
-        mishaps().partition(sides.stream().map(Splitter.on(',')::splitToList).toList());
+    static void partition(@Mixin Home home, @Parameters(paramLabel = "SITE,...", arity = "2..*") List<String> sides)
+            throws IOException {
+        new Mishaps(home.lab())
+                .partition(sides.stream().map(Splitter.on(',')::splitToList).toList());
     }
 
     @Command(description = "Kill a site and empty its disks. If it was running, it starts again.")
-    void wipe(@Parameters(paramLabel = "SITE") String site) throws IOException, InterruptedException {
-        Mishaps mishaps = mishaps();
+    static void wipe(@Mixin Home home, @Parameters(paramLabel = "SITE") String site)
+            throws IOException, InterruptedException {
+        Mishaps mishaps = new Mishaps(home.lab());
         mishaps.wipe(mishaps.site(site));
     }
 
     @Command(description = "Keep a copy of a site's disks as they are now.")
-    void snapshot(@Parameters(paramLabel = "SITE") String site) throws IOException, InterruptedException {
-        Mishaps mishaps = mishaps();
+    static void snapshot(@Mixin Home home, @Parameters(paramLabel = "SITE") String site)
+            throws IOException, InterruptedException {
+        Mishaps mishaps = new Mishaps(home.lab());
         mishaps.snapshot(mishaps.site(site));
     }
 
     @Command(description = "Kill a site and put its snapshot back. If it was running, it starts again.")
-    void rollback(@Parameters(paramLabel = "SITE") String site) throws IOException, InterruptedException {
-        Mishaps mishaps = mishaps();
+    static void rollback(@Mixin Home home, @Parameters(paramLabel = "SITE") String site)
+            throws IOException, InterruptedException {
+        Mishaps mishaps = new Mishaps(home.lab());
         mishaps.rollBack(mishaps.site(site));
     }
 
     @Command(description = "End every corruption, lie, full disk, slowness, cut, partition and pause.")
-    void heal() throws IOException, InterruptedException {
-        mishaps().heal();
-    }
-
-    private Mishaps mishaps() throws IOException {
-        return new Mishaps(root.lab());
+    static void heal(@Mixin Home home) throws IOException, InterruptedException {
+        new Mishaps(home.lab()).heal();
     }
 }

@@ -6,9 +6,6 @@ import io.quorate.faults.control.Spelling;
 import io.quorate.generator.NightKind;
 import io.quorate.lab.LabException;
 import io.quorate.lab.data.Damage;
-import io.quorate.lab.plan.LabHome;
-import io.quorate.lab.site.Checkout;
-import io.quorate.lab.site.Lab;
 import io.quorate.transport.ConfigurationException;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -39,14 +36,13 @@ public final class Root {
     private static final class LabGroup {}
 
     public static CommandLine commandLine() {
-        Root root = new Root();
         CommandLine lab = new CommandLine(new LabGroup());
-        CommandLine all = new CommandLine(root).addSubcommand("lab", lab);
-        addMethodsOf(new LifeCommands(root), lab);
-        addMethodsOf(new DataCommands(root), lab);
-        addMethodsOf(new OutageCommands(root), lab);
-        addMethodsOf(new InjectionCommands(root), lab);
-        addMethodsOf(new DemoCommand(root), all);
+        CommandLine all = new CommandLine(new Root()).addSubcommand("lab", lab);
+        addMethodsOf(LifeCommands.class, lab);
+        addMethodsOf(DataCommands.class, lab);
+        addMethodsOf(OutageCommands.class, lab);
+        addMethodsOf(InjectionCommands.class, lab);
+        addMethodsOf(DemoCommand.class, all);
         spell(all, Fault.Stage.class);
         spell(all, Fault.Trick.class);
         spell(all, Fault.Withheld.class);
@@ -59,34 +55,12 @@ public final class Root {
                 .setExecutionExceptionHandler((e, command, parsed) -> report(e));
     }
 
-    /** The home that the user named, if any. */
-    public Optional<Path> chosenHome() {
-        return Optional.ofNullable(home)
-                .or(() -> Optional.ofNullable(System.getenv("QUORATE_HOME"))
-                        .filter(text -> !text.isEmpty())
-                        .map(Path::of));
+    Optional<Path> home() {
+        return Optional.ofNullable(home);
     }
 
-    public Lab lab() throws IOException {
-        return labAt(chosenHome().orElse(Path.of(".quorate")));
-    }
-
-    static Lab labAt(Path home) throws IOException {
-        // Canonical, because processes are recognised by the folder that they work in.
-        return new Lab(new LabHome(home.toFile().getCanonicalFile().toPath()), Checkout.current());
-    }
-
-    private static void addMethodsOf(Object commands, CommandLine parent) {
-        CommandLine.IFactory factory = new CommandLine.IFactory() {
-            @Override
-            public <K> K create(Class<K> type) throws Exception {
-                return type.isInstance(commands)
-                        ? type.cast(commands)
-                        : CommandLine.defaultFactory().create(type);
-            }
-        };
-        CommandLine.getCommandMethods(commands.getClass(), null)
-                .forEach(method -> parent.addSubcommand(new CommandLine(method, factory)));
+    private static void addMethodsOf(Class<?> commands, CommandLine parent) {
+        CommandLine.getCommandMethods(commands, null).forEach(method -> parent.addSubcommand(new CommandLine(method)));
     }
 
     private static <T extends Enum<T>> void spell(CommandLine commandLine, Class<T> type) {

@@ -106,7 +106,8 @@ class RelayTest {
     void aCallDuringACutHangsAndIsNotRefused() throws IOException {
         Route route = route(A_TO_B);
         relay.cut(List.of(A_TO_B));
-        Socket caller = keep(new Socket(route.entrance().getAddress(), route.entrance().getPort()));
+        Socket caller =
+                keep(new Socket(route.entrance().getAddress(), route.entrance().getPort()));
         assertSilent(caller);
         route.destination().setSoTimeout(SILENCE_MILLIS);
         assertThatThrownBy(route.destination()::accept).isInstanceOf(SocketTimeoutException.class);
@@ -150,7 +151,8 @@ class RelayTest {
     void aDeadDestinationEndsTheCall() throws IOException {
         Route route = route(A_TO_B);
         route.destination().close();
-        Socket caller = keep(new Socket(route.entrance().getAddress(), route.entrance().getPort()));
+        Socket caller =
+                keep(new Socket(route.entrance().getAddress(), route.entrance().getPort()));
         assertThat(caller.getInputStream().read()).isEqualTo(-1);
     }
 
@@ -166,15 +168,18 @@ class RelayTest {
     }
 
     private Ends connect(Route route) throws IOException {
-        Socket caller = keep(new Socket(route.entrance().getAddress(), route.entrance().getPort()));
+        Socket caller =
+                keep(new Socket(route.entrance().getAddress(), route.entrance().getPort()));
         return new Ends(caller, keep(route.destination().accept()));
     }
 
     private static void pass(Socket from, Socket to, int length) throws IOException {
         byte[] bytes = new byte[length];
         new Random(length).nextBytes(bytes);
-        CompletableFuture<Void> sending = inBackground(() -> from.getOutputStream().write(bytes));
-        assertThat(Arrays.mismatch(to.getInputStream().readNBytes(length), bytes)).isEqualTo(-1);
+        CompletableFuture<Void> sending =
+                inBackground(() -> from.getOutputStream().write(bytes));
+        assertThat(Arrays.mismatch(to.getInputStream().readNBytes(length), bytes))
+                .isEqualTo(-1);
         sending.join();
     }
 

@@ -32,7 +32,10 @@ class WishesTest {
     void aRestartKeepsWhatItIsNotToldToChange() {
         LabPlan first = plan("--sites 7 --faults 2 --workers 1 --tap --bandwidth 1gbit");
         LabPlan second = plan("--rtt 0ms", Optional.of(first));
-        assertThat(second).usingRecursiveComparison().ignoringFields("roundTripMillis").isEqualTo(first);
+        assertThat(second)
+                .usingRecursiveComparison()
+                .ignoringFields("roundTripMillis")
+                .isEqualTo(first);
         assertThat(second.roundTripMillis()).isZero();
     }
 
