@@ -1,0 +1,163 @@
+package io.quorate.acceptance;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.parallel.ExecutionMode.CONCURRENT;
+
+import io.quorate.acceptance.harness.Command;
+import io.quorate.acceptance.harness.Finished;
+import io.quorate.acceptance.harness.JobJar;
+import io.quorate.acceptance.harness.Lab;
+import io.quorate.acceptance.jobs.Gated;
+import io.quorate.acceptance.jobs.Tariff;
+import io.quorate.acceptance.jobs.Throwing;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Order;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.parallel.Execution;
+
+/** What a user does with jobs, and what a user gets wrong. The tests run at once, so the jobs do too. */
+@Order(11)
+class JobsIT {
+    private static Lab lab;
+
+    @BeforeAll
+    static void putWords() {
+        lab = Lab.shared(Labs.EMBEDDED);
+        lab.put("words", Map.of("first", "to be\nor not\n", "second", "to be\npoison"));
+    }
+
+    @Test
+    @Execution(CONCURRENT)
+    void countsWords() {
+        Finished submitted = lab.run("submit count --input words --job wordcount --partitions 3")
+                .expect(0);
+        assertThat(submitted.out()).contains("committed");
+        assertThat(lab.result("count").lines())
+                .containsExactlyInAnyOrder("to\t2", "be\t2", "or\t1", "not\t1", "poison\t1");
+        assertThat(lab.run("jobs").expect(0).out()).containsPattern("count +committed +words");
+        assertThat(lab.run("explain count").expect(0).out()).contains("is committed");
+        lab.run("cancel count").expect(3);
+    }
+
+    @Test
+    @Execution(CONCURRENT)
+    void sortsAcrossPartitions() {
+        List<String> lines = new Random(1)
+                .ints(50_000, 0, 40_000)
+                .mapToObj(number -> number + "\n")
+                .toList();
+        lab.put("numbers", Map.of("all", String.join("", lines)));
+        lab.commit("sort", "--input numbers --job sort --partitions 4 --split-size 64K");
+        Path result = lab.get("sort");
+        assertThat(Lab.joinParts(result)).isEqualTo(lines.stream().sorted().collect(Collectors.joining()));
+        assertThat(List.of(result.resolve("part-r-00000"), result.resolve("part-r-00003")))
+                .allMatch(part -> part.toFile().length() > 0);
+    }
+
+    @Test
+    @Execution(CONCURRENT)
+    void runsAUsersJarWithParametersFilesAndCounters() {
+        Path price = lab.write("shipped", Map.of("price", "7")).resolve("price");
+        Finished.Status status = lab.commit(
+                "tariff",
+                "--input words --jar %s --class %s -D currency=EUR --file %s --partitions 2 --via d",
+                JobJar.PATH,
+                Tariff.class.getName(),
+                price);
+        assertThat(status.counters()).containsEntry("lines", 4L);
+        assertThat(lab.result("tariff")).isEqualTo("EUR\t21\n");
+    }
+
+    @Test
+    @Execution(CONCURRENT)
+    void runsSeveralJobsAtOnce() {
+        String expected = lab.generate("shared", "--size 8M");
+        List<Command> submissions = IntStream.rangeClosed(1, 3)
+                .mapToObj(each ->
+                        lab.start("submit %s --input shared --job settlement --partitions %s", "several" + each, each))
+                .toList();
+        submissions.forEach(submission -> submission.await().expect(0));
+        IntStream.rangeClosed(1, 3)
+                .forEach(each -> assertThat(lab.result("several" + each)).isEqualTo(expected));
+    }
+
+    @Test
+    @Execution(CONCURRENT)
+    void anExceptionFailsTheJobAndShowsItsTaskInputAndStackTrace() {
+        Finished failed = lab.run(
+                        "submit throws --input words --jar %s --class %s", JobJar.PATH, Throwing.class.getName())
+                .expect(1);
+        assertThat(failed.err())
+                .contains("map 1", "second", "IllegalStateException: this line is poison", "Throwing.taste");
+        assertThat(lab.run("logs throws").expect(0).out()).contains("Throwing.taste");
+        assertThat(lab.status("throws").state()).isEqualTo("failed");
+        lab.run("get throws %s", lab.file("thrown")).expect(1);
+    }
+
+    /** Not beside the others, whose cores it would hold. */
+    @Test
+    void aRunningJobTimesOutAndCanBeCancelled() {
+        Path gate = lab.file("gate");
+        String submit = "submit gated --input words --jar %s --class %s -D %s --json ";
+        Object[] arguments = {JobJar.PATH, Gated.class.getName(), "gate=" + gate};
+        assertThat(lab.run(submit + "--detach", arguments).expect(0).status().state())
+                .isEqualTo("running");
+        assertThat(lab.run("wait gated --timeout 1s --json").expect(4).status().resultDigest())
+                .isNull();
+
+        lab.run("cancel gated").expect(0);
+        lab.write("", Map.of("gate", ""));
+
+        assertThat(lab.run(submit, arguments).expect(1).status().state()).isEqualTo("cancelled");
+    }
+
+    @Test
+    @Execution(CONCURRENT)
+    void aMistakeGetsOneLineAndLeavesTheIdFree() {
+        String submit = "submit mistake --input words ";
+        assertRefused("is not a jar", submit + "--jar %s --class Job", lab.file("words/first"));
+        assertRefused("has no class", submit + "--jar %s --class no.Such", JobJar.PATH);
+        assertRefused("-D currency", submit + "--jar %s --class %s", JobJar.PATH, Tariff.class.getName());
+        assertRefused("no dataset", "submit mistake --input absent --job sort");
+        assertRefused("job's ID", "submit mis/take --input words --job sort");
+        assertRefused("replicas", submit + "--job sort --replicas 1");
+        assertRefused("--colour", submit + "--job sort --colour red");
+        assertRefused("no job mistake", "status mistake");
+        lab.commit("mistake", "--input words --job sort");
+    }
+
+    @Test
+    @Execution(CONCURRENT)
+    void aDatasetIsBoundOnceAndItsJobsOutliveIt() {
+        lab.put("brief", Map.of("lines", "b\na\n"));
+        lab.run("dataset put brief %s", lab.file("brief")).expect(0);
+        lab.run("dataset put brief %s", lab.file("words")).expect(3);
+        assertThat(lab.run("dataset show brief --json")
+                        .expect(0)
+                        .json()
+                        .get("bytes")
+                        .getAsLong())
+                .isEqualTo(4);
+        Finished.Status first = lab.commit("outlives", "--input brief --job sort");
+
+        lab.run("dataset rm brief").expect(0);
+
+        assertThat(lab.run("dataset list").expect(0).out()).contains("words").doesNotContain("brief");
+        assertThat(lab.commit("outlives", "--input brief --job sort").resultDigest())
+                .isEqualTo(first.resultDigest());
+        assertThat(lab.result("outlives")).isEqualTo("a\nb\n");
+        assertRefused("was removed", "submit late --input brief --job sort");
+    }
+
+    private static void assertRefused(String words, String line, Object... arguments) {
+        Finished refused = lab.run(line, arguments).expect(2);
+        assertThat(refused.out()).isEmpty();
+        assertThat(refused.err()).hasLineCount(1).contains(words);
+    }
+}

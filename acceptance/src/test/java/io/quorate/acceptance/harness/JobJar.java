@@ -1,0 +1,32 @@
+package io.quorate.acceptance.harness;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.jar.JarEntry;
+import java.util.jar.JarOutputStream;
+import java.util.stream.Stream;
+
+/** Packs the jobs in {@code io.quorate.acceptance.jobs} as a user would. */
+public final class JobJar {
+    private static final Path CLASSES = Checkout.ROOT.resolve("acceptance/target/test-classes");
+
+    public static final Path PATH = pack();
+
+    private JobJar() {}
+
+    private static Path pack() {
+        Path file = Checkout.scratch("jar").resolve("jobs.jar");
+        try (JarOutputStream jar = new JarOutputStream(Files.newOutputStream(file));
+                Stream<Path> classes = Files.list(CLASSES.resolve("io/quorate/acceptance/jobs"))) {
+            for (Path each : classes.sorted().toList()) {
+                jar.putNextEntry(new JarEntry(CLASSES.relativize(each).toString()));
+                Files.copy(each, jar);
+            }
+            return file;
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+}
