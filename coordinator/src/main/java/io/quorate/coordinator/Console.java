@@ -18,7 +18,7 @@ import java.util.Optional;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
 
-/** What a site's operator and monitoring can ask over plain HTTP: /metrics, /health and /ready. */
+/** What a site's operator and monitoring can ask over plain HTTP: /metrics, /health, /ready and /machines. */
 final class Console {
     // Many times the slowest sync of a working disk.
     private static final long CORE_ANSWERS_SECONDS = 5;
@@ -43,6 +43,7 @@ final class Console {
         server.createContext("/metrics", exchange -> reply(exchange, HTTP_OK, metrics.scrape()));
         server.createContext("/health", exchange -> probe(exchange, view -> Optional.empty()));
         server.createContext("/ready", exchange -> probe(exchange, Console::whyNotReady));
+        server.createContext("/machines", this::listMachines);
         server.start();
     }
 
@@ -53,6 +54,18 @@ final class Console {
                 .exceptionally(failure -> Optional.of("the core thread does not answer"))
                 .join();
         reply(exchange, problem.isEmpty() ? HTTP_OK : HTTP_UNAVAILABLE, problem.orElse("ok") + "\n");
+    }
+
+    /** Those that are alive, one on each line. */
+    private void listMachines(HttpExchange exchange) throws IOException {
+        SiteView view = loop.call(SiteCore::view)
+                .orTimeout(CORE_ANSWERS_SECONDS, SECONDS)
+                .join();
+        StringBuilder names = new StringBuilder();
+        view.getMachinesList().stream()
+                .filter(MachineView::getAlive)
+                .forEach(machine -> names.append(machine.getName()).append('\n'));
+        reply(exchange, HTTP_OK, names.toString());
     }
 
     private static Optional<String> whyNotReady(SiteView view) {

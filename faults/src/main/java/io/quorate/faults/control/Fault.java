@@ -17,8 +17,8 @@ public sealed interface Fault {
      */
     record Corrupt(Optional<String> machine, Stage at, long count, double rate, TaskFilter tasks) implements Fault {}
 
-    /** Fails every write. */
-    record Fill(Optional<String> machine) implements Fault {}
+    /** Fails every write to these disks. */
+    record Fill(Optional<String> machine, List<Disk> disks) implements Fault {}
 
     /** Stretches every task to its own time divided by the speed. */
     record Slow(Optional<String> machine, double speed) implements Fault {}
@@ -47,6 +47,12 @@ public sealed interface Fault {
         SHUFFLE,
         REDUCE,
         OUTPUT
+    }
+
+    enum Disk {
+        JOURNAL,
+        STORE,
+        SCRATCH
     }
 
     enum Trick {

@@ -24,15 +24,13 @@ public final class FaultText {
             append(line, corrupt.tasks());
         } else if (fault instanceof Fault.Fill fill) {
             append(line.append("fill"), "machine", fill.machine());
+            append(line, "disks", spelled(fill.disks()));
         } else if (fault instanceof Fault.Slow slow) {
             append(line.append("slow speed=").append(slow.speed()), "machine", slow.machine());
         } else if (fault instanceof Fault.Lie lie) {
             line.append("lie how=").append(Spelling.of(lie.trick()));
             append(line, "to", joined(lie.peers()));
-            append(
-                    line,
-                    "what",
-                    joined(lie.withheld().stream().map(Spelling::of).toList()));
+            append(line, "what", spelled(lie.withheld()));
             append(line, lie.tasks());
         }
         return line.toString();
@@ -52,15 +50,13 @@ public final class FaultText {
                         find(values, "count").map(Long::valueOf).orElse(Long.MAX_VALUE),
                         find(values, "rate").map(Double::valueOf).orElse(1.0),
                         filter(values));
-            case "fill" -> new Fault.Fill(machine);
+            case "fill" -> new Fault.Fill(machine, constants(values, "disks", Fault.Disk.class));
             case "slow" -> new Fault.Slow(machine, Double.parseDouble(values.get("speed")));
             case "lie" ->
                 new Fault.Lie(
                         Spelling.parse(Fault.Trick.class, values.get("how")),
                         list(values, "to"),
-                        list(values, "what").stream()
-                                .map(word -> Spelling.parse(Fault.Withheld.class, word))
-                                .toList(),
+                        constants(values, "what", Fault.Withheld.class),
                         filter(values));
             default -> throw new IllegalArgumentException("no such fault: " + line);
         };
@@ -87,6 +83,16 @@ public final class FaultText {
 
     private static Optional<String> joined(List<String> words) {
         return words.isEmpty() ? Optional.empty() : Optional.of(String.join(",", words));
+    }
+
+    private static Optional<String> spelled(List<? extends Enum<?>> constants) {
+        return joined(constants.stream().map(Spelling::of).toList());
+    }
+
+    private static <T extends Enum<T>> List<T> constants(Map<String, String> values, String key, Class<T> type) {
+        return list(values, key).stream()
+                .map(word -> Spelling.parse(type, word))
+                .toList();
     }
 
     private static Optional<String> find(Map<String, String> values, String key) {

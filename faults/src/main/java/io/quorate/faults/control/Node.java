@@ -60,11 +60,12 @@ public final class Node {
                 .findFirst();
     }
 
-    public void failIfFull(String what) throws IOException {
-        List<FaultFolder.Order<Fault.Fill>> orders = orders(Fault.Fill.class);
-        if (!orders.isEmpty()) {
-            logOnce(orders.get(0), "fill", "refused a write to " + what);
-            throw new IOException("No space left on device");
+    public void failIfFull(Fault.Disk disk) throws IOException {
+        for (FaultFolder.Order<Fault.Fill> order : orders(Fault.Fill.class)) {
+            if (order.fault().disks().contains(disk)) {
+                logOnce(order, "fill-" + Spelling.of(disk), "refused a write to the " + Spelling.of(disk));
+                throw new IOException("No space left on device");
+            }
         }
     }
 

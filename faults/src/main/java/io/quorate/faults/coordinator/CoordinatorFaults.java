@@ -1,6 +1,7 @@
 package io.quorate.faults.coordinator;
 
 import io.quorate.coordinator.CoordinatorHook;
+import io.quorate.faults.control.Fault;
 import io.quorate.faults.control.Node;
 import io.quorate.protocol.core.Context;
 import io.quorate.protocol.site.SiteCore;
@@ -19,7 +20,7 @@ public final class CoordinatorFaults implements CoordinatorHook {
     @Override
     public void beforeJournalWrite() throws IOException {
         if (node.isPresent()) {
-            node.get().failIfFull("the journal");
+            node.get().failIfFull(Fault.Disk.JOURNAL);
         }
     }
 }

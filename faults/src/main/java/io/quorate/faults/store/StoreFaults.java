@@ -13,7 +13,7 @@ public final class StoreFaults implements StoreHook {
     @Override
     public void beforeWrite(String path) throws IOException {
         if (node.isPresent()) {
-            node.get().failIfFull("the store");
+            node.get().failIfFull(Fault.Disk.STORE);
         }
     }
 

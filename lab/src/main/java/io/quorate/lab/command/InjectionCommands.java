@@ -43,9 +43,14 @@ final class InjectionCommands {
     }
 
     @Command(description = "Fail the target's writes as a full disk would, until heal.")
-    static void fill(@Mixin Home home, @Parameters(paramLabel = "TARGET", description = TARGET) String target)
+    static void fill(
+            @Mixin Home home,
+            @Parameters(paramLabel = "TARGET", description = TARGET) String target,
+            @Option(names = "--only", split = ",", paramLabel = "DISK", description = "journal, store, scratch (all).")
+                    List<Fault.Disk> only)
             throws IOException {
-        order(home, target, Fault.Fill::new);
+        List<Fault.Disk> disks = Objects.requireNonNullElse(only, List.of(Fault.Disk.values()));
+        order(home, target, machine -> new Fault.Fill(machine, disks));
     }
 
     @Command(description = "Run the target's tasks at a share of their speed, until heal.")

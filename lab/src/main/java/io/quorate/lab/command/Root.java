@@ -44,6 +44,7 @@ public final class Root {
         addMethodsOf(InjectionCommands.class, lab);
         addMethodsOf(DemoCommand.class, all);
         spell(all, Fault.Stage.class);
+        spell(all, Fault.Disk.class);
         spell(all, Fault.Trick.class);
         spell(all, Fault.Withheld.class);
         spell(all, Damage.How.class);

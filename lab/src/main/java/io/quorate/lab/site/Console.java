@@ -1,36 +1,49 @@
 package io.quorate.lab.site;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.quorate.lab.plan.Address;
 import java.io.IOException;
+import java.io.InputStream;
 import java.net.HttpURLConnection;
 import java.net.Proxy;
 import java.net.URI;
+import java.util.List;
+import java.util.Optional;
 
 /** A coordinator's console, which is reached directly and so answers during a cut. */
 public record Console(Address address) {
     private static final int TIMEOUT_MILLIS = 2_000;
 
+    private record Page(boolean ok, String text) {}
+
     public String url() {
         return "http://" + address;
     }
 
-    public boolean isReady() {
-        return answers("/ready");
+    /** Empty if the site has caught up and can compute. */
+    Optional<String> whyNotReady() {
+        Page page = get("/ready");
+        return page.ok() ? Optional.empty() : Optional.of(page.text().strip());
     }
 
-    private boolean answers(String path) {
+    List<String> liveMachines() {
+        Page page = get("/machines");
+        return page.ok() ? page.text().lines().toList() : List.of();
+    }
+
+    private Page get(String path) {
         try {
             HttpURLConnection connection =
                     (HttpURLConnection) URI.create(url() + path).toURL().openConnection(Proxy.NO_PROXY);
             connection.setConnectTimeout(TIMEOUT_MILLIS);
             connection.setReadTimeout(TIMEOUT_MILLIS);
-            try {
-                return connection.getResponseCode() == HttpURLConnection.HTTP_OK;
-            } finally {
-                connection.disconnect();
+            boolean ok = connection.getResponseCode() == HttpURLConnection.HTTP_OK;
+            try (InputStream body = ok ? connection.getInputStream() : connection.getErrorStream()) {
+                return new Page(ok, body == null ? "" : new String(body.readAllBytes(), UTF_8));
             }
         } catch (IOException down) {
-            return false;
+            return new Page(false, "its coordinator does not answer");
         }
     }
 }

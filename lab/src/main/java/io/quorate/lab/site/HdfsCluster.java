@@ -50,12 +50,11 @@ public record HdfsCluster(SiteSetup setup) {
         return FileSystem.newInstance(storeUri(), configuration);
     }
 
-    /** Whether files can be written, and every DataNode has reported. */
-    boolean isServing(FileSystem fileSystem) {
+    /** Whether files can be written, and so many DataNodes have reported. */
+    boolean isServing(FileSystem fileSystem, int dataNodes) {
         DistributedFileSystem hdfs = (DistributedFileSystem) fileSystem;
         try {
-            return hdfs.getDataNodeStats(DatanodeReportType.LIVE).length
-                            >= setup.site().machines().size()
+            return hdfs.getDataNodeStats(DatanodeReportType.LIVE).length >= dataNodes
                     && !hdfs.setSafeMode(SafeModeAction.GET);
         } catch (IOException stillStarting) {
             return false;

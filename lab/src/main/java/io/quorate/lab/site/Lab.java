@@ -94,6 +94,8 @@ public final class Lab {
 
     public void down() throws IOException, InterruptedException {
         if (home.hasLab()) {
+            // A start that is still waiting holds the lock, and gives up when its processes die.
+            processes.kill(process -> true);
             try (LabLock unused = LabLock.onLab(home)) {
                 processes.killAll();
             }

@@ -94,7 +94,7 @@ public record LabStatus(
         FaultFolder faults = setup.faults();
         return new Site(
                 setup.name(),
-                canAnswer && setup.console().isReady(),
+                canAnswer && setup.console().whyNotReady().isEmpty(),
                 setup.site().workers(),
                 setup.site().cores(),
                 setup.site().machines(),

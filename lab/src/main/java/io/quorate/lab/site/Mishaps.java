@@ -1,5 +1,6 @@
 package io.quorate.lab.site;
 
+import io.quorate.faults.control.Fault;
 import io.quorate.lab.LabException;
 import io.quorate.lab.links.Direction;
 import io.quorate.lab.links.LinkControl;
@@ -12,6 +13,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Predicate;
 
 /** The faults that are done to a running lab from outside its nodes: to processes, links and whole disks. */
@@ -85,7 +87,15 @@ public final class Mishaps {
 
     public void heal() throws IOException, InterruptedException {
         for (SiteSetup site : lab.setups(plan)) {
+            boolean journalWasFull = site.faults().standing(Fault.Fill.class).stream()
+                    .anyMatch(order -> order.fault().machine().isEmpty()
+                            && order.fault().disks().contains(Fault.Disk.JOURNAL));
             site.faults().heal();
+            // A coordinator ends when it cannot write its journal. At a provider, the init system would bring it back.
+            if (journalWasFull
+                    && !processes.list(Target.of(site.site())::includes).isEmpty()) {
+                restart(new Target(site.site(), Target.Part.COORDINATOR, Optional.empty()));
+            }
         }
         new LinkControl(plan).heal();
         for (SiteSetup site : lab.setups(plan)) {

@@ -1,5 +1,6 @@
 package io.quorate.lab.site;
 
+import io.quorate.lab.process.LabProcess;
 import io.quorate.lab.process.Launch;
 import io.quorate.lab.process.Processes;
 import io.quorate.lab.process.Role;
@@ -46,14 +47,27 @@ public final class SiteStarter {
 
     /** Needs no lock. A site is not ready before enough of its peers have answered it. */
     public void awaitReady() throws IOException, InterruptedException {
+        List<String> machines = runningMachines();
         if (setup.usesHdfs()) {
             HdfsCluster hdfs = new HdfsCluster(setup);
             waiting.until("the NameNode of " + setup.name(), hdfs.address()::isListening);
             try (FileSystem fileSystem = hdfs.connect()) {
-                waiting.until("the DataNodes of " + setup.name(), () -> hdfs.isServing(fileSystem));
+                waiting.until("the DataNodes of " + setup.name(), () -> hdfs.isServing(fileSystem, machines.size()));
             }
         }
-        waiting.until("site " + setup.name() + " to be ready", setup.console()::isReady);
+        waiting.whileThereIs(() -> setup.console().whyNotReady().map(reason -> "site " + setup.name() + ": " + reason));
+        waiting.until(
+                "the machines of " + setup.name() + " to join its engine",
+                () -> setup.console().liveMachines().containsAll(machines));
+    }
+
+    private List<String> runningMachines() throws IOException {
+        return setup.site().isEmbedded()
+                ? setup.site().machines()
+                : processes.list(Target.of(setup.site())::includes).stream()
+                        .filter(process -> process.role() == Role.WORKER && !process.paused())
+                        .map(LabProcess::name)
+                        .toList();
     }
 
     private void startWorkerIfDown(Target target, Launch worker) throws IOException, InterruptedException {

@@ -9,14 +9,17 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 
 /** Waits for processes to come up, and gives up as soon as one of them dies. Thread-safe. */
 final class Waiting {
     // Seven Spark clusters on two cores take some minutes.
     private static final Duration LIMIT = Duration.ofMinutes(10);
-    private static final long POLL_MILLIS = 50;
+    private static final Duration BETWEEN_REPORTS = Duration.ofSeconds(30);
+    private static final long POLL_MILLIS = 100;
     private static final int LOG_LINES_SHOWN = 6;
 
     private final Map<LabProcess, Path> logs = new ConcurrentHashMap<>();
@@ -26,8 +29,18 @@ final class Waiting {
     }
 
     void until(String what, BooleanSupplier condition) throws IOException, InterruptedException {
+        whileThereIs(() -> condition.getAsBoolean() ? Optional.empty() : Optional.of(what));
+    }
+
+    /** The supplier says what is still being waited for. */
+    void whileThereIs(Supplier<Optional<String>> obstacle) throws IOException, InterruptedException {
         long deadlineNanos = System.nanoTime() + LIMIT.toNanos();
-        while (!condition.getAsBoolean()) {
+        long reportNanos = System.nanoTime() + BETWEEN_REPORTS.toNanos();
+        for (Optional<String> what = obstacle.get(); what.isPresent(); what = obstacle.get()) {
+            if (System.nanoTime() - reportNanos > 0) {
+                reportNanos = System.nanoTime() + BETWEEN_REPORTS.toNanos();
+                System.err.println("still waiting for " + what.get());
+            }
             for (Map.Entry<LabProcess, Path> entry : logs.entrySet()) {
                 LabProcess process = entry.getKey();
                 if (!process.isAlive()) {
@@ -39,7 +52,7 @@ final class Waiting {
             if (System.nanoTime() - deadlineNanos > 0) {
                 throw new LabException(
                         LabException.TIMED_OUT,
-                        "waited " + LIMIT.toMinutes() + " minutes for " + what + "; see the site's logs");
+                        "waited " + LIMIT.toMinutes() + " minutes for " + what.get() + "; see the site's logs");
             }
             Thread.sleep(POLL_MILLIS);
         }
