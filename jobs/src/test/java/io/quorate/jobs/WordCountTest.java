@@ -14,5 +14,6 @@ class WordCountTest {
         LocalRun run = new LocalRun(new WordCount(), files, 3, 5000, 2000);
         assertThat(new String(run.result(), UTF_8).lines())
                 .containsExactlyInAnyOrder("to\t2000", "be\t2001", "or\t1000", "not\t1000", "Müller\t1");
+        assertThat(new LocalRun(new CountWords(), files, 3, 5000).result()).isEqualTo(run.result());
     }
 }

@@ -50,6 +50,13 @@ final class Blame {
         return new Interruption(trouble);
     }
 
+    /** Keeps a job that has swallowed trouble away from whatever the trouble left half done. */
+    void refuseAfterTrouble() {
+        if (trouble != null) {
+            throw new Interruption(trouble);
+        }
+    }
+
     /** For what came out of the job's code: throw what this returns. Throws the real cause if that is not the job. */
     JobFailure onJob(Throwable thrown, String place) throws IOException, JobFailure {
         throwTrouble();

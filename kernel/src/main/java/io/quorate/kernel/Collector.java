@@ -32,6 +32,7 @@ final class Collector extends TaskContext {
             // Its memory belongs to another task by now.
             throw new IllegalStateException("this context's task has ended: do not keep a context in a static field");
         }
+        task.blame().refuseAfterTrouble();
         try {
             buffer.add(partition, key, value);
             if (buffer.isFull()) {

@@ -14,11 +14,24 @@ public final class JobFailure extends Exception {
     private final String detail;
 
     JobFailure(Throwable thrown, String place) {
-        super(thrown + place);
+        this(CanonicalDigests.ofFailure(thrown), trace(thrown), place);
+    }
+
+    private JobFailure(Digest digest, String trace, String place) {
+        super(trace.lines().findFirst().orElse("") + place);
+        this.digest = digest;
+        this.detail = place.isEmpty() ? trace : "Failed" + place + ":\n" + trace;
+    }
+
+    private static String trace(Throwable thrown) {
         StringWriter trace = new StringWriter();
-        thrown.printStackTrace(new PrintWriter(trace));
-        this.digest = CanonicalDigests.ofFailure(thrown);
-        this.detail = place.isEmpty() ? trace.toString() : "Failed" + place + ":\n" + trace;
+        try {
+            thrown.printStackTrace(new PrintWriter(trace));
+        } catch (RuntimeException e) {
+            // An exception's message is the job's code too.
+            trace.append(thrown.getClass().getName()).append(", which cannot be printed");
+        }
+        return trace.toString();
     }
 
     /** Equal wherever the same code fails alike, if the JVM runs with {@code -XX:-OmitStackTraceInFastThrow}. */

@@ -40,6 +40,7 @@ final class KeyGroups implements Values {
         partition = first.partition;
         key.view(first.array, first.keyOffset, first.keyLength);
         next = Next.CURRENT;
+        hideValue();
     }
 
     /** Starts a key whose first record the run has already passed. */
@@ -72,12 +73,13 @@ final class KeyGroups implements Values {
             try {
                 advance();
             } catch (Throwable thrown) {
+                // A job that swallows this must still come to an end.
+                next = Next.NONE;
                 throw blame.onMachine(thrown);
             }
         }
         if (next == Next.NONE) {
-            // What the view showed has been overwritten or not, depending on spills.
-            valueView.view(valueView.array(), 0, 0);
+            hideValue();
             return false;
         }
         next = Next.FOLLOWING;
@@ -88,6 +90,11 @@ final class KeyGroups implements Values {
     @Override
     public Bytes value() {
         return valueView;
+    }
+
+    /** An earlier value has been overwritten or not, depending on spills, so a careless job must not see it. */
+    private void hideValue() {
+        valueView.view(valueView.array(), 0, 0);
     }
 
     private void advance() throws IOException {

@@ -81,6 +81,7 @@ final class Spill extends Cursor implements Run {
                 input.close();
             }
         } finally {
+            input = null;
             Files.deleteIfExists(file);
         }
     }
