@@ -1,5 +1,7 @@
 package io.quorate.kernel;
 
+import java.util.Arrays;
+
 /** A movable view of one record. The fields are read directly, since every record passes through several. */
 class Cursor {
     byte[] array;
@@ -39,15 +41,15 @@ class Cursor {
     }
 
     final boolean hasKey(byte[] other, int offset, int length) {
-        return keyLength == length && Records.compare(array, keyOffset, length, other, offset, length) == 0;
+        return Arrays.equals(array, keyOffset, keyOffset + keyLength, other, offset, offset + length);
     }
 
     /** The canonical order within a partition: by key, then by value, as unsigned bytes. */
     final int compareWith(Cursor other) {
-        int byKey = Records.compare(array, keyOffset, keyLength, other.array, other.keyOffset, other.keyLength);
+        int byKey = Arrays.compareUnsigned(
+                array, keyOffset, valueOffset(), other.array, other.keyOffset, other.valueOffset());
         return byKey != 0
                 ? byKey
-                : Records.compare(
-                        array, valueOffset(), valueLength, other.array, other.valueOffset(), other.valueLength);
+                : Arrays.compareUnsigned(array, valueOffset(), end(), other.array, other.valueOffset(), other.end());
     }
 }

@@ -4,7 +4,6 @@ import io.quorate.api.Bytes;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
-import java.util.Arrays;
 
 /**
  * The one encoding of a pair: in memory, in spills, in segments and under the hash.
@@ -16,9 +15,6 @@ import java.util.Arrays;
  */
 final class Records {
     private static final VarHandle LONGS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
-
-    /** The JDK's vector comparison is slow to start, and most keys differ in their first word. */
-    private static final int MAX_BYTES_COMPARED_IN_WORDS = 64;
 
     private Records() {}
 
@@ -46,26 +42,6 @@ final class Records {
             word = word << Byte.SIZE | (index < length ? array[offset + index] & 0xFF : 0);
         }
         return word;
-    }
-
-    /** As unsigned bytes. */
-    static int compare(byte[] left, int leftOffset, int leftLength, byte[] right, int rightOffset, int rightLength) {
-        int common = Math.min(leftLength, rightLength);
-        if (common > MAX_BYTES_COMPARED_IN_WORDS) {
-            return Arrays.compareUnsigned(
-                    left, leftOffset, leftOffset + leftLength, right, rightOffset, rightOffset + rightLength);
-        }
-        int done = 0;
-        for (; done < common - Long.BYTES; done += Long.BYTES) {
-            long leftWord = (long) LONGS.get(left, leftOffset + done);
-            long rightWord = (long) LONGS.get(right, rightOffset + done);
-            if (leftWord != rightWord) {
-                return Long.compareUnsigned(leftWord, rightWord);
-            }
-        }
-        long leftWord = prefix(left, leftOffset + done, common - done);
-        long rightWord = prefix(right, rightOffset + done, common - done);
-        return leftWord != rightWord ? Long.compareUnsigned(leftWord, rightWord) : leftLength - rightLength;
     }
 
     static int varintSize(int value) {
