@@ -17,7 +17,7 @@ final class Collector extends TaskContext {
         this.partitioner = partitioner;
         this.partitions = partitions;
         this.buffer = new SortBuffer(task.workspace(), partitions, memoryBytes - task.mergeBytes());
-        this.spills = new Spills(task, partitions, task.mergeBytes());
+        this.spills = new Spills(task, task.mergeBytes());
         task.onClose(buffer::clear);
     }
 

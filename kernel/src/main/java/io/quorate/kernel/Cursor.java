@@ -25,6 +25,15 @@ class Cursor {
         }
     }
 
+    final void moveTo(Cursor other) {
+        array = other.array;
+        start = other.start;
+        keyOffset = other.keyOffset;
+        keyLength = other.keyLength;
+        valueLength = other.valueLength;
+        partition = other.partition;
+    }
+
     private void readLongLengths() {
         keyLength = Records.readVarint(array, start);
         int position = start + Records.varintSize(keyLength);

@@ -4,34 +4,31 @@ import java.io.IOException;
 import java.util.List;
 
 /**
- * Merges runs with a tree of losers. Each node keeps its record's rank, a number made of the partition
- * and the start of the key, so that most comparisons touch no record and take no branch.
+ * Merges runs with a tree of losers. Each node keeps its loser's {@link OrderCodes code} relative to the record
+ * that beat it, so that most matches touch no record and take no branch, even if many keys are equal.
  */
 final class Merger implements Run {
     private static final long EXHAUSTED = Long.MAX_VALUE;
-    /** Ranks stay below EXHAUSTED, and their differences cannot overflow. */
-    private static final int RANK_BITS = 62;
 
     private final Run[] runs;
     private final Cursor[] heads;
     private final int[] losers;
-    private final long[] loserRanks;
-    private final int keyBits;
+    private final long[] loserCodes;
+    private final Cursor previous = new Cursor();
     private int winner = -1;
 
-    private Merger(List<Run> runs, int partitions) {
+    private Merger(List<Run> runs) {
         this.runs = runs.toArray(Run[]::new);
         heads = new Cursor[runs.size()];
         losers = new int[runs.size()];
-        loserRanks = new long[runs.size()];
-        keyBits = RANK_BITS - (Integer.SIZE - Integer.numberOfLeadingZeros(partitions - 1));
+        loserCodes = new long[runs.size()];
     }
 
-    static Run of(List<Run> runs, int partitions) {
+    static Run of(List<Run> runs) {
         return switch (runs.size()) {
             case 0 -> () -> null;
             case 1 -> runs.get(0);
-            default -> new Merger(runs, partitions);
+            default -> new Merger(runs);
         };
     }
 
@@ -39,27 +36,58 @@ final class Merger implements Run {
     public Cursor next() throws IOException {
         if (winner < 0) {
             winner = build(1);
-            return heads[winner];
+        } else if (heads[winner] != null) {
+            winner = replay(winner, advance(winner));
         }
-        int best = winner;
-        Cursor head = runs[best].next();
-        if (heads[best] != head) {
-            heads[best] = head;
+        return heads[winner];
+    }
+
+    /** Returns the code of the run's next record. */
+    private long advance(int run) throws IOException {
+        previous.moveTo(heads[run]);
+        Cursor head = runs[run].next();
+        if (heads[run] != head) {
+            heads[run] = head;
         }
-        long bestRank = rank(head);
-        for (int node = (best + runs.length) >> 1; node > 0; node >>= 1) {
-            long rank = loserRanks[node];
-            int other = losers[node];
-            long swap = rank == bestRank ? breakTie(other, best) : (rank - bestRank) >> 63;
-            long rankChange = (rank ^ bestRank) & swap;
-            int runChange = (other ^ best) & (int) swap;
-            loserRanks[node] = rank ^ rankChange;
-            losers[node] = other ^ runChange;
-            bestRank ^= rankChange;
-            best ^= runChange;
+        return head == null ? EXHAUSTED : OrderCodes.after(previous, head);
+    }
+
+    /** Every loser on the last winner's way up lost to it, so all codes on that way are relative to one record. */
+    private int replay(int run, long code) {
+        int best = run;
+        long bestCode = code;
+        for (int node = (run + runs.length) >> 1; node > 0; node >>= 1) {
+            long otherCode = loserCodes[node];
+            if (otherCode == bestCode) {
+                best = playTie(node, losers[node], best, bestCode);
+            } else {
+                long swap = (otherCode - bestCode) >> 63;
+                long codeChange = (otherCode ^ bestCode) & swap;
+                int runChange = (losers[node] ^ best) & (int) swap;
+                loserCodes[node] = otherCode ^ codeChange;
+                losers[node] ^= runChange;
+                bestCode ^= codeChange;
+                best ^= runChange;
+            }
         }
-        winner = best;
-        return heads[best];
+        return best;
+    }
+
+    /** Leaves the loser in the node, and returns the winner, whose code stays as it was. */
+    private int playTie(int node, int left, int right, long code) {
+        long order = 0;
+        if (code == EXHAUSTED) {
+            loserCodes[node] = EXHAUSTED;
+        } else {
+            order = OrderCodes.breakTie(heads[left], heads[right], code);
+            loserCodes[node] = Math.abs(order);
+            if (order == OrderCodes.ALIKE) {
+                order = heads[left].compareWith(heads[right]);
+            }
+        }
+        int best = right ^ ((left ^ right) & (int) (order >> 63));
+        losers[node] = left ^ right ^ best;
+        return best;
     }
 
     /** Plays every match below a node, and returns the winner. Run i is the leaf at runs.length + i. */
@@ -71,23 +99,17 @@ final class Merger implements Run {
         }
         int left = build(2 * node);
         int right = build(2 * node + 1);
-        long difference = rank(heads[left]) - rank(heads[right]);
-        boolean leftWins = (difference == 0 ? breakTie(left, right) : difference) < 0;
-        losers[node] = leftWins ? right : left;
-        loserRanks[node] = rank(heads[losers[node]]);
-        return leftWins ? left : right;
-    }
-
-    /** All ones if the first run's record comes before the second's, otherwise zero. */
-    private long breakTie(int first, int second) {
-        return heads[first] == null ? 0 : heads[first].compareWith(heads[second]) >> 31;
-    }
-
-    private long rank(Cursor record) {
-        if (record == null) {
-            return EXHAUSTED;
+        long leftCode = firstCode(left);
+        long rightCode = firstCode(right);
+        if (leftCode == rightCode) {
+            return playTie(node, left, right, leftCode);
         }
-        long prefix = Records.prefix(record.array, record.keyOffset, record.keyLength);
-        return (long) record.partition << keyBits | prefix >>> (Long.SIZE - keyBits);
+        losers[node] = leftCode < rightCode ? right : left;
+        loserCodes[node] = Math.max(leftCode, rightCode);
+        return leftCode < rightCode ? left : right;
+    }
+
+    private long firstCode(int run) {
+        return heads[run] == null ? EXHAUSTED : OrderCodes.first(heads[run]);
     }
 }

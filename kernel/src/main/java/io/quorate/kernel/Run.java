@@ -4,6 +4,9 @@ import java.io.IOException;
 
 /** Records in canonical order, read once. */
 interface Run {
-    /** The next record, valid until the next call, or null after the last. */
+    /**
+     * The next record, or null after the last. The cursor moves at the next call, but the bytes that it showed
+     * stay in place for one call more, so that a merge can compare a record with the one before.
+     */
     Cursor next() throws IOException;
 }

@@ -32,7 +32,7 @@ final class SegmentReader {
         this.partition = partition;
         this.limitBytes = memoryBytes - task.mergeBytes();
         this.pages = new Pages(task.workspace());
-        this.spills = new Spills(task, 1, task.mergeBytes());
+        this.spills = new Spills(task, task.mergeBytes());
         task.onClose(pages::clear);
     }
 
@@ -103,7 +103,7 @@ final class SegmentReader {
     }
 
     private void spill() throws IOException {
-        spills.add(Merger.of(held, 1));
+        spills.add(Merger.of(held));
         held.clear();
         pages.clear();
         latest = null;
@@ -135,7 +135,7 @@ final class SegmentReader {
 
         @Override
         public Cursor next() {
-            if (position == limit) {
+            if (position >= limit) {
                 if (extentsRead == extentsLength) {
                     return null;
                 }

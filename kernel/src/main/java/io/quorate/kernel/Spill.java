@@ -23,6 +23,7 @@ final class Spill extends Cursor implements Run {
     private DataInputStream input;
     private byte[] stored;
     private byte[] records;
+    private byte[] previousRecords;
     private int piecesRead;
     private int position;
     private int limit;
@@ -53,14 +54,14 @@ final class Spill extends Cursor implements Run {
         }
     }
 
-    /** What reading it takes: a piece as it is stored, and unpacked. */
+    /** What reading it takes: a piece as it is stored, and two unpacked. */
     long readingBytes() {
-        return 2L * largestPieceBytes;
+        return 3L * largestPieceBytes;
     }
 
     @Override
     public Cursor next() throws IOException {
-        if (position == limit) {
+        if (position >= limit) {
             if (piecesRead == pieces) {
                 delete();
                 return null;
@@ -75,6 +76,7 @@ final class Spill extends Cursor implements Run {
     void delete() throws IOException {
         stored = null;
         records = null;
+        previousRecords = null;
         array = null;
         try {
             if (input != null) {
@@ -91,7 +93,11 @@ final class Spill extends Cursor implements Run {
             input = new DataInputStream(new BufferedInputStream(Files.newInputStream(file)));
             stored = new byte[largestPieceBytes];
             records = new byte[largestPieceBytes];
+            previousRecords = new byte[largestPieceBytes];
         }
+        byte[] free = previousRecords;
+        previousRecords = records;
+        records = free;
         try {
             partition = input.readInt();
             int length = input.readInt();

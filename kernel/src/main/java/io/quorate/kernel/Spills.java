@@ -12,15 +12,15 @@ final class Spills {
     private static final int MAX_OPEN_FILES = 64;
 
     private final Task task;
-    private final int partitions;
+
     private final long mergeBytes;
     private final Deque<Spill> spills = new ArrayDeque<>();
     private long largestReadingBytes = 1;
 
     /** A merge takes {@code mergeBytes} at most, unless two runs need more. */
-    Spills(Task task, int partitions, long mergeBytes) {
+    Spills(Task task, long mergeBytes) {
         this.task = task;
-        this.partitions = partitions;
+
         this.mergeBytes = mergeBytes;
     }
 
@@ -35,11 +35,11 @@ final class Spills {
     Run mergeWith(List<Run> inMemory) throws IOException {
         while (spills.size() > width()) {
             // No more than it takes, since whatever is merged now is written and read once more.
-            add(Merger.of(take(Math.min(width(), spills.size() - width() + 1)), partitions));
+            add(Merger.of(take(Math.min(width(), spills.size() - width() + 1))));
         }
         List<Run> runs = take(spills.size());
         runs.addAll(inMemory);
-        return Merger.of(runs, partitions);
+        return Merger.of(runs);
     }
 
     private int width() {

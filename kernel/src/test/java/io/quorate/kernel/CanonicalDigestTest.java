@@ -177,7 +177,7 @@ class CanonicalDigestTest {
 
     /** Few letters and shared beginnings, so that many keys and values tie, or differ only late or in length. */
     private static List<Pair> pairs(Random random) {
-        String keyStart = "k".repeat(random.nextInt(1 << random.nextInt(9)));
+        String keyStart = "k".repeat(random.nextInt(1 << random.nextInt(10)));
         String valueStart = "\0".repeat(random.nextInt(1 << random.nextInt(9)));
         int keyLength = 1 + random.nextInt(14);
         return new ArrayList<>(Stream.generate(
