@@ -30,9 +30,7 @@ public final class StoreWorker implements AutoCloseable {
     private final Consumer<StoreEvent> events;
     private final ManifestCache manifests;
     private final UploadGuard uploads = new UploadGuard(System::nanoTime);
-    private final InputChecker inputChecker;
-    private final ItemReader reader;
-    private final ItemWriter writer;
+    private final StoreCommands commands;
     // Apart, so that a job's checks never queue behind a long scrub. One writer keeps pieces in order.
     private final ExecutorService checking = pool("store-check", 4);
     private final ExecutorService reading = pool("store-read", 4);
@@ -44,9 +42,7 @@ public final class StoreWorker implements AutoCloseable {
         this.store = store;
         this.events = events;
         this.manifests = new ManifestCache(store.blobs());
-        this.inputChecker = new InputChecker(store, manifests);
-        this.reader = new ItemReader(store, manifests);
-        this.writer = new ItemWriter(store, manifests);
+        this.commands = new StoreCommands(store, manifests, uploads);
         tidying.execute(this::deleteAbandonedDrafts);
     }
 
@@ -60,7 +56,7 @@ public final class StoreWorker implements AutoCloseable {
         };
         try {
             pool.execute(
-                    () -> events.accept(answer(command).setId(command.getId()).build()));
+                    () -> events.accept(commands.perform(command)));
         } catch (RejectedExecutionException closed) {
             LOG.debug("dropped a store command while shutting down");
         }
@@ -94,61 +90,6 @@ public final class StoreWorker implements AutoCloseable {
                         .setNameFormat(name + "-%d")
                         .setDaemon(true)
                         .build());
-    }
-
-    private StoreEvent.Builder answer(StoreCommand command) {
-        StoreEvent.Builder event = StoreEvent.newBuilder();
-        try {
-            return switch (command.getKindCase()) {
-                case CHECK_BLOB -> event.setIntact(store.blobs().isIntact(command.getCheckBlob()));
-                case CHECK_INPUT -> event.setInputChecked(inputChecker.check(command.getCheckInput()));
-                case SCRUB ->
-                    event.setIntactParts(ByteString.copyFrom(
-                            OutputScrub.run(store.outputs(), command.getScrub()).toByteArray()));
-                case READ ->
-                    reader.read(command.getRead()).map(event::setPiece).orElseGet(() -> event.setIntact(false));
-                case WRITE -> event.setIntact(writer.write(command.getWrite()));
-                case ABANDON -> {
-                    writer.abandon(command.getAbandon());
-                    yield event.setIntact(true);
-                }
-                case PURGE -> event.setIntact(purge(command.getPurge()));
-                case KIND_NOT_SET -> throw new IllegalArgumentException("a store command has no kind");
-            };
-        } catch (IOException | RuntimeException failure) {
-            // Hadoop's file systems report some faults unchecked, such as a host that cannot be resolved.
-            LOG.warn("the store failed at {}: {}", command.getKindCase(), failure.toString());
-            return event.setError(failure.toString());
-        }
-    }
-
-    /** False if a client is putting the same files again. */
-    private boolean purge(Purge purge) throws IOException {
-        ByteString digest = purge.getManifestDigest();
-        if (purge.getDeleteUpload()
-                && !uploads.deleteIfIdle(
-                        StorePaths.uploadRoot(digest), () -> store.inputs().deleteUpload(digest))) {
-            return false;
-        }
-        Set<ByteString> unused = new HashSet<>(fileDigests(digest));
-        for (ByteString kept : purge.getKeptManifestsList()) {
-            fileDigests(kept).forEach(unused::remove);
-        }
-        for (ByteString file : unused) {
-            store.inputs().deleteIndexAndRepairs(file);
-        }
-        return true;
-    }
-
-    /** None for a manifest that this site never had, or lost: at worst an index is rebuilt, or left behind. */
-    private List<ByteString> fileDigests(ByteString manifestDigest) throws IOException {
-        try {
-            return store.blobs().readManifest(manifestDigest).getFilesList().stream()
-                    .map(ManifestFile::getDigest)
-                    .toList();
-        } catch (FileNotFoundException | WrongBytesException lost) {
-            return List.of();
-        }
     }
 
     private void deleteAbandonedDrafts() {

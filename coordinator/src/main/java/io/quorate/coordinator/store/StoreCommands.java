@@ -1,0 +1,95 @@
+package io.quorate.coordinator.store;
+
+import com.google.protobuf.ByteString;
+import io.quorate.protocol.wire.ManifestFile;
+import io.quorate.protocol.wire.Purge;
+import io.quorate.protocol.wire.StoreCommand;
+import io.quorate.protocol.wire.StoreEvent;
+import io.quorate.store.Store;
+import io.quorate.store.StorePaths;
+import io.quorate.store.WrongBytesException;
+import java.io.FileNotFoundException;
+import java.io.IOException;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Carries out one store command on the caller's thread. Writes must come from one thread; the rest may come from any. */
+final class StoreCommands {
+    private static final Logger LOG = LoggerFactory.getLogger(StoreCommands.class);
+
+    private final Store store;
+    private final UploadGuard uploads;
+    private final InputChecker inputChecker;
+    private final ItemReader reader;
+    private final ItemWriter writer;
+
+    StoreCommands(Store store, ManifestCache manifests, UploadGuard uploads) {
+        this.store = store;
+        this.uploads = uploads;
+        this.inputChecker = new InputChecker(store, manifests);
+        this.reader = new ItemReader(store, manifests);
+        this.writer = new ItemWriter(store, manifests);
+    }
+
+    StoreEvent perform(StoreCommand command) {
+        return answer(command).setId(command.getId()).build();
+    }
+
+    private StoreEvent.Builder answer(StoreCommand command) {
+        StoreEvent.Builder event = StoreEvent.newBuilder();
+        try {
+            return switch (command.getKindCase()) {
+                case CHECK_BLOB -> event.setIntact(store.blobs().isIntact(command.getCheckBlob()));
+                case CHECK_INPUT -> event.setInputChecked(inputChecker.check(command.getCheckInput()));
+                case SCRUB ->
+                    event.setIntactParts(ByteString.copyFrom(
+                            OutputScrub.run(store.outputs(), command.getScrub()).toByteArray()));
+                case READ ->
+                    reader.read(command.getRead()).map(event::setPiece).orElseGet(() -> event.setIntact(false));
+                case WRITE -> event.setIntact(writer.write(command.getWrite()));
+                case ABANDON -> {
+                    writer.abandon(command.getAbandon());
+                    yield event.setIntact(true);
+                }
+                case PURGE -> event.setIntact(purge(command.getPurge()));
+                case KIND_NOT_SET -> throw new IllegalArgumentException("a store command has no kind");
+            };
+        } catch (IOException | RuntimeException failure) {
+            // Hadoop's file systems report some faults unchecked, such as a host that cannot be resolved.
+            LOG.warn("the store failed at {}: {}", command.getKindCase(), failure.toString());
+            return event.setError(failure.toString());
+        }
+    }
+
+    /** False if a client is putting the same files again. */
+    private boolean purge(Purge purge) throws IOException {
+        ByteString digest = purge.getManifestDigest();
+        if (purge.getDeleteUpload()
+                && !uploads.deleteIfIdle(
+                        StorePaths.uploadRoot(digest), () -> store.inputs().deleteUpload(digest))) {
+            return false;
+        }
+        Set<ByteString> unused = new HashSet<>(fileDigests(digest));
+        for (ByteString kept : purge.getKeptManifestsList()) {
+            fileDigests(kept).forEach(unused::remove);
+        }
+        for (ByteString file : unused) {
+            store.inputs().deleteIndexAndRepairs(file);
+        }
+        return true;
+    }
+
+    /** None for a manifest that this site never had, or lost: at worst an index is rebuilt, or left behind. */
+    private List<ByteString> fileDigests(ByteString manifestDigest) throws IOException {
+        try {
+            return store.blobs().readManifest(manifestDigest).getFilesList().stream()
+                    .map(ManifestFile::getDigest)
+                    .toList();
+        } catch (FileNotFoundException | WrongBytesException lost) {
+            return List.of();
+        }
+    }
+}

@@ -1,0 +1,245 @@
+package io.quorate.coordinator.store;
+
+import static io.quorate.coordinator.store.TestFederation.FILE_BYTES;
+import static io.quorate.coordinator.store.TestFederation.MAPS;
+import static io.quorate.protocol.model.Manifests.CHUNK_BYTES;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import io.quorate.protocol.model.Digests;
+import io.quorate.protocol.wire.CustodyMessage;
+import io.quorate.protocol.wire.DamagedInput;
+import io.quorate.protocol.wire.Fetch;
+import io.quorate.store.InputFile;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class InputCustodyTest {
+    /** Gives each sender a share of 250 KB: three chunks. */
+    private static final long INTERMEDIATE_BYTES = 100_000_000;
+
+    private TestFederation federation;
+    private TestSite a;
+    private Path file;
+    private byte[] original;
+
+    @BeforeEach
+    void adopt(@TempDir Path folder) throws IOException {
+        federation = new TestFederation(folder);
+        federation.adopt("night");
+        a = federation.site("a");
+        file = a.folder.resolve("in/f1");
+        original = Files.readAllBytes(file);
+    }
+
+    @Test
+    void aHolderThatDidNotSignTheBindingBecomesKnown() throws IOException {
+        federation.run(2_000);
+        assertThat(a.custody().holds("d", "night")).isTrue();
+        assertThat(a.custody().view().getDatasets(0).getHoldersList()).containsExactly("a", "b", "c", "d");
+    }
+
+    @Test
+    void changedAndCutOffChunksAreRepairedFromSeveralPeersWithinTheirShares() throws IOException {
+        startJob(INTERMEDIATE_BYTES, MAPS - 1);
+        damage(2, 3, 4, 9, 11, 12);
+        Files.write(file, Arrays.copyOf(Files.readAllBytes(file), FILE_BYTES - 200));
+        report(2);
+        federation.run(5_000);
+
+        assertRepaired();
+        assertThat(federation.sites()).allMatch(site -> site.sentBytes < INTERMEDIATE_BYTES / 400);
+    }
+
+    @Test
+    void aRepairWaitsForTheBudgetToAccrue() throws IOException {
+        startJob(INTERMEDIATE_BYTES / 4, MAPS / 2);
+        damage(2);
+        report(2);
+        federation.run(10_000);
+        assertThat(a.repairedJobs).isEmpty();
+        assertThat(a.custody().cannotServe("job")).isEmpty();
+        assertThat(federation.sentBytes()).isLessThan(CHUNK_BYTES);
+
+        federation.accrue("job", INTERMEDIATE_BYTES / 2, MAPS - 1);
+        federation.run(3_000);
+        assertRepaired();
+    }
+
+    @Test
+    void aLostIndexIsFetchedBeforeTheChunks() throws IOException {
+        startJob(INTERMEDIATE_BYTES, MAPS - 1);
+        damage(7);
+        Files.delete(a.folder.resolve("indexes/" + Digests.hex(federation.file("night", 1).getDigest())));
+        report(0);
+        federation.run(5_000);
+        assertRepaired();
+    }
+
+    @Test
+    void peersThatSendWrongBytesOrNoneArePassedOver() throws IOException {
+        startJob(INTERMEDIATE_BYTES, MAPS - 1);
+        federation.site("b").lie = TestFederation::garble;
+        federation.site("c").lie = message -> Optional.empty();
+        damage(2, 3);
+        report(2);
+        federation.run(20_000);
+
+        assertRepaired();
+        assertThat(a.incidents).anyMatch(text -> text.contains("site b sent a copy that does not match"));
+    }
+
+    @Test
+    void damageBeyondTheBudgetMakesTheSiteStepAsideUntilItIsRefilled() throws IOException {
+        startJob(INTERMEDIATE_BYTES, MAPS - 1);
+        damage(IntStream.range(0, 12).toArray());
+        report(0);
+        federation.run(2_000);
+
+        assertThat(a.custody().cannotServe("job")).get().asString().contains("f1", "budget", "dataset adopt");
+        assertThat(federation.sentBytes()).isLessThan(CHUNK_BYTES);
+        assertThat(federation.site("d").custody().holds("a", "night")).isFalse();
+
+        a.restart();
+        federation.site("d").restart();
+        federation.run(10_000);
+        assertThat(a.custody().view().getDatasets(0).getProblem()).contains("f1");
+        assertThat(federation.site("d").custody().holds("a", "night")).isFalse();
+
+        Files.write(file, original);
+        a.survey("in");
+        federation.run(2_000);
+        assertThat(a.custody().cannotServe("job")).isEmpty();
+        assertThat(federation.site("d").custody().holds("a", "night")).isTrue();
+    }
+
+    @Test
+    void aRepairThatNoPeerWillServeEndsInSteppingAside() throws IOException {
+        startJob(INTERMEDIATE_BYTES, MAPS - 1);
+        for (TestSite site : federation.sites()) {
+            TestSite.flipBit(site.folder.resolve("in/f1"), 0);
+        }
+        report(0);
+        federation.run(20_000);
+        assertThat(a.custody().cannotServe("job")).get().asString().contains("no peer");
+    }
+
+    @Test
+    void aMissingFileIsAnnouncedAtStartEvenOverALossyNetwork() throws IOException {
+        federation.lossRate = 0.5;
+        Files.delete(file);
+        a.restart();
+        federation.run(300_000);
+        assertThat(federation.sites()).noneMatch(site -> site.custody().holds("a", "night"));
+
+        federation.lossRate = 0;
+        federation.run(60_000);
+        long settled = federation.sentBytes();
+        federation.run(2 * TestFederation.TIMING.scrubMillis());
+        assertThat(federation.sentBytes()).isEqualTo(settled);
+    }
+
+    @Test
+    void aGreedyPeerCannotDrawMoreThanTheShareEvenAcrossRestarts() throws IOException {
+        startJob(INTERMEDIATE_BYTES, MAPS);
+        for (int round = 0; round < 3; round++) {
+            for (int chunk = 0; chunk < 24; chunk++) {
+                Fetch.Builder fetch = Fetch.newBuilder()
+                        .setJobId("job")
+                        .setChunk(DamagedInput.newBuilder().setChunk(chunk));
+                federation.send("d", "a", CustodyMessage.newBuilder().setFetch(fetch).build());
+            }
+            federation.run(1_000);
+            a.restart();
+            federation.accrue("job", INTERMEDIATE_BYTES, MAPS);
+        }
+        assertThat(a.sentBytes).isBetween(3L * CHUNK_BYTES, INTERMEDIATE_BYTES / 400);
+    }
+
+    @Test
+    void codeIsFetchedWithoutBudgetFromWhicheverPeerHasItRight() throws IOException {
+        List<ByteString> code = List.of(federation.site("c").store.blobs().put(federation.code));
+        federation.site("b").store.blobs().put(federation.code);
+        federation.site("b").lie = TestFederation::garble;
+        federation.lossRate = 0.1;
+
+        assertThat(a.custody().requireBlobs(code, federation.nowMillis)).isFalse();
+        federation.run(60_000);
+        assertThat(a.custody().requireBlobs(code, federation.nowMillis)).isTrue();
+        assertThat(a.store.blobs().read(code.get(0))).isEqualTo(federation.code);
+    }
+
+    @Test
+    void aRunningJobsCodeIsFetchedAgainWhenItRots() throws IOException {
+        startJob(0, 0);
+        ByteString digest = Digests.sha256(federation.code);
+        TestSite.flipBit(a.folder.resolve("blobs/" + Digests.hex(digest)), 0);
+        federation.run(40_000);
+        assertThat(a.store.blobs().isIntact(digest)).isTrue();
+    }
+
+    @Test
+    void aRemovedUploadStaysWhileAJobOrAnotherNameNeedsItAndAdoptedFilesAlwaysStay() throws IOException {
+        String root = federation.put("first", "night");
+        federation.put("second", "night");
+        federation.submit("job", "second");
+        federation.remove("night");
+        federation.remove("first");
+        federation.remove("second");
+        federation.run(60_000);
+        assertThat(a.files(root)).hasSize(2);
+        assertThat(a.files("indexes")).hasSize(2);
+
+        federation.cancel("job");
+        federation.run(20_000);
+        assertThat(a.files(root)).isEmpty();
+        assertThat(a.files("indexes")).isEmpty();
+        assertThat(a.files("in")).hasSize(2);
+    }
+
+    @Test
+    void filesThatArePutAgainRightAfterTheirRemovalAreKept() throws IOException {
+        String root = federation.put("first", "night");
+        federation.remove("first");
+        a.survey(root);
+        federation.run(60_000);
+        assertThat(a.files(root)).hasSize(2);
+    }
+
+    private void startJob(long intermediateBytes, int mapsAgreed) throws IOException {
+        federation.submit("job", "night");
+        federation.accrue("job", intermediateBytes, mapsAgreed);
+    }
+
+    private void damage(int... chunks) throws IOException {
+        for (int chunk : chunks) {
+            TestSite.flipBit(file, (long) chunk * CHUNK_BYTES + 1);
+        }
+    }
+
+    private void report(int chunk) {
+        a.custody()
+                .inputDamaged(
+                        "job",
+                        DamagedInput.newBuilder().setFile(1).setChunk(chunk).build(),
+                        federation.nowMillis);
+    }
+
+    private void assertRepaired() throws IOException {
+        assertThat(a.custody().cannotServe("job")).isEmpty();
+        assertThat(a.repairedJobs).containsExactly("job");
+        byte[] read = new byte[FILE_BYTES];
+        try (InputFile input = a.store.inputs().open("in", federation.file("night", 1))) {
+            input.read(0, read, 0, read.length);
+        }
+        assertThat(read).isEqualTo(original);
+    }
+}

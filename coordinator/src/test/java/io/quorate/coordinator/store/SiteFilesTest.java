@@ -1,0 +1,282 @@
+package io.quorate.coordinator.store;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.common.collect.ImmutableSortedMap;
+import com.google.protobuf.ByteString;
+import io.grpc.Grpc;
+import io.grpc.InsecureChannelCredentials;
+import io.grpc.ManagedChannel;
+import io.grpc.Server;
+import io.grpc.Status;
+import io.grpc.StatusException;
+import io.grpc.netty.shaded.io.grpc.netty.NettyServerBuilder;
+import io.quorate.protocol.model.Digests;
+import io.quorate.protocol.model.Ed25519;
+import io.quorate.protocol.model.Federation;
+import io.quorate.protocol.model.Manifests;
+import io.quorate.protocol.model.Names;
+import io.quorate.protocol.model.Notary;
+import io.quorate.protocol.wire.Decision;
+import io.quorate.protocol.wire.HoldingStatement;
+import io.quorate.protocol.wire.ManifestFile;
+import io.quorate.protocol.wire.Part;
+import io.quorate.protocol.wire.Proposal;
+import io.quorate.protocol.wire.Purge;
+import io.quorate.protocol.wire.StoreCommand;
+import io.quorate.protocol.wire.StoreEvent;
+import io.quorate.protocol.wire.StoredItem;
+import io.quorate.protocol.wire.Surveyed;
+import io.quorate.protocol.wire.WritePiece;
+import io.quorate.store.Outputs;
+import io.quorate.store.Store;
+import io.quorate.store.StorePaths;
+import io.quorate.transport.wire.BlobDigests;
+import io.quorate.transport.wire.DatasetFile;
+import io.quorate.transport.wire.DownloadRequest;
+import io.quorate.transport.wire.FileServiceGrpc;
+import io.quorate.transport.wire.PartOfJob;
+import io.quorate.transport.wire.SurveyReply;
+import io.quorate.transport.wire.SurveyRequest;
+import io.quorate.transport.wire.UploadPiece;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Random;
+import java.util.Set;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Future;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.stream.IntStream;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class SiteFilesTest implements SiteFiles.Host {
+    private static final ByteString KEY = ByteString.copyFrom(new byte[32]);
+    private static final Notary NOTARY = new Notary(
+            new Federation(KEY, 0, ImmutableSortedMap.of("a", Ed25519.publicKeyOf(KEY)), ImmutableSortedMap.of()),
+            new Ed25519());
+
+    private final BlockingQueue<StoreEvent> events = new LinkedBlockingQueue<>();
+    private final BlockingQueue<CompletableFuture<Surveyed>> surveys = new LinkedBlockingQueue<>();
+    private final Set<ByteString> storedBlobs = ConcurrentHashMap.newKeySet();
+    private final Map<String, Decision> decisions = new ConcurrentHashMap<>();
+
+    @TempDir
+    Path folder;
+
+    private Store store;
+    private StoreWorker worker;
+    private Server server;
+    private ManagedChannel channel;
+
+    @BeforeEach
+    void serve() throws IOException {
+        store = Store.open(folder.toString(), Map.of());
+        worker = new StoreWorker(store, events::add);
+        InetAddress loopback = InetAddress.getLoopbackAddress();
+        server = NettyServerBuilder.forAddress(new InetSocketAddress(loopback, 0))
+                .addService(new SiteFiles(worker, NOTARY.signer("a", KEY), this))
+                .build()
+                .start();
+        channel = Grpc.newChannelBuilderForAddress(
+                        loopback.getHostAddress(), server.getPort(), InsecureChannelCredentials.create())
+                .build();
+    }
+
+    @AfterEach
+    void stop() throws InterruptedException {
+        channel.shutdownNow();
+        server.shutdownNow().awaitTermination();
+        worker.close();
+    }
+
+    @Test
+    void aManifestAndItsFilesAreStoredByOneStream() throws Exception {
+        List<ManifestFile> files = IntStream.range(0, 40)
+                .mapToObj(number -> fileOf("f%02d".formatted(number)))
+                .toList();
+        ByteString manifest = Manifests.of(files).toByteString();
+        ByteString digest = Digests.sha256(manifest);
+        BlobDigests asked = BlobDigests.newBuilder().addDigests(digest).build();
+        assertThat(blocking().missingBlobs(asked)).isEqualTo(asked);
+
+        List<UploadPiece.Builder> pieces = new ArrayList<>();
+        pieces.add(UploadPiece.newBuilder().setBlob(digest).setData(manifest.substring(0, 9)));
+        pieces.add(UploadPiece.newBuilder().setData(manifest.substring(9)));
+        IntStream.range(0, 40).forEach(file -> pieces.add(filePiece(digest, file, files.get(file).getPath())));
+        upload(pieces);
+
+        assertThat(storedBlobs).containsExactly(digest);
+        assertThat(blocking().missingBlobs(asked).getDigestsList()).isEmpty();
+        assertThat(store.inputs().list(StorePaths.uploadRoot(digest))).hasSize(40);
+        assertThat(download(DownloadRequest.newBuilder().setBlob(digest))).isEqualTo(manifest);
+    }
+
+    @Test
+    void uploadsThatAreNotWhatTheyClaimAreRefusedForGood() throws Exception {
+        ByteString digest = store.blobs()
+                .put(Manifests.of(List.of(fileOf("../out"), fileOf("f"))).toByteString());
+        List<UploadPiece.Builder> wrong = List.of(
+                UploadPiece.newBuilder().setData(KEY),
+                UploadPiece.newBuilder().setBlob(KEY).setData(KEY),
+                UploadPiece.newBuilder().setBlob(KEY.substring(1)),
+                filePiece(KEY, 0, "f"),
+                filePiece(digest, 0, "../out"),
+                filePiece(digest, 1, "g"),
+                filePiece(digest, 2, "f"));
+        for (UploadPiece.Builder piece : wrong) {
+            assertFails(() -> upload(List.of(piece)), Status.Code.INVALID_ARGUMENT);
+        }
+        assertThat(storedBlobs).isEmpty();
+        assertThat(folder.resolve("uploads")).doesNotExist();
+    }
+
+    @Test
+    void aDiskThatRefusesWritesIsNeverReportedAsSaved() throws Exception {
+        Files.createFile(folder.resolve("blobs"));
+        assertFails(
+                () -> upload(List.of(UploadPiece.newBuilder().setBlob(Digests.sha256(KEY)).setData(KEY))),
+                Status.Code.UNAVAILABLE);
+        assertThat(storedBlobs).isEmpty();
+
+        worker.perform(StoreCommand.newBuilder()
+                .setId(7)
+                .setWrite(WritePiece.newBuilder()
+                        .setItem(StoredItem.newBuilder().setBlob(Digests.sha256(KEY)))
+                        .setData(KEY)
+                        .setLast(true))
+                .build());
+        StoreEvent event = events.take();
+        assertThat(event.getId()).isEqualTo(7);
+        assertThat(event.hasError()).isTrue();
+    }
+
+    @Test
+    void aSurveySignsWhatTheEngineFoundAndKeepsTheFilesFromDeletionMeanwhile() throws Exception {
+        String root = StorePaths.uploadRoot(KEY);
+        Files.createFile(Files.createDirectories(folder.resolve(root)).resolve("f"));
+        Future<SurveyReply> reply = FileServiceGrpc.newFutureStub(channel)
+                .survey(SurveyRequest.newBuilder().setRoot(root).build());
+        CompletableFuture<Surveyed> engine = surveys.take();
+
+        worker.perform(StoreCommand.newBuilder()
+                .setPurge(Purge.newBuilder().setManifestDigest(KEY).setDeleteUpload(true))
+                .build());
+        assertThat(events.take().getIntact()).isFalse();
+        assertThat(folder.resolve(root).resolve("f")).exists();
+
+        engine.complete(Surveyed.newBuilder().setRoot(root).setManifestDigest(KEY).build());
+        assertThat(NOTARY.openFromSite(reply.get().getStatement(), HoldingStatement.getDefaultInstance()))
+                .contains(HoldingStatement.newBuilder()
+                        .setRoot(root)
+                        .setManifestDigest(KEY)
+                        .build());
+    }
+
+    @Test
+    void aSurveyOfABadOrEmptyRootNeverReachesTheEngine() {
+        Map.of("../x", Status.Code.INVALID_ARGUMENT, "blobs", Status.Code.INVALID_ARGUMENT, "none", Status.Code.NOT_FOUND)
+                .forEach((root, code) -> assertFails(
+                        () -> blocking().survey(SurveyRequest.newBuilder().setRoot(root).build()), code));
+        assertThat(surveys).isEmpty();
+    }
+
+    @Test
+    void onlyAGoodCopyOfACommittedPartIsServed() throws Exception {
+        byte[] bytes = new byte[5_000_000];
+        new Random(1).nextBytes(bytes);
+        Part part = storePart(ByteString.copyFrom(bytes));
+        storePart(ByteString.copyFromUtf8("outvoted"));
+        DownloadRequest.Builder request =
+                DownloadRequest.newBuilder().setPart(PartOfJob.newBuilder().setJobId("job"));
+        assertFails(() -> download(request), Status.Code.UNAVAILABLE);
+
+        Proposal.Builder outcome = Proposal.newBuilder();
+        outcome.getCommittedBuilder().getResultBuilder().addParts(part);
+        decisions.put(
+                Names.OUTCOME + "job",
+                Decision.newBuilder().setProposal(outcome.build().toByteString()).build());
+        assertThat(Digests.sha256(download(request))).isEqualTo(part.getSha256());
+
+        TestSite.flipBit(folder.resolve(store.outputs().findIntact("job", 0, part).orElseThrow().path()), 4_999_999);
+        assertFails(() -> download(request), Status.Code.NOT_FOUND);
+        assertThat(events.take().getBadCopy()).isEqualTo("job");
+    }
+
+    @Override
+    public CompletableFuture<Optional<Decision>> decision(String name) {
+        return CompletableFuture.completedFuture(Optional.ofNullable(decisions.get(name)));
+    }
+
+    @Override
+    public CompletableFuture<?> blobStored(ByteString digest) {
+        return CompletableFuture.completedFuture(storedBlobs.add(digest));
+    }
+
+    @Override
+    public CompletableFuture<Surveyed> survey(String root) {
+        CompletableFuture<Surveyed> answer = new CompletableFuture<>();
+        surveys.add(answer);
+        return answer;
+    }
+
+    /** A file that holds its own path. */
+    private static ManifestFile fileOf(String path) {
+        ByteString content = ByteString.copyFromUtf8(path);
+        return ManifestFile.newBuilder()
+                .setPath(path)
+                .setLengthBytes(content.size())
+                .setDigest(Digests.sha256(Digests.sha256(content)))
+                .build();
+    }
+
+    private static UploadPiece.Builder filePiece(ByteString manifest, int file, String content) {
+        return UploadPiece.newBuilder()
+                .setDatasetFile(DatasetFile.newBuilder().setManifestDigest(manifest).setFile(file))
+                .setData(ByteString.copyFromUtf8(content));
+    }
+
+    private Part storePart(ByteString bytes) throws IOException {
+        try (Outputs.PartWriter writer = store.outputs().create("job", 0)) {
+            bytes.writeTo(writer);
+            return writer.finish(Digests.sha256(bytes));
+        }
+    }
+
+    private FileServiceGrpc.FileServiceBlockingStub blocking() {
+        return FileServiceGrpc.newBlockingStub(channel);
+    }
+
+    private void upload(List<UploadPiece.Builder> pieces) throws InterruptedException, StatusException {
+        var call = FileServiceGrpc.newBlockingV2Stub(channel).upload();
+        for (UploadPiece.Builder piece : pieces) {
+            call.write(piece.build());
+        }
+        call.halfClose();
+        assertThat(call.read()).isNotNull();
+    }
+
+    private ByteString download(DownloadRequest.Builder request) {
+        List<ByteString> pieces = new ArrayList<>();
+        blocking().download(request.build()).forEachRemaining(piece -> pieces.add(piece.getData()));
+        return ByteString.copyFrom(pieces);
+    }
+
+    private static void assertFails(ThrowingCallable call, Status.Code code) {
+        assertThatThrownBy(call).satisfies(failure -> assertThat(Status.fromThrowable(failure).getCode())
+                .isEqualTo(code));
+    }
+}

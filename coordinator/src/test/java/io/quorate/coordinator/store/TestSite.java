@@ -1,0 +1,191 @@
+package io.quorate.coordinator.store;
+
+import com.google.protobuf.ByteString;
+import io.quorate.protocol.core.Context;
+import io.quorate.protocol.core.Effects;
+import io.quorate.protocol.core.Outbox;
+import io.quorate.protocol.core.Recovered;
+import io.quorate.protocol.custody.Custody;
+import io.quorate.protocol.model.Digests;
+import io.quorate.protocol.model.Manifests;
+import io.quorate.protocol.model.Notary;
+import io.quorate.protocol.wire.Attempt;
+import io.quorate.protocol.wire.CustodyMessage;
+import io.quorate.protocol.wire.EngineCommand;
+import io.quorate.protocol.wire.ManifestFile;
+import io.quorate.protocol.wire.Part;
+import io.quorate.protocol.wire.Surveyed;
+import io.quorate.protocol.wire.TaskResult;
+import io.quorate.store.ChunkSums;
+import io.quorate.store.Outputs;
+import io.quorate.store.Store;
+import io.quorate.store.StoredFile;
+import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Function;
+import java.util.stream.Stream;
+
+/** One site's custody on a real store, with its journal in memory and a stand-in for its engine. */
+final class TestSite implements Custody.Host {
+    final String name;
+    final Path folder;
+    final Store store;
+    final List<String> incidents = new ArrayList<>();
+    final List<String> repairedJobs = new ArrayList<>();
+    final Set<String> openJobs = new TreeSet<>();
+
+    /** What the site sends in place of each message. */
+    Function<CustodyMessage, Optional<CustodyMessage>> lie = Optional::of;
+
+    boolean up = true;
+    int recomputations;
+    int wrongPartsToMake;
+    long sentBytes;
+
+    private final TestFederation federation;
+    private final SortedMap<String, ByteString> journal = new TreeMap<>();
+    private Outbox outbox;
+    private StoreCommands commands;
+    private Custody custody;
+
+    TestSite(TestFederation federation, String name, Path folder) throws IOException {
+        this.federation = federation;
+        this.name = name;
+        this.folder = Files.createDirectories(folder);
+        this.store = Store.open(folder.toString(), Map.of());
+        restart();
+    }
+
+    Custody custody() {
+        return custody;
+    }
+
+    void restart() {
+        outbox = new Outbox();
+        commands = new StoreCommands(store, new ManifestCache(store.blobs()), new UploadGuard(System::nanoTime));
+        Notary notary = TestFederation.NOTARY;
+        Context context = new Context(
+                name, federation.random.nextLong(), notary, notary.signer(name, ByteString.EMPTY), TestFederation.TIMING, outbox);
+        custody = new Custody(context, this, new Recovered(new TreeMap<>(journal)), federation.nowMillis);
+        custody.start(federation.decided, federation.nowMillis);
+        up = true;
+    }
+
+    void wipe() throws IOException {
+        for (Path file : files("")) {
+            Files.delete(file);
+        }
+        journal.clear();
+        restart();
+    }
+
+    List<Path> files(String under) throws IOException {
+        if (!Files.isDirectory(folder.resolve(under))) {
+            return List.of();
+        }
+        try (Stream<Path> walk = Files.walk(folder.resolve(under))) {
+            return walk.filter(Files::isRegularFile).sorted().toList();
+        }
+    }
+
+    static void flipBit(Path file, long position) throws IOException {
+        try (RandomAccessFile open = new RandomAccessFile(file.toFile(), "rw")) {
+            open.seek(position);
+            int original = open.read();
+            open.seek(position);
+            open.write(original ^ 1);
+        }
+    }
+
+    Part storePart(String jobId, int index, ByteString bytes) throws IOException {
+        try (Outputs.PartWriter writer = store.outputs().create(jobId, index)) {
+            bytes.writeTo(writer);
+            return writer.finish(Digests.sha256(bytes));
+        }
+    }
+
+    /** Stores the indexes and the manifest, as the engine would. */
+    Surveyed survey(String root) throws IOException {
+        List<ManifestFile> files = new ArrayList<>();
+        for (StoredFile file : store.inputs().list(root)) {
+            ChunkSums sums = store.inputs().hash(root, file.path(), 0, file.lengthBytes());
+            files.add(store.inputs().index(file.path(), file.lengthBytes(), List.of(sums)));
+        }
+        Surveyed surveyed = Surveyed.newBuilder()
+                .setRoot(root)
+                .setManifestDigest(store.blobs().put(Manifests.of(files).toByteString()))
+                .setFiles(files.size())
+                .setTotalBytes(files.stream().mapToLong(ManifestFile::getLengthBytes).sum())
+                .build();
+        custody.surveyed(surveyed, federation.nowMillis);
+        return surveyed;
+    }
+
+    void step() throws IOException {
+        custody.tick(federation.nowMillis);
+        Effects effects = outbox.take();
+        for (Effects.JournalChange change : effects.journal()) {
+            if (change instanceof Effects.Put put) {
+                journal.put(put.key(), put.value());
+            } else if (change instanceof Effects.Erase erase) {
+                journal.keySet().removeIf(key -> key.startsWith(erase.prefix()));
+            }
+        }
+        for (Effects.Envelope envelope : effects.messages()) {
+            lie.apply(envelope.message().getCustody()).ifPresent(message -> {
+                sentBytes += message.getSerializedSize();
+                federation.send(name, envelope.to(), message);
+            });
+        }
+        effects.store().forEach(command -> custody.onStoreEvent(commands.perform(command), federation.nowMillis));
+        for (EngineCommand command : effects.engine()) {
+            obey(command);
+        }
+    }
+
+    private void obey(EngineCommand command) throws IOException {
+        if (command.hasOpenJob()) {
+            recomputations += openJobs.add(command.getOpenJob().getJobId()) ? 1 : 0;
+        } else if (command.hasCloseJob()) {
+            openJobs.remove(command.getCloseJob());
+        }
+        String jobId = command.getRunTasks().getJobId();
+        for (int task : command.getRunTasks().getTasksList()) {
+            TaskResult.Builder result = TaskResult.newBuilder();
+            if (task >= TestFederation.MAPS) {
+                int index = task - TestFederation.MAPS;
+                ByteString bytes = wrongPartsToMake-- > 0
+                        ? ByteString.copyFromUtf8("garbage")
+                        : federation.outputs.get(jobId).get(index);
+                result.setPartSha256(storePart(jobId, index, bytes).getSha256());
+            }
+            Attempt.Builder attempt = Attempt.newBuilder().setJobId(jobId).setTask(task).setMachine(name + "1");
+            custody.onAttempt(attempt.setResult(result).build(), federation.nowMillis);
+        }
+    }
+
+    @Override
+    public boolean isSilent(String site) {
+        return !federation.site(site).up;
+    }
+
+    @Override
+    public void inputRepaired(String jobId) {
+        repairedJobs.add(jobId);
+    }
+
+    @Override
+    public void incident(String jobId, String plainWords) {
+        incidents.add(plainWords);
+    }
+}

@@ -1,0 +1,24 @@
+package io.quorate.store;
+
+import java.io.IOException;
+import java.net.URI;
+import java.util.Map;
+import org.apache.hadoop.fs.Path;
+import org.apache.hadoop.fs.RawLocalFileSystem;
+
+/** The local disk behind Hadoop's interface, without the one operation that a store must not rely on. */
+public final class NoRenameFileSystem extends RawLocalFileSystem {
+    static Store storeAt(java.nio.file.Path folder) throws IOException {
+        return Store.open("norename://" + folder, Map.of("fs.norename.impl", NoRenameFileSystem.class.getName()));
+    }
+
+    @Override
+    public URI getUri() {
+        return URI.create("norename:///");
+    }
+
+    @Override
+    public boolean rename(Path from, Path to) {
+        throw new UnsupportedOperationException("no rename");
+    }
+}

@@ -1,0 +1,171 @@
+package io.quorate.store;
+
+import static io.quorate.store.Fixtures.filesUnder;
+import static io.quorate.store.Fixtures.flipBit;
+import static io.quorate.store.Fixtures.randomBytes;
+import static io.quorate.store.Fixtures.sha256;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.protobuf.ByteString;
+import io.quorate.protocol.model.Digests;
+import io.quorate.protocol.wire.ManifestFile;
+import io.quorate.protocol.wire.Part;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.Parameter;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.ValueSource;
+
+@ParameterizedClass
+@ValueSource(booleans = {false, true})
+class StoreTest {
+    private static final byte[] BYTES = randomBytes(200_000, 1);
+
+    @Parameter
+    boolean throughHadoop;
+
+    @TempDir
+    Path folder;
+
+    private Store store;
+
+    @BeforeEach
+    void open() throws IOException {
+        store = throughHadoop ? NoRenameFileSystem.storeAt(folder) : Store.open(folder.toUri().toString(), Map.of());
+    }
+
+    @AfterEach
+    void close() throws IOException {
+        store.close();
+    }
+
+    @Test
+    void aDamagedBlobIsNeverReadAsGoodAndIsReplacedByPuttingItAgain() throws IOException {
+        ByteString digest = store.blobs().put(ByteString.copyFrom(BYTES));
+        assertThat(filesUnder(folder)).containsExactly("blobs/" + Digests.hex(digest));
+
+        flipBit(folder.resolve("blobs/" + Digests.hex(digest)), BYTES.length - 1);
+        assertThat(store.blobs().isIntact(digest)).isFalse();
+        assertThatThrownBy(() -> store.blobs().read(digest)).isInstanceOf(WrongBytesException.class);
+
+        store.blobs().put(ByteString.copyFrom(BYTES));
+        assertThat(store.blobs().read(digest).toByteArray()).isEqualTo(BYTES);
+    }
+
+    @Test
+    void wrongBytesUnderAGoodBlobsNameDoNotHarmIt() throws IOException {
+        ByteString digest = store.blobs().put(ByteString.copyFrom(BYTES));
+        try (Upload upload = store.blobs().upload(digest)) {
+            upload.write(randomBytes(10, 2));
+            assertThatThrownBy(upload::finish).isInstanceOf(WrongBytesException.class);
+        }
+        assertThat(store.blobs().isIntact(digest)).isTrue();
+        assertThat(filesUnder(folder)).hasSize(1);
+    }
+
+    @Test
+    void attemptsAtOnePartNeverShareAFileAndAnUnfinishedOneIsNotListed() throws IOException {
+        Part part = writePart(BYTES);
+        writePart(BYTES);
+        writePart(new byte[0]);
+        try (Outputs.PartWriter crashing = store.outputs().create("job", 7)) {
+            crashing.write(BYTES);
+
+            assertThat(store.outputs().list("job")).hasSize(3).allMatch(copy -> copy.index() == 7);
+            assertThat(store.outputs().list("job")).filteredOn(copy -> copy.claimsToBe(part)).hasSize(2);
+        }
+        assertThat(filesUnder(folder)).hasSize(3);
+    }
+
+    @Test
+    void aPartIsFoundByItsBytesAndNotByItsName() throws IOException {
+        Part part = writePart(BYTES);
+        writePart(BYTES);
+        List<Outputs.Copy> copies = store.outputs().list("job");
+
+        flipBit(folder.resolve(copies.get(0).path()), 5);
+        assertThat(store.outputs().findIntact("job", 7, part)).contains(copies.get(1));
+
+        Fixtures.truncate(folder.resolve(copies.get(1).path()), 100);
+        assertThat(store.outputs().findIntact("job", 7, part)).isEmpty();
+    }
+
+    @Test
+    void aPartThatChangedOnItsWayToTheStoreIsRefused() throws IOException {
+        try (Outputs.PartWriter writer = store.outputs().create("job", 7)) {
+            writer.write(randomBytes(10, 2));
+            assertThatThrownBy(() -> writer.finish(sha256(BYTES))).isInstanceOf(WrongBytesException.class);
+        }
+        assertThat(filesUnder(folder)).isEmpty();
+    }
+
+    @Test
+    void anUploadMustMatchItsManifestAndReplacesADamagedFile() throws IOException {
+        Files.write(Files.createDirectories(folder.resolve("in")).resolve("f"), BYTES);
+        ManifestFile file = store.inputs()
+                .index("day 1/a:b", BYTES.length, List.of(store.inputs().hash("in", "f", 0, BYTES.length)));
+        ByteString manifest = sha256(new byte[] {1});
+        Path stored = folder.resolve(StorePaths.uploadRoot(manifest)).resolve(file.getPath());
+
+        for (int length : List.of(BYTES.length - 1, BYTES.length + 1)) {
+            assertThatThrownBy(() -> upload(manifest, file, Arrays.copyOf(BYTES, length)))
+                    .isInstanceOf(WrongBytesException.class);
+        }
+        assertThat(stored).doesNotExist();
+
+        upload(manifest, file, BYTES);
+        Files.write(stored, new byte[1], StandardOpenOption.APPEND);
+        upload(manifest, file, BYTES);
+        assertThat(stored).hasBinaryContent(BYTES);
+        assertThat(store.inputs().list(StorePaths.uploadRoot(manifest)))
+                .extracting(StoredFile::path)
+                .containsExactly("day 1/a:b");
+    }
+
+    @Test
+    void noPathLeadsOutOfTheStoreOrIntoItsOwnFolders() {
+        for (String root : List.of("", "/etc", "..", "in/../..", "in//x", "in/", "blobs", "outputs/job", "uploads")) {
+            assertThatThrownBy(() -> store.inputs().list(root), root).isInstanceOf(IllegalArgumentException.class);
+        }
+        ManifestFile escaping = ManifestFile.newBuilder().setPath("../../x").build();
+        assertThatThrownBy(() -> store.inputs().upload(sha256(BYTES), escaping))
+                .isInstanceOf(IllegalArgumentException.class);
+        assertThatThrownBy(() -> store.outputs().deleteAll("..")).isInstanceOf(IllegalArgumentException.class);
+    }
+
+    @Test
+    void onlyOldDraftsAreSweptAway() throws IOException {
+        Files.write(Files.createDirectories(folder.resolve("drafts")).resolve("left"), BYTES);
+        store.deleteAbandonedDrafts(Instant.now());
+        assertThat(filesUnder(folder)).hasSize(1);
+        store.deleteAbandonedDrafts(Instant.now().plus(Duration.ofDays(2)));
+        assertThat(filesUnder(folder)).isEmpty();
+    }
+
+    private Part writePart(byte[] bytes) throws IOException {
+        try (Outputs.PartWriter writer = store.outputs().create("job", 7)) {
+            writer.write(bytes);
+            return writer.finish(sha256(bytes));
+        }
+    }
+
+    private void upload(ByteString manifest, ManifestFile file, byte[] bytes) throws IOException {
+        try (Upload upload = store.inputs().upload(manifest, file)) {
+            upload.write(bytes, 0, 1_000);
+            upload.write(bytes, 1_000, bytes.length - 1_000);
+            upload.finish();
+        }
+    }
+}
