@@ -187,7 +187,8 @@ class InputFileTest {
     }
 
     private static ByteString chunk(int number) {
-        return ByteString.copyFrom(BYTES, number * CHUNK_BYTES, Math.min(CHUNK_BYTES, BYTES.length - number * CHUNK_BYTES));
+        return ByteString.copyFrom(
+                BYTES, number * CHUNK_BYTES, Math.min(CHUNK_BYTES, BYTES.length - number * CHUNK_BYTES));
     }
 
     private byte[] readAll(ManifestFile of) throws IOException {

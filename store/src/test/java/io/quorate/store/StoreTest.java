@@ -43,7 +43,9 @@ class StoreTest {
 
     @BeforeEach
     void open() throws IOException {
-        store = throughHadoop ? NoRenameFileSystem.storeAt(folder) : Store.open(folder.toUri().toString(), Map.of());
+        store = throughHadoop
+                ? NoRenameFileSystem.storeAt(folder)
+                : Store.open(folder.toUri().toString(), Map.of());
     }
 
     @AfterEach
@@ -84,7 +86,9 @@ class StoreTest {
             crashing.write(BYTES);
 
             assertThat(store.outputs().list("job")).hasSize(3).allMatch(copy -> copy.index() == 7);
-            assertThat(store.outputs().list("job")).filteredOn(copy -> copy.claimsToBe(part)).hasSize(2);
+            assertThat(store.outputs().list("job"))
+                    .filteredOn(copy -> copy.claimsToBe(part))
+                    .hasSize(2);
         }
         assertThat(filesUnder(folder)).hasSize(3);
     }

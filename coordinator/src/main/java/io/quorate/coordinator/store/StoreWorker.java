@@ -1,20 +1,12 @@
 package io.quorate.coordinator.store;
 
 import com.google.common.util.concurrent.ThreadFactoryBuilder;
-import com.google.protobuf.ByteString;
-import io.quorate.protocol.wire.ManifestFile;
-import io.quorate.protocol.wire.Purge;
 import io.quorate.protocol.wire.StoreCommand;
 import io.quorate.protocol.wire.StoreEvent;
 import io.quorate.store.Store;
-import io.quorate.store.StorePaths;
-import io.quorate.store.WrongBytesException;
-import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.time.Instant;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
@@ -55,8 +47,7 @@ public final class StoreWorker implements AutoCloseable {
             case SCRUB, PURGE -> tidying;
         };
         try {
-            pool.execute(
-                    () -> events.accept(commands.perform(command)));
+            pool.execute(() -> events.accept(commands.perform(command)));
         } catch (RejectedExecutionException closed) {
             LOG.debug("dropped a store command while shutting down");
         }

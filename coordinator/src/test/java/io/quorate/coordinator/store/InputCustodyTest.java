@@ -78,7 +78,8 @@ class InputCustodyTest {
     void aLostIndexIsFetchedBeforeTheChunks() throws IOException {
         startJob(INTERMEDIATE_BYTES, MAPS - 1);
         damage(7);
-        Files.delete(a.folder.resolve("indexes/" + Digests.hex(federation.file("night", 1).getDigest())));
+        Files.delete(a.folder.resolve(
+                "indexes/" + Digests.hex(federation.file("night", 1).getDigest())));
         report(0);
         federation.run(5_000);
         assertRepaired();
@@ -155,7 +156,8 @@ class InputCustodyTest {
                 Fetch.Builder fetch = Fetch.newBuilder()
                         .setJobId("job")
                         .setChunk(DamagedInput.newBuilder().setChunk(chunk));
-                federation.send("d", "a", CustodyMessage.newBuilder().setFetch(fetch).build());
+                federation.send(
+                        "d", "a", CustodyMessage.newBuilder().setFetch(fetch).build());
             }
             federation.run(1_000);
             a.restart();

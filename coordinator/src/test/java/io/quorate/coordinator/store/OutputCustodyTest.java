@@ -4,6 +4,7 @@ import static io.quorate.coordinator.store.TestFederation.TIMING;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import io.quorate.protocol.model.Digests;
 import io.quorate.protocol.model.Names;
 import io.quorate.protocol.wire.Announcements;
 import io.quorate.protocol.wire.CustodyMessage;
@@ -131,9 +132,10 @@ class OutputCustodyTest {
         a.wipe();
         federation.run(60_000);
 
-        assertThat(federation.holdersOf("job")).containsAnyOf("c", "d");
+        assertThat(federation.fewestCopies("job")).isEqualTo(2);
         assertThat(federation.recomputations()).isOne();
-        assertThat(b.sentBytes).isLessThan(10_000);
+        assertThat(b.sentBytes).isLessThan(10_000 + b.custody().view().getBlobBytesSent());
+        assertThat(a.store.blobs().isIntact(Digests.sha256(federation.code))).isTrue();
     }
 
     @Test
@@ -155,7 +157,7 @@ class OutputCustodyTest {
         for (TestSite site : federation.sites()) {
             site.wipe();
             federation.run(60_000);
-            assertThat(federation.holdersOf("job")).hasSizeGreaterThanOrEqualTo(2);
+            assertThat(federation.fewestCopies("job")).isGreaterThanOrEqualTo(2);
         }
         assertThat(federation.recomputations()).isZero();
     }
@@ -168,12 +170,17 @@ class OutputCustodyTest {
         lie.addItemsBuilder().setName(Names.OUTCOME + "job");
         lie.addItemsBuilder().setName(Names.DATASET + "night");
         for (String victim : List.of("b", "c", "d")) {
-            federation.send("a", victim, CustodyMessage.newBuilder().setAnnouncements(lie).build());
+            federation.send(
+                    "a",
+                    victim,
+                    CustodyMessage.newBuilder().setAnnouncements(lie).build());
         }
         for (int round = 0; round < 40; round++) {
             for (String victim : List.of("b", "c", "d")) {
-                Fetch.Builder fetch = Fetch.newBuilder().setJobId("job").setPart(0).setOffsetBytes(round % 2 * 1_200_000);
-                federation.send("a", victim, CustodyMessage.newBuilder().setFetch(fetch).build());
+                Fetch.Builder fetch =
+                        Fetch.newBuilder().setJobId("job").setPart(0).setOffsetBytes(round % 2 * 1_200_000);
+                federation.send(
+                        "a", victim, CustodyMessage.newBuilder().setFetch(fetch).build());
             }
             federation.run(TIMING.scrubMillis() / 10);
         }
@@ -192,7 +199,8 @@ class OutputCustodyTest {
                 .setName(Names.OUTCOME + "job")
                 .setRestoring(!claimsCopy)
                 .setStoredParts(ByteString.copyFrom(new byte[] {(byte) (claimsCopy ? 0b111 : 0)}));
-        federation.send("c", "d", CustodyMessage.newBuilder().setAnnouncements(lie).build());
+        federation.send(
+                "c", "d", CustodyMessage.newBuilder().setAnnouncements(lie).build());
         a.up = false;
         federation.run(TIMING.scrubMillis());
         assertThat(federation.holdersOf("job")).doesNotContain("d");

@@ -116,7 +116,9 @@ class SiteFilesTest implements SiteFiles.Host {
         List<UploadPiece.Builder> pieces = new ArrayList<>();
         pieces.add(UploadPiece.newBuilder().setBlob(digest).setData(manifest.substring(0, 9)));
         pieces.add(UploadPiece.newBuilder().setData(manifest.substring(9)));
-        IntStream.range(0, 40).forEach(file -> pieces.add(filePiece(digest, file, files.get(file).getPath())));
+        IntStream.range(0, 40)
+                .forEach(file ->
+                        pieces.add(filePiece(digest, file, files.get(file).getPath())));
         upload(pieces);
 
         assertThat(storedBlobs).containsExactly(digest);
@@ -148,7 +150,8 @@ class SiteFilesTest implements SiteFiles.Host {
     void aDiskThatRefusesWritesIsNeverReportedAsSaved() throws Exception {
         Files.createFile(folder.resolve("blobs"));
         assertFails(
-                () -> upload(List.of(UploadPiece.newBuilder().setBlob(Digests.sha256(KEY)).setData(KEY))),
+                () -> upload(List.of(
+                        UploadPiece.newBuilder().setBlob(Digests.sha256(KEY)).setData(KEY))),
                 Status.Code.UNAVAILABLE);
         assertThat(storedBlobs).isEmpty();
 
@@ -178,7 +181,8 @@ class SiteFilesTest implements SiteFiles.Host {
         assertThat(events.take().getIntact()).isFalse();
         assertThat(folder.resolve(root).resolve("f")).exists();
 
-        engine.complete(Surveyed.newBuilder().setRoot(root).setManifestDigest(KEY).build());
+        engine.complete(
+                Surveyed.newBuilder().setRoot(root).setManifestDigest(KEY).build());
         assertThat(NOTARY.openFromSite(reply.get().getStatement(), HoldingStatement.getDefaultInstance()))
                 .contains(HoldingStatement.newBuilder()
                         .setRoot(root)
@@ -188,9 +192,17 @@ class SiteFilesTest implements SiteFiles.Host {
 
     @Test
     void aSurveyOfABadOrEmptyRootNeverReachesTheEngine() {
-        Map.of("../x", Status.Code.INVALID_ARGUMENT, "blobs", Status.Code.INVALID_ARGUMENT, "none", Status.Code.NOT_FOUND)
+        Map.of(
+                        "../x",
+                        Status.Code.INVALID_ARGUMENT,
+                        "blobs",
+                        Status.Code.INVALID_ARGUMENT,
+                        "none",
+                        Status.Code.NOT_FOUND)
                 .forEach((root, code) -> assertFails(
-                        () -> blocking().survey(SurveyRequest.newBuilder().setRoot(root).build()), code));
+                        () -> blocking()
+                                .survey(SurveyRequest.newBuilder().setRoot(root).build()),
+                        code));
         assertThat(surveys).isEmpty();
     }
 
@@ -208,10 +220,15 @@ class SiteFilesTest implements SiteFiles.Host {
         outcome.getCommittedBuilder().getResultBuilder().addParts(part);
         decisions.put(
                 Names.OUTCOME + "job",
-                Decision.newBuilder().setProposal(outcome.build().toByteString()).build());
+                Decision.newBuilder()
+                        .setProposal(outcome.build().toByteString())
+                        .build());
         assertThat(Digests.sha256(download(request))).isEqualTo(part.getSha256());
 
-        TestSite.flipBit(folder.resolve(store.outputs().findIntact("job", 0, part).orElseThrow().path()), 4_999_999);
+        TestSite.flipBit(
+                folder.resolve(
+                        store.outputs().findIntact("job", 0, part).orElseThrow().path()),
+                4_999_999);
         assertFails(() -> download(request), Status.Code.NOT_FOUND);
         assertThat(events.take().getBadCopy()).isEqualTo("job");
     }
@@ -245,7 +262,8 @@ class SiteFilesTest implements SiteFiles.Host {
 
     private static UploadPiece.Builder filePiece(ByteString manifest, int file, String content) {
         return UploadPiece.newBuilder()
-                .setDatasetFile(DatasetFile.newBuilder().setManifestDigest(manifest).setFile(file))
+                .setDatasetFile(
+                        DatasetFile.newBuilder().setManifestDigest(manifest).setFile(file))
                 .setData(ByteString.copyFromUtf8(content));
     }
 
@@ -276,7 +294,8 @@ class SiteFilesTest implements SiteFiles.Host {
     }
 
     private static void assertFails(ThrowingCallable call, Status.Code code) {
-        assertThatThrownBy(call).satisfies(failure -> assertThat(Status.fromThrowable(failure).getCode())
-                .isEqualTo(code));
+        assertThatThrownBy(call)
+                .satisfies(failure ->
+                        assertThat(Status.fromThrowable(failure).getCode()).isEqualTo(code));
     }
 }

@@ -153,7 +153,11 @@ final class TestFederation {
     }
 
     ManifestFile file(String dataset, int position) throws IOException {
-        return site("b").store.blobs().readManifest(datasets.get(dataset).getManifestDigest()).getFiles(position);
+        return site("b")
+                .store
+                .blobs()
+                .readManifest(datasets.get(dataset).getManifestDigest())
+                .getFiles(position);
     }
 
     void remove(String dataset) throws IOException {
@@ -201,7 +205,8 @@ final class TestFederation {
                 .toByteString();
         Committed.Builder committed = Committed.newBuilder().setResult(result);
         List.of("a", "b")
-                .forEach(site -> committed.addStatementsBuilder().setSigner(site).setPayload(statement));
+                .forEach(
+                        site -> committed.addStatementsBuilder().setSigner(site).setPayload(statement));
         return Proposal.newBuilder().setName(Names.OUTCOME + id).setCommitted(committed);
     }
 
@@ -217,16 +222,25 @@ final class TestFederation {
 
     /** The sites on whose disks every part of the job reads right. */
     List<String> holdersOf(String id) throws IOException {
+        List<String> holders = holdersOf(id, 0);
+        holders.retainAll(holdersOf(id, 1));
+        holders.retainAll(holdersOf(id, 2));
+        return holders;
+    }
+
+    int fewestCopies(String id) throws IOException {
+        return Math.min(
+                holdersOf(id, 0).size(),
+                Math.min(holdersOf(id, 1).size(), holdersOf(id, 2).size()));
+    }
+
+    private List<String> holdersOf(String id, int index) throws IOException {
+        Part part = Part.newBuilder()
+                .setSha256(Digests.sha256(outputs.get(id).get(index)))
+                .build();
         List<String> holders = new ArrayList<>();
         for (TestSite site : sites()) {
-            boolean all = true;
-            for (int index = 0; index < 3; index++) {
-                Part part = Part.newBuilder()
-                        .setSha256(Digests.sha256(outputs.get(id).get(index)))
-                        .build();
-                all &= site.store.outputs().findIntact(id, index, part).isPresent();
-            }
-            if (all) {
+            if (site.store.outputs().findIntact(id, index, part).isPresent()) {
                 holders.add(site.name);
             }
         }

@@ -75,7 +75,12 @@ final class TestSite implements Custody.Host {
         commands = new StoreCommands(store, new ManifestCache(store.blobs()), new UploadGuard(System::nanoTime));
         Notary notary = TestFederation.NOTARY;
         Context context = new Context(
-                name, federation.random.nextLong(), notary, notary.signer(name, ByteString.EMPTY), TestFederation.TIMING, outbox);
+                name,
+                federation.random.nextLong(),
+                notary,
+                notary.signer(name, ByteString.EMPTY),
+                TestFederation.TIMING,
+                outbox);
         custody = new Custody(context, this, new Recovered(new TreeMap<>(journal)), federation.nowMillis);
         custody.start(federation.decided, federation.nowMillis);
         up = true;
@@ -125,7 +130,8 @@ final class TestSite implements Custody.Host {
                 .setRoot(root)
                 .setManifestDigest(store.blobs().put(Manifests.of(files).toByteString()))
                 .setFiles(files.size())
-                .setTotalBytes(files.stream().mapToLong(ManifestFile::getLengthBytes).sum())
+                .setTotalBytes(
+                        files.stream().mapToLong(ManifestFile::getLengthBytes).sum())
                 .build();
         custody.surveyed(surveyed, federation.nowMillis);
         return surveyed;
@@ -169,7 +175,8 @@ final class TestSite implements Custody.Host {
                         : federation.outputs.get(jobId).get(index);
                 result.setPartSha256(storePart(jobId, index, bytes).getSha256());
             }
-            Attempt.Builder attempt = Attempt.newBuilder().setJobId(jobId).setTask(task).setMachine(name + "1");
+            Attempt.Builder attempt =
+                    Attempt.newBuilder().setJobId(jobId).setTask(task).setMachine(name + "1");
             custody.onAttempt(attempt.setResult(result).build(), federation.nowMillis);
         }
     }

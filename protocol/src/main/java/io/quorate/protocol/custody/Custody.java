@@ -207,11 +207,9 @@ public final class Custody {
     private void take(Proposal proposal) {
         String subject = Names.subjectOf(proposal.getName());
         switch (proposal.getValueCase()) {
-            case DATASET -> inputs.bound(new Dataset(proposal.getDataset()), !started);
-            case REMOVAL -> {
-                inputs.removed(subject);
-                outputs.inputChanged(subject);
-            }
+            case DATASET ->
+                inputs.bound(new Dataset(proposal.getDataset(), () -> outputs.inputChanged(subject)), !started);
+            case REMOVAL -> inputs.removed(subject);
             case JOB -> open(subject, proposal.getJob());
             case COMMITTED, FAILED, CANCELLED -> end(subject, proposal);
             case VALUE_NOT_SET -> throw new IllegalStateException(proposal.getName() + " was decided without a value");
@@ -268,9 +266,7 @@ public final class Custody {
         }
         Optional<HeldInput> input =
                 inputs.find(subject).filter(each -> announcement.getName().startsWith(Names.DATASET));
-        if (input.isPresent() && input.get().dataset().setHeld(heard.from(), announcement.getHoldsDataset())) {
-            outputs.inputChanged(subject);
-        }
+        input.ifPresent(each -> each.dataset().setHeld(heard.from(), announcement.getHoldsDataset()));
         return input.isPresent();
     }
 }

@@ -19,9 +19,12 @@ final class Dataset {
     private final BindDataset binding;
     private final SortedSet<String> holders = new TreeSet<>();
     private final SortedMap<String, Job> openJobs = new TreeMap<>();
+    private final Runnable onChange;
     private boolean removed;
 
-    Dataset(DatasetBinding binding) {
+    /** @param onChange run when a site gains or loses the dataset, and when it is removed */
+    Dataset(DatasetBinding binding, Runnable onChange) {
+        this.onChange = onChange;
         this.binding = Requests.datasetOf(binding);
         binding.getStatementsList().forEach(statement -> holders.add(statement.getSigner()));
     }
@@ -65,7 +68,11 @@ final class Dataset {
 
     /** Returns whether this is news. */
     boolean setHeld(String site, boolean held) {
-        return held ? holders.add(site) : holders.remove(site);
+        boolean changed = held ? holders.add(site) : holders.remove(site);
+        if (changed) {
+            onChange.run();
+        }
+        return changed;
     }
 
     Collection<Job> openJobs() {
@@ -86,6 +93,7 @@ final class Dataset {
 
     void remove() {
         removed = true;
+        onChange.run();
     }
 
     /** Files stay while a job needs them. */

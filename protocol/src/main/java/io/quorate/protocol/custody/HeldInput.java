@@ -42,6 +42,7 @@ final class HeldInput {
     private String loss;
     private long damagedBytes;
     private boolean mustAnnounce;
+    private boolean checked;
     private boolean checking;
     private boolean checkAgain;
     private int refills;
@@ -66,6 +67,11 @@ final class HeldInput {
 
     Dataset dataset() {
         return dataset;
+    }
+
+    /** False until the store has been looked at; till then the site has only its old statement to go by. */
+    boolean isChecked() {
+        return checked;
     }
 
     /** Empty while the copy is sound, or may yet be repaired. */
@@ -262,6 +268,7 @@ final class HeldInput {
     }
 
     private void publish() {
+        checked = true;
         KnownDamage damage =
                 KnownDamage.newBuilder().addAllSuspects(suspects).setLoss(loss).build();
         if (!damage.equals(saved)) {

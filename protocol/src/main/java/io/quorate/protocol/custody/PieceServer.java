@@ -111,10 +111,11 @@ final class PieceServer {
             return fits(fetch, item.getPart().getPart().getLengthBytes()) || isRescue(fetch);
         }
 
-        /** The rest of the item must fit, not just this piece: half a copy would spend the budget for nothing. */
+        /** The first piece is sent only if the whole item fits: half a copy would spend the budget for nothing. */
         private boolean fits(Fetch fetch, long lengthBytes) {
-            return Budget.costOf(Math.max(0, lengthBytes - fetch.getOffsetBytes()))
-                    <= budgetOf(fetch).availableBytes();
+            long restBytes = Math.max(0, lengthBytes - fetch.getOffsetBytes());
+            long bytes = fetch.getOffsetBytes() == 0 ? restBytes : Math.min(CHUNK_BYTES, restBytes);
+            return Budget.costOf(bytes) <= budgetOf(fetch).availableBytes();
         }
 
         private boolean isRescue(Fetch fetch) {

@@ -30,6 +30,8 @@ final class Recomputer {
     // Twenty minutes by default: twice what the engine lets a task hang before it reports it.
     private static final int ALLOWANCES_WITHOUT_ATTEMPT = 150;
 
+    private static final int ALLOWANCES_WITHOUT_CODE = 4;
+
     private final Surroundings site;
     private final BlobKeeper blobs;
     private final InputKeeper inputs;
@@ -80,17 +82,16 @@ final class Recomputer {
         if (open.isPresent() || queue.isEmpty()) {
             return;
         }
-        open = queue.values().stream()
-                .limit(8)
-                .filter(run -> blobs.require(run.job.blobs()))
-                .findFirst();
-        if (open.isPresent()) {
-            open.get().ask();
-        } else {
-            // To the back, so that a job whose code is lost everywhere holds up no other.
-            String first = queue.keySet().iterator().next();
-            queue.put(first, queue.remove(first));
-            starting.after(site.timing().heartbeatMillis());
+        Run next = queue.values().iterator().next();
+        if (inputs.of(next.job).isChecked() && blobs.require(next.job.blobs())) {
+            open = Optional.of(next);
+            next.ask();
+            return;
+        }
+        starting.after(site.timing().heartbeatMillis());
+        next.waitedMillis += site.timing().heartbeatMillis();
+        if (next.waitedMillis >= site.allowances(ALLOWANCES_WITHOUT_CODE)) {
+            next.fail("neither it nor its peers have the job's code");
         }
     }
 
@@ -102,6 +103,7 @@ final class Recomputer {
         private final BitSet missing;
         private final Consumer<Optional<String>> then;
         private final SortedSet<String> machines = new TreeSet<>();
+        private long waitedMillis;
         private int setbacks;
 
         Run(Job job, JobResult result, BitSet parts, Consumer<Optional<String>> then) {

@@ -127,6 +127,10 @@ final class StoredOutput implements Scrubber.Subject {
     @Override
     public Scrub begin(boolean thorough) {
         gainedDuringScrub.clear();
+        if (thorough && !job.dataset().isRemoved()) {
+            // Recomputing takes the job's code, so that is kept as well, and fetched again if it is lost.
+            services.blobs().require(job.blobs());
+        }
         Scrub.Builder scrub = Scrub.newBuilder().setJobId(job.id()).addAllParts(result.getPartsList());
         if (!thorough && scrubbed) {
             scrub.setTrustedParts(ByteString.copyFrom(copies.own().toByteArray()));
