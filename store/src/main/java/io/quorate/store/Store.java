@@ -23,6 +23,8 @@ public final class Store implements Closeable {
     }
 
     /**
+     * Opens a store, which need not exist yet.
+     *
      * @param location a Hadoop FileSystem's URI, or a local path
      * @param hadoopSettings laid over Hadoop's defaults; a local store needs none
      */

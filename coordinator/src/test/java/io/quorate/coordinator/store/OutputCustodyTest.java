@@ -178,7 +178,7 @@ class OutputCustodyTest {
         for (int round = 0; round < 40; round++) {
             for (String victim : List.of("b", "c", "d")) {
                 Fetch.Builder fetch =
-                        Fetch.newBuilder().setJobId("job").setPart(0).setOffsetBytes(round % 2 * 1_200_000);
+                        Fetch.newBuilder().setJobId("job").setPart(0).setOffsetBytes(round % 2 * 1_200_000L);
                 federation.send(
                         "a", victim, CustodyMessage.newBuilder().setFetch(fetch).build());
             }

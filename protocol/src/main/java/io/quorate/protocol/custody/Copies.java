@@ -72,8 +72,9 @@ final class Copies {
 
     /** Returns whether this is news. */
     boolean set(String holder, BitSet held, boolean isRestoring) {
-        boolean changed = !held.equals(stored.put(holder, held));
-        return changed | (isRestoring ? restoring.add(holder) : restoring.remove(holder));
+        boolean partsChanged = !held.equals(stored.put(holder, held));
+        boolean promiseChanged = isRestoring ? restoring.add(holder) : restoring.remove(holder);
+        return partsChanged || promiseChanged;
     }
 
     List<String> sources(int part) {

@@ -165,6 +165,10 @@ final class Restoration {
         if (needed && copied > 0) {
             incident("copied %s part(s) of the output from its peers, checked against the receipt".formatted(copied));
         }
+        if (copied > 0) {
+            // Deletes the damaged copies that the new ones replace.
+            output.sweep();
+        }
         if (failures > 0) {
             failedPasses++;
             resting.after(retries.nextMillis());
