@@ -9,6 +9,8 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.quorate.api.Bytes;
+import io.quorate.api.Codecs;
 import io.quorate.api.Combiner;
 import io.quorate.api.Plan;
 import io.quorate.api.Round;
@@ -127,6 +129,17 @@ class CanonicalDigestTest {
                     resources(memory, false));
             assertThat(part.toString(ISO_8859_1).replace(large, "L")).isEqualTo("a\t\nL\t1\nLb\t\ny\tL\n");
         }
+    }
+
+    @Test
+    void moreMemoryThanTheSortCanAddressChangesNothing() throws Exception {
+        Plan plan = Plan.map(Tasks.atStart(context -> {
+                    Bytes value = Bytes.of(new byte[100_000]);
+                    new Random(1).longs(3000).forEach(key -> context.emit(Codecs.LONG.encode(key), value));
+                }))
+                .reduce(copying().combinedBy(() -> BRACKETS));
+        assertThat(Tasks.map(job(plan, 3), 0, resources(1L << 30, true)).outcome())
+                .isEqualTo(Tasks.map(job(plan, 3), 0, resources(ROOMY, true)).outcome());
     }
 
     /**
