@@ -1,0 +1,361 @@
+package io.quorate.engine.plan;
+
+import io.quorate.engine.work.Assignment;
+import io.quorate.engine.work.Audit;
+import io.quorate.engine.work.Bundle;
+import io.quorate.engine.work.Edition;
+import io.quorate.engine.work.Machine;
+import io.quorate.engine.work.OpenedJob;
+import io.quorate.engine.work.Outcome;
+import io.quorate.engine.work.Place;
+import io.quorate.engine.work.Report;
+import io.quorate.engine.work.Work;
+import io.quorate.protocol.model.TaskLayout;
+import io.quorate.protocol.wire.Attempt;
+import io.quorate.protocol.wire.EngineEvent;
+import io.quorate.protocol.wire.Mended;
+import io.quorate.protocol.wire.RunTasks;
+import io.quorate.protocol.wire.Trouble;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Consumer;
+
+/** One open job: which of its tasks may start, and what follows from each that ends. */
+final class JobPlan implements Backlog {
+    // A reduce that meets so many unreadable blocks in a row is answered with trouble, so that the
+    // coordinator hears of it and slows the retries down.
+    static final int MOST_COMPLAINTS = 8;
+    // A block that is sound on its disk, yet reaches no reader so many times, is made again elsewhere.
+    static final int MOST_VAIN_AUDITS = 3;
+    // A child JVM takes about a second to start and is cold, so it is kept for longer.
+    private static final long PROBATION_TIME_BOX_MILLIS = 3_000;
+    // Half a minute between tries to replace a lost output that cannot be made.
+    private static final int LONGEST_PAUSE_TICKS = 60;
+    // A second. Maps wait no longer than this to learn where their splits lie.
+    private static final int LOCATING_TICKS = 2;
+
+    private record Round(TaskQueue queue, RoundOutputs outputs, Pace pace) {}
+
+    private record Pause(int ticks, long endTick) {}
+
+    private final OpenedJob job;
+    private final TaskLayout layout;
+    private final Fleet fleet;
+    private final Consumer<EngineEvent> events;
+    private final List<Round> rounds = new ArrayList<>();
+    private final Probation probation = new Probation();
+    private final List<Audit> audits = new ArrayList<>();
+    private final Map<Integer, Integer> complaints = new HashMap<>();
+    private final Map<Integer, String> complainers = new HashMap<>();
+    private final Map<Long, Integer> vainAudits = new HashMap<>();
+    private final Map<Integer, Pause> pauses = new HashMap<>();
+    private long tick;
+    private long mapsStartAtTick;
+
+    JobPlan(OpenedJob job, Collection<Integer> suspects, Fleet fleet, Consumer<EngineEvent> events) {
+        this.job = job;
+        this.layout = job.layout();
+        this.fleet = fleet;
+        this.events = events;
+        for (int round = 0; round <= layout.lastRound(); round++) {
+            boolean last = round == layout.lastRound();
+            rounds.add(new Round(
+                    new TaskQueue(),
+                    new RoundOutputs(layout.first(round), layout.size(round), last),
+                    new Pace(last ? 0 : layout.size(round + 1))));
+        }
+        suspects.forEach(probation::suspect);
+    }
+
+    OpenedJob job() {
+        return job;
+    }
+
+    void run(RunTasks request) {
+        for (int task : request.getTasksList()) {
+            if (layout.contains(task)) {
+                queueOf(task).ask(task, request.getAgain(), request.getAvoidMachinesList());
+            } else {
+                report(trouble(task, "", "job " + job.id() + " has no task " + task));
+            }
+        }
+    }
+
+    void awaitLocations() {
+        if (rounds.get(0).queue().countRunning() == 0) {
+            mapsStartAtTick = tick + LOCATING_TICKS;
+        }
+    }
+
+    void located(Map<Integer, List<String>> hosts) {
+        hosts.forEach(rounds.get(0).queue()::locate);
+        mapsStartAtTick = 0;
+    }
+
+    void tick() {
+        tick++;
+    }
+
+    void fleetChanged() {
+        rounds.forEach(round -> round.outputs().recount(fleet::isAlive));
+    }
+
+    /** Answers what needs no core, then asks for the lost outputs that waiting reduces need. */
+    void settle() {
+        for (int round = 0; round < rounds.size(); round++) {
+            TaskQueue queue = rounds.get(round).queue();
+            if (queue.hasUnchecked()) {
+                settleUnchecked(round, queue);
+            }
+        }
+        for (int round = layout.lastRound(); round > 0; round--) {
+            TaskQueue queue = rounds.get(round).queue();
+            if (queue.hasWaiting()) {
+                replaceMissing(rounds.get(round - 1));
+            }
+        }
+    }
+
+    private void settleUnchecked(int round, TaskQueue queue) {
+        RoundOutputs outputs = rounds.get(round).outputs();
+        if (round == 0) {
+            queue.check(task -> outputs.holds(task) && repeat(task, Edition.EMPTY));
+            return;
+        }
+        Round upstream = rounds.get(round - 1);
+        if (upstream.queue().isIdle() && upstream.outputs().knowsAll()) {
+            queue.check(task -> outputs.holds(task)
+                    && upstream.outputs()
+                            .isUnchangedSince(
+                                    outputs.latest(task).orElseThrow().upstreamVersion(), layout.indexOf(task))
+                    && repeat(task, upstream.outputs().edition()));
+        } else {
+            queue.release(task -> !outputs.holds(task));
+        }
+    }
+
+    private boolean repeat(int task, Edition upstream) {
+        Attempt before = outputsOf(task).latest(task).orElseThrow().attempt();
+        report(before.toBuilder()
+                .setConsumed(upstream.lineage())
+                .setRepeated(true)
+                .build());
+        return true;
+    }
+
+    private void replaceMissing(Round round) {
+        round.outputs().missing().stream()
+                .filter(task -> !round.queue().isPending(task))
+                .filter(task -> !pauses.containsKey(task) || pauses.get(task).endTick() <= tick)
+                .forEach(task -> round.queue().ask(task, true, List.of()));
+    }
+
+    private boolean isReady(int round) {
+        if (!rounds.get(round).queue().hasWaiting()) {
+            return false;
+        }
+        if (round == 0) {
+            return tick >= mapsStartAtTick;
+        }
+        Round upstream = rounds.get(round - 1);
+        return upstream.queue().isIdle() && upstream.outputs().holdsAll();
+    }
+
+    @Override
+    public int countReady() {
+        int ready = 0;
+        for (int round = 0; round < rounds.size(); round++) {
+            ready += isReady(round) ? rounds.get(round).queue().countWaiting() : 0;
+        }
+        return ready;
+    }
+
+    @Override
+    public Optional<Work> next(Machine machine) {
+        return next(machine, true).or(() -> next(machine, false));
+    }
+
+    private Optional<Work> next(Machine machine, boolean urgentOnly) {
+        for (int round = 0; round < rounds.size(); round++) {
+            if (isReady(round)) {
+                TaskQueue queue = rounds.get(round).queue();
+                int pending = queue.countWaiting() + queue.countRunning();
+                int limit = rounds.get(round).pace().bundleSize(pending, fleet.usableCores());
+                List<Integer> tasks = queue.take(machine, fleet, urgentOnly, probation::covers, limit);
+                if (!tasks.isEmpty()) {
+                    return Optional.of(bundle(round, tasks));
+                }
+            }
+        }
+        return Optional.empty();
+    }
+
+    private Bundle bundle(int round, List<Integer> tasks) {
+        Map<Integer, Bundle.Replaced> replaced = new HashMap<>();
+        for (int task : tasks) {
+            outputsOf(task)
+                    .latest(task)
+                    .ifPresent(before -> replaced.put(task, new Bundle.Replaced(before.digest(), before.place())));
+        }
+        boolean onProbation = probation.covers(tasks.get(0));
+        return new Bundle(
+                job,
+                round,
+                tasks,
+                round == 0 ? Edition.EMPTY : rounds.get(round - 1).outputs().edition(),
+                replaced,
+                onProbation,
+                onProbation ? PROBATION_TIME_BOX_MILLIS : rounds.get(round).pace().timeBoxMillis());
+    }
+
+    /** Audits run on the machine that holds the block, however busy or distrusted it is. */
+    List<Audit> takeAudits() {
+        List<Audit> taken = List.copyOf(audits);
+        audits.clear();
+        return taken;
+    }
+
+    @Override
+    public void ended(Assignment assignment, Report report) {
+        if (assignment.work() instanceof Audit audit) {
+            auditEnded(audit, report);
+            return;
+        }
+        Bundle bundle = (Bundle) assignment.work();
+        Map<Integer, Outcome> outcomes = new HashMap<>();
+        if (report instanceof Report.Ran ran) {
+            ran.outcomes().forEach(outcome -> outcomes.put(outcome.task(), outcome));
+            if (ran.outcomes().stream().allMatch(Outcome.Computed.class::isInstance)) {
+                rounds.get(bundle.round()).pace().measured(outcomes.size(), ran.elapsedMillis());
+            }
+        }
+        for (int slot = 0; slot < bundle.tasks().size(); slot++) {
+            int task = bundle.tasks().get(slot);
+            Outcome outcome = outcomes.get(task);
+            if (outcome instanceof Outcome.Computed computed) {
+                computed(computed, new Place(assignment.machine(), assignment.id(), slot), bundle.upstream());
+            } else if (outcome instanceof Outcome.Fruitless fruitless) {
+                fruitless(fruitless.attempt().toBuilder()
+                        .setConsumed(bundle.upstream().lineage())
+                        .build());
+            } else if (outcome instanceof Outcome.Unreadable complaint) {
+                complained(complaint, bundle, assignment.machine());
+            } else {
+                if (outcome instanceof Outcome.Suspect || report instanceof Report.Lost) {
+                    probation.suspect(task);
+                }
+                queueOf(task).putBack(task);
+            }
+        }
+    }
+
+    private void computed(Outcome.Computed computed, Place place, Edition upstream) {
+        int task = computed.task();
+        Attempt attempt =
+                computed.attempt().toBuilder().setConsumed(upstream.lineage()).build();
+        outputsOf(task).put(task, new RoundOutputs.Output(attempt, place, upstream.version()), computed.changed());
+        queueOf(task).end(task);
+        probation.succeeded(task);
+        complaints.remove(task);
+        pauses.remove(task);
+        report(attempt);
+    }
+
+    private void fruitless(Attempt attempt) {
+        int task = attempt.getTask();
+        queueOf(task).end(task);
+        probation.failed(task, attempt.getResult().getFailure());
+        complaints.remove(task);
+        if (outputsOf(task).latest(task).isPresent() && !outputsOf(task).holds(task)) {
+            // Nobody need ask for this task again, so the engine has to pace and place its own retries.
+            int ticks = pauses.containsKey(task) ? Math.min(LONGEST_PAUSE_TICKS, 2 * pauses.get(task).ticks()) : 1;
+            pauses.put(task, new Pause(ticks, tick + ticks));
+            queueOf(task).avoid(task, List.of(attempt.getMachine()));
+        }
+        report(attempt);
+    }
+
+    private void complained(Outcome.Unreadable complaint, Bundle bundle, Machine reader) {
+        int task = complaint.task();
+        if (complaints.merge(task, 1, Integer::sum) > MOST_COMPLAINTS) {
+            fruitless(trouble(task, reader.name(), "its input was unreadable again: " + complaint.description()));
+            return;
+        }
+        Edition.Source source = bundle.upstream().sources().stream()
+                .filter(each -> each.bundle() == complaint.bundle())
+                .findFirst()
+                .orElseThrow();
+        if (stillHeld(source).isEmpty()) {
+            queueOf(task).putBack(task);
+        } else {
+            // The reduce counts as running until the audit ends.
+            complainers.put(task, reader.name());
+            audits.add(new Audit(job, bundle.round() - 1, source, layout.indexOf(task)));
+        }
+    }
+
+    private List<Integer> stillHeld(Edition.Source source) {
+        return source.tasks().stream()
+                .filter(task -> outputsOf(task).holdsIn(task, source.bundle()))
+                .toList();
+    }
+
+    private void auditEnded(Audit audit, Report report) {
+        int reduce = layout.first(audit.round() + 1) + audit.partition();
+        String reader = complainers.remove(reduce);
+        queueOf(reduce).putBack(reduce);
+        if (!(report instanceof Report.Audited audited)) {
+            return;
+        }
+        Edition.Source source = audit.source();
+        if (!audited.damaged().isEmpty()) {
+            String blamed = audited.altered() ? source.holder().name() : "";
+            stillHeld(source).stream()
+                    .filter(audited.damaged()::contains)
+                    .forEach(task -> mend(task, source.holder(), audited.description(), blamed));
+            return;
+        }
+        queueOf(reduce).avoid(reduce, List.of(reader));
+        if (vainAudits.merge(source.bundle(), 1, Integer::sum) >= MOST_VAIN_AUDITS) {
+            String description = "reduces cannot fetch its segments from " + source.holder().name();
+            stillHeld(source).forEach(task -> mend(task, source.holder(), description, ""));
+        }
+    }
+
+    private void mend(int task, Machine holder, String description, String blamed) {
+        outputsOf(task).discard(task);
+        queueOf(task).ask(task, true, List.of(holder.name()));
+        events.accept(EngineEvent.newBuilder()
+                .setMended(Mended.newBuilder()
+                        .setJobId(job.id())
+                        .setTask(task)
+                        .setDescription(description)
+                        .setMachineAtFault(blamed))
+                .build());
+    }
+
+    private Attempt trouble(int task, String machine, String description) {
+        return Attempt.newBuilder()
+                .setJobId(job.id())
+                .setTask(task)
+                .setMachine(machine)
+                .setTrouble(Trouble.newBuilder().setDescription(description))
+                .build();
+    }
+
+    private void report(Attempt attempt) {
+        events.accept(EngineEvent.newBuilder().setAttempt(attempt).build());
+    }
+
+    private TaskQueue queueOf(int task) {
+        return rounds.get(layout.roundOf(task)).queue();
+    }
+
+    private RoundOutputs outputsOf(int task) {
+        return rounds.get(layout.roundOf(task)).outputs();
+    }
+}

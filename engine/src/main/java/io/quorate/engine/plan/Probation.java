@@ -1,0 +1,31 @@
+package io.quorate.engine.plan;
+
+import io.quorate.protocol.wire.FailureKind;
+import java.util.BitSet;
+
+/** The tasks of one job that may harm the JVM that they run in, and so get one of their own. */
+final class Probation {
+    private final BitSet suspects = new BitSet();
+    private final BitSet convicts = new BitSet();
+
+    void suspect(int task) {
+        suspects.set(task);
+    }
+
+    void succeeded(int task) {
+        suspects.clear(task);
+        convicts.clear(task);
+    }
+
+    void failed(int task, FailureKind kind) {
+        switch (kind) {
+            case FAILURE_KIND_DEAD_JVM, FAILURE_KIND_HANG, FAILURE_KIND_OUT_OF_MEMORY -> convicts.set(task);
+            default -> {}
+        }
+    }
+
+    /** Where one task of a job is known to do harm, the others probably would too. */
+    boolean covers(int task) {
+        return suspects.get(task) || !convicts.isEmpty();
+    }
+}

@@ -1,0 +1,133 @@
+package io.quorate.engine.plan;
+
+import io.quorate.engine.work.Assignment;
+import io.quorate.engine.work.Machine;
+import io.quorate.engine.work.Report;
+import io.quorate.engine.work.SurveyStep;
+import io.quorate.engine.work.SurveyStep.Range;
+import io.quorate.engine.work.Work;
+import io.quorate.protocol.model.Manifests;
+import io.quorate.protocol.wire.ManifestFile;
+import io.quorate.protocol.wire.Surveyed;
+import io.quorate.store.ChunkSums;
+import io.quorate.store.StoredFile;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+
+/** Cuts the hashing of a folder into steps of about equal cost, whether it holds one file or a million. */
+final class SurveyPlan implements Backlog {
+    // A tenth of a second of hashing, and a whole number of chunks.
+    static final long STEP_BYTES = 2048L * Manifests.CHUNK_BYTES;
+    // Opening and syncing a file costs about as much as hashing this.
+    private static final long BYTES_PER_FILE = 2 << 20;
+
+    private final String root;
+    private final Consumer<Surveyed> answer;
+    private final Deque<SurveyStep> steps = new ArrayDeque<>();
+    private final List<ManifestFile> hashed = new ArrayList<>();
+    /** By path and offset, for the files that are partly hashed. */
+    private final Map<String, SortedMap<Long, ChunkSums>> ranges = new HashMap<>();
+
+    private int files;
+    private boolean answered;
+
+    SurveyPlan(String root, Consumer<Surveyed> answer) {
+        this.root = root;
+        this.answer = answer;
+        steps.add(new SurveyStep.ListFiles(root));
+    }
+
+    boolean isAnswered() {
+        return answered;
+    }
+
+    @Override
+    public Optional<Work> next(Machine machine) {
+        return Optional.ofNullable(steps.poll());
+    }
+
+    @Override
+    public int countReady() {
+        return steps.size();
+    }
+
+    @Override
+    public void ended(Assignment assignment, Report report) {
+        if (answered) {
+            return;
+        }
+        if (report instanceof Report.Listed listed) {
+            listed(listed.files());
+        } else if (report instanceof Report.Hashed some) {
+            hashed(some);
+        } else if (report instanceof Report.ManifestStored stored) {
+            finish(Surveyed.newBuilder()
+                    .setManifestDigest(stored.digest())
+                    .setFiles(files)
+                    .setTotalBytes(hashed.stream()
+                            .mapToLong(ManifestFile::getLengthBytes)
+                            .sum()));
+        } else if (report instanceof Report.SurveyFailed failed) {
+            finish(Surveyed.newBuilder().setError(failed.description()));
+        } else {
+            steps.addFirst((SurveyStep) assignment.work());
+        }
+    }
+
+    private void listed(List<StoredFile> listing) {
+        files = listing.size();
+        if (files == 0) {
+            finish(Surveyed.newBuilder().setError("the store has no files under " + root));
+            return;
+        }
+        List<Range> step = new ArrayList<>();
+        long cost = 0;
+        for (StoredFile file : listing) {
+            long offset = 0;
+            do {
+                long length = Math.min(STEP_BYTES, file.lengthBytes() - offset);
+                step.add(new Range(file.path(), file.lengthBytes(), offset, length));
+                offset += length;
+                cost += length + BYTES_PER_FILE;
+                if (cost >= STEP_BYTES) {
+                    steps.add(new SurveyStep.Hash(root, List.copyOf(step)));
+                    step.clear();
+                    cost = 0;
+                }
+            } while (offset < file.lengthBytes());
+        }
+        if (!step.isEmpty()) {
+            steps.add(new SurveyStep.Hash(root, step));
+        }
+    }
+
+    private void hashed(Report.Hashed some) {
+        some.ranges().forEach((range, sums) -> {
+            SortedMap<Long, ChunkSums> ofFile = ranges.computeIfAbsent(range.path(), path -> new TreeMap<>());
+            ofFile.put(range.offsetBytes(), sums);
+            if (ofFile.size() * STEP_BYTES >= range.fileBytes()) {
+                // At once, so that the driver holds the sums of only a few files.
+                steps.addFirst(new SurveyStep.Index(range.path(), range.fileBytes(), List.copyOf(ofFile.values())));
+                ranges.remove(range.path());
+            }
+        });
+        hashed.addAll(some.files());
+        if (hashed.size() == files) {
+            steps.add(new SurveyStep.StoreManifest(Manifests.of(hashed)));
+        }
+    }
+
+    private void finish(Surveyed.Builder surveyed) {
+        answered = true;
+        steps.clear();
+        answer.accept(surveyed.setRoot(root).build());
+    }
+}

@@ -1,0 +1,13 @@
+package io.quorate.engine.work;
+
+import io.quorate.protocol.model.TaskLayout;
+import io.quorate.protocol.wire.Specification;
+import java.io.Serializable;
+
+/** @param serial is new each time a job is opened, so that nothing left from an earlier opening is taken for its own */
+public record OpenedJob(int serial, String id, Specification specification, String datasetRoot)
+        implements Serializable {
+    public TaskLayout layout() {
+        return new TaskLayout(specification);
+    }
+}

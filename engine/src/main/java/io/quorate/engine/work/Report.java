@@ -1,0 +1,35 @@
+package io.quorate.engine.work;
+
+import com.google.protobuf.ByteString;
+import io.quorate.protocol.wire.ManifestFile;
+import io.quorate.store.ChunkSums;
+import io.quorate.store.StoredFile;
+import java.io.Serializable;
+import java.util.List;
+import java.util.Map;
+
+/** How an assignment ended. */
+public sealed interface Report extends Serializable {
+    /** Nothing was run, because Spark put the task on another machine or the job is closed. */
+    record Skipped() implements Report {}
+
+    /** The machine died or fell silent, perhaps because of this work. */
+    record Lost() implements Report {}
+
+    /** Tasks without an outcome did not get their turn. */
+    record Ran(List<Outcome> outcomes, long elapsedMillis) implements Report {}
+
+    /**
+     * @param damaged the tasks whose segments cannot be read; empty if the block is sound
+     * @param altered whether bytes failed their checksum, as opposed to being out of reach
+     */
+    record Audited(List<Integer> damaged, boolean altered, String description) implements Report {}
+
+    record Listed(List<StoredFile> files) implements Report {}
+
+    record Hashed(List<ManifestFile> files, Map<SurveyStep.Range, ChunkSums> ranges) implements Report {}
+
+    record ManifestStored(ByteString digest) implements Report {}
+
+    record SurveyFailed(String description) implements Report {}
+}

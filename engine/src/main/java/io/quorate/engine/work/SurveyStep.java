@@ -1,0 +1,24 @@
+package io.quorate.engine.work;
+
+import io.quorate.protocol.wire.Manifest;
+import io.quorate.store.ChunkSums;
+import java.io.Serializable;
+import java.util.List;
+
+/** The steps from a folder of the store to its stored manifest. Each may be run twice without harm. */
+public sealed interface SurveyStep extends Work {
+    record ListFiles(String root) implements SurveyStep {}
+
+    /** A range that is a whole file is indexed at once. */
+    record Hash(String root, List<Range> ranges) implements SurveyStep {}
+
+    record Index(String path, long lengthBytes, List<ChunkSums> ranges) implements SurveyStep {}
+
+    record StoreManifest(Manifest manifest) implements SurveyStep {}
+
+    record Range(String path, long fileBytes, long offsetBytes, long lengthBytes) implements Serializable {
+        public boolean isWholeFile() {
+            return lengthBytes == fileBytes;
+        }
+    }
+}
