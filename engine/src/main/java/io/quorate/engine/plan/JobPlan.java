@@ -187,14 +187,14 @@ final class JobPlan implements Backlog {
                 int limit = rounds.get(round).pace().bundleSize(pending, fleet.usableCores());
                 List<Integer> tasks = queue.take(machine, fleet, urgentOnly, probation::covers, limit);
                 if (!tasks.isEmpty()) {
-                    return Optional.of(bundle(round, tasks));
+                    return Optional.of(bundle(round, tasks, urgentOnly));
                 }
             }
         }
         return Optional.empty();
     }
 
-    private Bundle bundle(int round, List<Integer> tasks) {
+    private Bundle bundle(int round, List<Integer> tasks, boolean afresh) {
         Map<Integer, Bundle.Replaced> replaced = new HashMap<>();
         for (int task : tasks) {
             outputsOf(task)
@@ -208,6 +208,7 @@ final class JobPlan implements Backlog {
                 tasks,
                 round == 0 ? Edition.EMPTY : rounds.get(round - 1).outputs().edition(),
                 replaced,
+                afresh,
                 onProbation,
                 onProbation ? PROBATION_TIME_BOX_MILLIS : rounds.get(round).pace().timeBoxMillis());
     }
@@ -239,9 +240,9 @@ final class JobPlan implements Backlog {
             if (outcome instanceof Outcome.Computed computed) {
                 computed(computed, new Place(assignment.machine(), assignment.id(), slot), bundle.upstream());
             } else if (outcome instanceof Outcome.Fruitless fruitless) {
-                fruitless(fruitless.attempt().toBuilder()
-                        .setConsumed(bundle.upstream().lineage())
-                        .build());
+                fruitless(fruitless.attempt(), bundle);
+            } else if (outcome instanceof Outcome.Killed killed && probation.isKilledAgain(task)) {
+                fruitless(killed.ifRepeated(), bundle);
             } else if (outcome instanceof Outcome.Unreadable complaint) {
                 complained(complaint, bundle, assignment.machine());
             } else {
@@ -265,7 +266,7 @@ final class JobPlan implements Backlog {
         report(attempt);
     }
 
-    private void fruitless(Attempt attempt) {
+    private void fruitless(Attempt attempt, Bundle bundle) {
         int task = attempt.getTask();
         queueOf(task).end(task);
         probation.failed(task, attempt.getResult().getFailure());
@@ -276,13 +277,13 @@ final class JobPlan implements Backlog {
             pauses.put(task, new Pause(ticks, tick + ticks));
             queueOf(task).avoid(task, List.of(attempt.getMachine()));
         }
-        report(attempt);
+        report(attempt.toBuilder().setConsumed(bundle.upstream().lineage()).build());
     }
 
     private void complained(Outcome.Unreadable complaint, Bundle bundle, Machine reader) {
         int task = complaint.task();
         if (complaints.merge(task, 1, Integer::sum) > MOST_COMPLAINTS) {
-            fruitless(trouble(task, reader.name(), "its input was unreadable again: " + complaint.description()));
+            fruitless(trouble(task, reader.name(), "its input was unreadable again: " + complaint.description()), bundle);
             return;
         }
         Edition.Source source = bundle.upstream().sources().stream()

@@ -2,9 +2,14 @@ package io.quorate.engine.plan;
 
 import io.quorate.protocol.wire.FailureKind;
 import java.util.BitSet;
+import java.util.HashMap;
+import java.util.Map;
 
 /** The tasks of one job that may harm the JVM that they run in, and so get one of their own. */
 final class Probation {
+    private static final int KILLS_TO_CONVICT = 3;
+
+    private final Map<Integer, Integer> kills = new HashMap<>();
     private final BitSet suspects = new BitSet();
     private final BitSet convicts = new BitSet();
 
@@ -12,7 +17,13 @@ final class Probation {
         suspects.set(task);
     }
 
+    /** Notes that a signal ended the task's child JVM, and tells whether that is too often to be an operator. */
+    boolean isKilledAgain(int task) {
+        return kills.merge(task, 1, Integer::sum) >= KILLS_TO_CONVICT;
+    }
+
     void succeeded(int task) {
+        kills.remove(task);
         suspects.clear(task);
         convicts.clear(task);
     }

@@ -10,6 +10,7 @@ import java.util.Map;
  *
  * @param upstream what they read; empty for maps
  * @param replaced the outputs that some of them replace, by task
+ * @param afresh whether an earlier attempt is in doubt, so that nothing kept from it may be used
  * @param probation whether they run in a child JVM, because one of them may have killed a JVM before
  * @param timeBoxMillis after which no further task starts, so that finished ones are reported soon
  */
@@ -19,6 +20,7 @@ public record Bundle(
         List<Integer> tasks,
         Edition upstream,
         Map<Integer, Replaced> replaced,
+        boolean afresh,
         boolean probation,
         long timeBoxMillis)
         implements Work {
@@ -26,6 +28,6 @@ public record Bundle(
     public record Replaced(ByteString digest, Place place) implements Serializable {}
 
     public Bundle withUpstream(Edition edition) {
-        return new Bundle(job, round, tasks, edition, replaced, probation, timeBoxMillis);
+        return new Bundle(job, round, tasks, edition, replaced, afresh, probation, timeBoxMillis);
     }
 }

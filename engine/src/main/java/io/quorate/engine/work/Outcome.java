@@ -27,6 +27,18 @@ public sealed interface Outcome extends Serializable {
     /** A reduce could not read its block of this bundle. */
     record Unreadable(int task, long bundle, String description) implements Outcome {}
 
+    /**
+     * A signal ended the task's child JVM. Once, that was probably an operator.
+     *
+     * @param ifRepeated the failure to report if it keeps happening
+     */
+    record Killed(Attempt ifRepeated) implements Outcome {
+        @Override
+        public int task() {
+            return ifRepeated.getTask();
+        }
+    }
+
     /** The task ran out of a heap that it shared, so the fault may be another's. */
     record Suspect(int task) implements Outcome {}
 }

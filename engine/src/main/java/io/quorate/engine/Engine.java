@@ -1,0 +1,196 @@
+package io.quorate.engine;
+
+import io.quorate.engine.ControlServer.Connection;
+import io.quorate.engine.plan.Planner;
+import io.quorate.engine.spark.SparkHost;
+import io.quorate.engine.work.Assignment;
+import io.quorate.engine.work.Machine;
+import io.quorate.engine.work.OpenedJob;
+import io.quorate.engine.work.Orders;
+import io.quorate.engine.work.Report;
+import io.quorate.protocol.wire.EngineCommand;
+import io.quorate.protocol.wire.EngineEvent;
+import io.quorate.protocol.wire.RunTasks;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The one thread that tells the {@link Planner} what the coordinator and Spark say, and does what it decides. */
+final class Engine implements ControlServer.Listener, SparkHost.Listener {
+    private static final Logger LOG = LoggerFactory.getLogger(Engine.class);
+
+    private static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(Orders.PULSE_MILLIS);
+    // Spark's scheduler looks at every live wave for every free core, so a large site needs few and full
+    // waves: 100 ms apart at 4,000 cores. The work queued behind busy cores bridges the gap.
+    private static final long WAVE_GAP_NANOS_PER_CORE = 25_000;
+
+    private final Settings settings;
+    private final Planner planner = new Planner();
+    private final BlockingQueue<Runnable> inbox = new LinkedBlockingQueue<>();
+    private final Markers markers;
+    private final Locator locator;
+    private final SparkHost spark;
+    private Optional<Connection> coordinator = Optional.empty();
+    private volatile Orders orders = Orders.NONE;
+
+    Engine(Settings settings, WorkDirectory work) throws IOException {
+        this.settings = settings;
+        this.markers = new Markers(work.markers());
+        this.locator = new Locator(settings.machineSettings());
+        this.spark = new SparkHost(settings, work.scratch(), this);
+    }
+
+    /** Returns only when Spark has stopped. */
+    void run() throws InterruptedException {
+        long tickAt = System.nanoTime();
+        long waveAt = tickAt;
+        boolean waveIsDue = false;
+        List<Runnable> batch = new ArrayList<>();
+        while (true) {
+            long wakeAt = waveIsDue && waveAt - tickAt < 0 ? waveAt : tickAt;
+            Optional.ofNullable(inbox.poll(wakeAt - System.nanoTime(), TimeUnit.NANOSECONDS))
+                    .ifPresent(batch::add);
+            inbox.drainTo(batch);
+            // What a stopping Spark reports is not worth passing on, and the markers must stay as they are.
+            if (spark.isStopped()) {
+                return;
+            }
+            batch.forEach(Runnable::run);
+            batch.clear();
+            long now = System.nanoTime();
+            if (now - tickAt >= 0) {
+                planner.tick();
+                tickAt = now + TICK_NANOS;
+            }
+            waveIsDue = now - waveAt < 0;
+            if (perform(planner.step(!waveIsDue))) {
+                waveAt = now + planner.usableCores() * WAVE_GAP_NANOS_PER_CORE;
+            }
+        }
+    }
+
+    /** Returns whether a wave was launched. */
+    private boolean perform(Planner.Step step) {
+        Orders latest = planner.orders();
+        if (!latest.equals(orders)) {
+            orders = latest;
+            spark.forgetClosedJobs(latest);
+        }
+        step.abandoned().forEach(spark::release);
+        if (!step.assignments().isEmpty()) {
+            if (settings.isEmbedded()) {
+                step.assignments().forEach(markers::mark);
+            }
+            spark.launch(step.assignments());
+        }
+        for (EngineEvent event : step.events()) {
+            log(event);
+            coordinator.ifPresent(connection -> connection.send(event));
+        }
+        return !step.assignments().isEmpty();
+    }
+
+    private static void log(EngineEvent event) {
+        if (event.hasMachines()) {
+            LOG.info("Machines alive: {}", event.getMachines().getNamesList());
+        } else if (event.hasMended()) {
+            LOG.warn(
+                    "Replacing the output of task {} of job {}: {}",
+                    event.getMended().getTask(),
+                    event.getMended().getJobId(),
+                    event.getMended().getDescription());
+        }
+    }
+
+    @Override
+    public void connected(Connection connection) {
+        inbox.add(() -> {
+            perform(planner.step(false));
+            coordinator.ifPresent(Connection::close);
+            coordinator = Optional.of(connection);
+            planner.announceMachines();
+            perform(planner.step(false));
+        });
+    }
+
+    @Override
+    public void received(Connection connection, EngineCommand command) {
+        inbox.add(() -> {
+            if (coordinator.equals(Optional.of(connection))) {
+                obey(command, connection);
+            }
+        });
+    }
+
+    private void obey(EngineCommand command, Connection connection) {
+        switch (command.getKindCase()) {
+            case OPEN_JOB ->
+                planner.open(command.getOpenJob(), markers.tasksOf(command.getOpenJob().getJobId()));
+            case RUN_TASKS -> runTasks(command.getRunTasks());
+            case CLOSE_JOB -> closeJobs(command.getCloseJob()::equals);
+            case KEEP_JOBS -> closeJobs(Predicate.not(Set.copyOf(command.getKeepJobs().getIdsList())::contains));
+            case QUARANTINE -> planner.quarantine(command.getQuarantine().getNamesList());
+            case SURVEY -> planner.survey(command.getSurvey().getRoot());
+            case PING ->
+                connection.send(EngineEvent.newBuilder().setPong(command.getPing()).build());
+            case KIND_NOT_SET -> LOG.warn("Ignoring a command that this version of the engine does not know");
+        }
+    }
+
+    private void runTasks(RunTasks request) {
+        planner.run(request);
+        if (!settings.isEmbedded() && !settings.machineSettings().hasLocalStore()) {
+            planner.find(request.getJobId()).ifPresent(job -> locate(job, request.getTasksList()));
+        }
+    }
+
+    private void locate(OpenedJob job, List<Integer> tasks) {
+        List<Integer> maps = tasks.stream()
+                .filter(task -> task >= 0 && task < job.specification().getMaps())
+                .sorted()
+                .toList();
+        if (!maps.isEmpty()) {
+            planner.awaitLocations(job);
+            locator.locate(job, maps, hosts -> inbox.add(() -> planner.located(job, hosts)));
+        }
+    }
+
+    private void closeJobs(Predicate<String> which) {
+        planner.openJobs().stream().filter(which).forEach(planner::close);
+        markers.clearJobs(which);
+    }
+
+    @Override
+    public void heardFrom(Machine machine) {
+        inbox.add(() -> planner.heardFrom(machine));
+    }
+
+    @Override
+    public void executorRemoved(String executor) {
+        inbox.add(() -> planner.executorRemoved(executor));
+    }
+
+    @Override
+    public void ended(Assignment assignment, Report report) {
+        inbox.add(() -> {
+            if (!(report instanceof Report.Lost)) {
+                markers.clear(assignment);
+            }
+            spark.release(assignment.id());
+            planner.ended(assignment.id(), report);
+        });
+    }
+
+    @Override
+    public Orders orders() {
+        return orders;
+    }
+}

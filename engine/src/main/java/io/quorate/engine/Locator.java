@@ -1,0 +1,76 @@
+package io.quorate.engine;
+
+import com.google.common.collect.Lists;
+import com.google.common.util.concurrent.ThreadFactoryBuilder;
+import io.quorate.engine.machine.MachineSettings;
+import io.quorate.engine.work.OpenedJob;
+import io.quorate.protocol.model.Manifests;
+import io.quorate.protocol.wire.Manifest;
+import io.quorate.store.Store;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Asks the store, in the background and in task order, which hosts have each split on their disks. */
+final class Locator {
+    private static final Logger LOG = LoggerFactory.getLogger(Locator.class);
+
+    // Each answer is a call to the name node, of about a millisecond. Together they keep well ahead of 4,000 cores.
+    private static final int THREADS = 8;
+    private static final int MAPS_PER_ANSWER = 64;
+
+    private final MachineSettings settings;
+    private final ExecutorService threads = Executors.newFixedThreadPool(
+            THREADS,
+            new ThreadFactoryBuilder().setNameFormat("locator-%d").setDaemon(true).build());
+    private Store store;
+
+    Locator(MachineSettings settings) {
+        this.settings = settings;
+    }
+
+    /** Answers once at least. Placement is a preference, so a map that cannot be located is left out. */
+    void locate(OpenedJob job, List<Integer> maps, Consumer<Map<Integer, List<String>>> answer) {
+        threads.execute(() -> {
+            try {
+                Manifest manifest = store().blobs().readManifest(job.specification().getManifestDigest());
+                List<Manifests.Split> splits =
+                        Manifests.splits(manifest, job.specification().getSplitBytes());
+                for (List<Integer> some : Lists.partition(maps, MAPS_PER_ANSWER)) {
+                    threads.execute(() -> answer.accept(hostsOf(job, manifest, splits, some)));
+                }
+            } catch (IOException | RuntimeException e) {
+                LOG.warn("Cannot locate the splits of job {}: {}", job.id(), e.toString());
+                answer.accept(Map.of());
+            }
+        });
+    }
+
+    private Map<Integer, List<String>> hostsOf(
+            OpenedJob job, Manifest manifest, List<Manifests.Split> splits, List<Integer> maps) {
+        Map<Integer, List<String>> hosts = new TreeMap<>();
+        try {
+            for (int map : maps) {
+                Manifests.Split split = splits.get(map);
+                String path = manifest.getFiles(split.file()).getPath();
+                hosts.put(map, store().inputs().hosts(job.datasetRoot(), path, split.offsetBytes(), split.lengthBytes()));
+            }
+        } catch (IOException | RuntimeException e) {
+            LOG.warn("Cannot locate some splits of job {}: {}", job.id(), e.toString());
+        }
+        return hosts;
+    }
+
+    private synchronized Store store() throws IOException {
+        if (store == null) {
+            store = Store.open(settings.store(), settings.hadoop());
+        }
+        return store;
+    }
+}

@@ -1,0 +1,111 @@
+package io.quorate.engine;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import com.google.common.primitives.Ints;
+import io.quorate.engine.machine.MachineSettings;
+import java.io.IOException;
+import java.io.Reader;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Properties;
+import java.util.Set;
+import java.util.TreeMap;
+
+/**
+ * The engine's properties file.
+ *
+ * @param master Spark's master URL; empty for the embedded engine
+ * @param cores the embedded engine's, or the most that is used of each machine's
+ * @param memory each executor's heap, in Spark's notation
+ * @param machine the name of the embedded engine's one machine
+ * @param spark the {@code spark.*} properties, by their whole names
+ */
+public record Settings(
+        Path work,
+        Optional<String> master,
+        int cores,
+        String memory,
+        Optional<String> machine,
+        String executorClasspath,
+        String executorJavaOptions,
+        Map<String, String> spark,
+        MachineSettings machineSettings) {
+
+    private static final String SPARK = "spark.";
+    private static final String HADOOP = "hadoop.";
+    private static final int DEFAULT_TASK_LIMIT_SECONDS = 600;
+    private static final Set<String> KEYS = Set.of(
+            "store",
+            "work",
+            "master",
+            "cores",
+            "memory",
+            "machine",
+            "task.limit.seconds",
+            "executor.classpath",
+            "executor.java.options");
+
+    /** @throws IllegalArgumentException with a line for the operator */
+    static Settings read(Path file) throws IOException {
+        Properties properties = new Properties();
+        try (Reader reader = Files.newBufferedReader(file)) {
+            properties.load(reader);
+        }
+        Map<String, String> spark = new TreeMap<>();
+        Map<String, String> hadoop = new TreeMap<>();
+        for (String key : properties.stringPropertyNames()) {
+            if (key.startsWith(SPARK)) {
+                spark.put(key, properties.getProperty(key));
+            } else if (key.startsWith(HADOOP)) {
+                hadoop.put(key.substring(HADOOP.length()), properties.getProperty(key));
+            } else {
+                checkArgument(KEYS.contains(key), "there is no property '%s'", key);
+            }
+        }
+        Optional<String> master = optional(properties, "master");
+        checkArgument(
+                master.filter(url -> url.startsWith("local")).isEmpty(),
+                "for the embedded engine leave 'master' out, and set 'cores'");
+        int allCores = master.isEmpty() ? Runtime.getRuntime().availableProcessors() : Integer.MAX_VALUE;
+        return new Settings(
+                Path.of(required(properties, "work")).toAbsolutePath(),
+                master,
+                positive(properties, "cores", allCores),
+                optional(properties, "memory").orElse("2g"),
+                optional(properties, "machine"),
+                properties.getProperty("executor.classpath", ""),
+                properties.getProperty("executor.java.options", ""),
+                spark,
+                new MachineSettings(
+                        absolute(required(properties, "store")),
+                        hadoop,
+                        positive(properties, "task.limit.seconds", DEFAULT_TASK_LIMIT_SECONDS)));
+    }
+
+    public boolean isEmbedded() {
+        return master.isEmpty();
+    }
+
+    /** Executors have working directories of their own. */
+    private static String absolute(String store) {
+        return store.contains(":/") ? store : Path.of(store).toAbsolutePath().toString();
+    }
+
+    private static Optional<String> optional(Properties properties, String key) {
+        return Optional.ofNullable(properties.getProperty(key)).map(String::strip).filter(value -> !value.isEmpty());
+    }
+
+    private static String required(Properties properties, String key) {
+        return optional(properties, key).orElseThrow(() -> new IllegalArgumentException("'" + key + "' is missing"));
+    }
+
+    private static int positive(Properties properties, String key, int otherwise) {
+        String text = optional(properties, key).orElse(Integer.toString(otherwise));
+        Integer number = Ints.tryParse(text);
+        checkArgument(number != null && number > 0, "'%s' must be a whole number above zero, not '%s'", key, text);
+        return number;
+    }
+}

@@ -1,0 +1,25 @@
+package io.quorate.engine.machine;
+
+import io.quorate.api.Job;
+import java.io.IOException;
+import java.net.URL;
+import java.net.URLClassLoader;
+import java.nio.file.Path;
+
+/** Shows a job its own jar, the job API and the JDK. Whatever else a site happens to have must not change a result. */
+final class JobClassLoader extends URLClassLoader {
+    private static final String API_PACKAGE = Job.class.getPackageName() + ".";
+
+    static {
+        registerAsParallelCapable();
+    }
+
+    JobClassLoader(Path jar) throws IOException {
+        super(new URL[] {jar.toUri().toURL()}, ClassLoader.getPlatformClassLoader());
+    }
+
+    @Override
+    protected Class<?> loadClass(String name, boolean resolve) throws ClassNotFoundException {
+        return name.startsWith(API_PACKAGE) ? Job.class.getClassLoader().loadClass(name) : super.loadClass(name, resolve);
+    }
+}

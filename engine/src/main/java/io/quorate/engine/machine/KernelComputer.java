@@ -1,0 +1,202 @@
+package io.quorate.engine.machine;
+
+import com.google.protobuf.ByteString;
+import io.quorate.engine.TaskHooks;
+import io.quorate.engine.TaskHooks.Hooks;
+import io.quorate.engine.machine.LocalJobs.LocalJob;
+import io.quorate.engine.shuffle.PieceSink;
+import io.quorate.engine.shuffle.SegmentTable;
+import io.quorate.kernel.DamagedSegmentException;
+import io.quorate.kernel.DamagedSpillException;
+import io.quorate.kernel.Digest;
+import io.quorate.kernel.JobFailure;
+import io.quorate.kernel.LoadedJob;
+import io.quorate.kernel.Piece;
+import io.quorate.kernel.PieceSource;
+import io.quorate.kernel.Resources;
+import io.quorate.kernel.Split;
+import io.quorate.kernel.TaskOutcome;
+import io.quorate.kernel.TaskOutput;
+import io.quorate.protocol.model.Manifests;
+import io.quorate.protocol.wire.Attempt;
+import io.quorate.protocol.wire.Counter;
+import io.quorate.protocol.wire.DamagedInput;
+import io.quorate.protocol.wire.FailureKind;
+import io.quorate.protocol.wire.TaskResult;
+import io.quorate.protocol.wire.Trouble;
+import io.quorate.store.DamagedInputException;
+import io.quorate.store.Outputs;
+import io.quorate.store.Store;
+import io.quorate.store.WrongBytesException;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.util.Arrays;
+import java.util.Optional;
+import java.util.ServiceLoader;
+
+/** Calls the kernel on the current thread, and sorts its exceptions into the job's fault and the site's. */
+final class KernelComputer implements Computer {
+    private final Store store;
+    private final LocalJobs jobs;
+    private final Optional<TaskHooks> taskHooks =
+            ServiceLoader.load(TaskHooks.class, TaskHooks.class.getClassLoader()).findFirst();
+
+    KernelComputer(Store store, LocalJobs jobs) {
+        this.store = store;
+        this.jobs = jobs;
+    }
+
+    @Override
+    public Ending compute(TaskOrder order, PieceSource input, PieceSink output, Progress progress) throws IOException {
+        Thread thread = Thread.currentThread();
+        ClassLoader engineLoader = thread.getContextClassLoader();
+        try (Hooks hooks = hooksFor(order)) {
+            return new Run(order, hooks, progress).compute(input, output);
+        } catch (JobFailure failure) {
+            return new NoOutput(order.failure(
+                    FailureKind.FAILURE_KIND_EXCEPTION,
+                    bytesOf(failure.digest()),
+                    jobs.describeInput(order),
+                    failure.detail()));
+        } catch (DamagedSegmentException damage) {
+            return new DamagedSegment(damage.upstreamTask(), damage.getMessage());
+        } catch (DamagedSpillException damage) {
+            return blameMachine(order, damage);
+        } catch (OutOfMemoryError error) {
+            return new NoOutput(
+                    order.failure(FailureKind.FAILURE_KIND_OUT_OF_MEMORY, jobs.describeInput(order), error.toString()));
+        } finally {
+            thread.setContextClassLoader(engineLoader);
+        }
+    }
+
+    private Hooks hooksFor(TaskOrder order) {
+        return taskHooks
+                .map(hooks -> hooks.started(
+                        order.machine(), order.job().id(), order.task(), order.round(), order.isInLastRound()))
+                .orElse(Hooks.NONE);
+    }
+
+    private static Ending blameMachine(TaskOrder order, IOException damage) {
+        return new NoOutput(order.trouble(
+                Trouble.newBuilder().setDescription(damage.getMessage()).setMachineAtFault(true)));
+    }
+
+    private static ByteString bytesOf(Digest digest) {
+        return ByteString.copyFrom(digest.toArray());
+    }
+
+    private final class Run {
+        private final TaskOrder order;
+        private final Hooks hooks;
+        private final Progress progress;
+        private final LocalJob local;
+
+        Run(TaskOrder order, Hooks hooks, Progress progress) {
+            this.order = order;
+            this.hooks = hooks;
+            this.progress = progress;
+            this.local = jobs.of(order.job());
+        }
+
+        Ending compute(PieceSource input, PieceSink output) throws IOException, JobFailure {
+            progress.enterStore();
+            Thread.currentThread().setContextClassLoader(local.loader());
+            progress.leaveStore();
+            LoadedJob job = local.load(progress);
+            Resources resources = new Resources(order.memoryBytes(), local.spills(), false, hooks.tamper());
+            if (order.round() == 0) {
+                return map(job, resources, output);
+            }
+            PieceSource watched = () -> {
+                progress.tick();
+                return input.next();
+            };
+            if (order.isInLastRound()) {
+                return reduceLast(job, resources, watched);
+            }
+            return drain(job.reduce(order.task(), order.round(), order.partition(), watched, resources), output);
+        }
+
+        private Ending map(LoadedJob job, Resources resources, PieceSink output) throws IOException, JobFailure {
+            if (order.afresh()) {
+                job.forgetSample();
+            }
+            progress.enterStore();
+            LocalJobs.Input input = local.input();
+            progress.leaveStore();
+            Manifests.Split split = input.splits().get(order.task());
+            CheckedDataset dataset =
+                    new CheckedDataset(store.inputs(), order.job().datasetRoot(), input.manifest(), progress);
+            try (dataset) {
+                Split lines = new Split(split.file(), split.offsetBytes(), split.lengthBytes());
+                return drain(job.map(order.task(), dataset, lines, resources), output);
+            } catch (DamagedInputException damage) {
+                return new NoOutput(order.trouble(Trouble.newBuilder()
+                        .setDescription(damage.getMessage())
+                        .setDamagedInput(DamagedInput.newBuilder()
+                                .setFile(dataset.lastFile())
+                                .setChunk(damage.chunk()))));
+            }
+        }
+
+        private Ending drain(TaskOutput pieces, PieceSink output) throws IOException, JobFailure {
+            try (pieces) {
+                hooks.beforeScratchWrite();
+                for (Piece piece = pieces.next(); piece != null; piece = pieces.next()) {
+                    progress.tick();
+                    output.accept(piece);
+                }
+                return success(pieces.outcome());
+            }
+        }
+
+        private Ending reduceLast(LoadedJob job, Resources resources, PieceSource input)
+                throws IOException, JobFailure {
+            progress.enterStore();
+            try (Outputs.PartWriter part = store.outputs().create(order.job().id(), order.partition())) {
+                progress.leaveStore();
+                TaskOutcome outcome = job.reduceLast(order.partition(), input, watched(part), resources);
+                progress.enterStore();
+                part.finish(bytesOf(outcome.partSha256().orElseThrow()));
+                progress.leaveStore();
+                return success(outcome);
+            } catch (WrongBytesException damage) {
+                return blameMachine(order, damage);
+            }
+        }
+
+        private OutputStream watched(OutputStream part) {
+            return new OutputStream() {
+                @Override
+                public void write(int oneByte) throws IOException {
+                    write(new byte[] {(byte) oneByte}, 0, 1);
+                }
+
+                @Override
+                public void write(byte[] bytes, int offset, int length) throws IOException {
+                    progress.enterStore();
+                    if (taskHooks.isPresent()) {
+                        byte[] copy = Arrays.copyOfRange(bytes, offset, offset + length);
+                        hooks.storingPart(copy, 0, length);
+                        part.write(copy, 0, length);
+                    } else {
+                        part.write(bytes, offset, length);
+                    }
+                    progress.leaveStore();
+                }
+            };
+        }
+
+        private Ending success(TaskOutcome outcome) {
+            TaskResult.Builder result =
+                    TaskResult.newBuilder().setDigest(bytesOf(outcome.digest())).setOutputBytes(outcome.outputBytes());
+            outcome.partSha256().ifPresent(sha256 -> result.setPartSha256(bytesOf(sha256)));
+            Attempt.Builder attempt = order.attempt().setResult(result);
+            outcome.counters()
+                    .forEach((name, value) -> attempt.addCounters(
+                            Counter.newBuilder().setName(name).setValue(value)));
+            return new Success(attempt.build(), SegmentTable.of(outcome.segments()));
+        }
+    }
+}

@@ -1,0 +1,169 @@
+package io.quorate.engine.machine;
+
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
+import com.google.protobuf.ByteString;
+import io.quorate.engine.work.OpenedJob;
+import io.quorate.kernel.JobFailure;
+import io.quorate.kernel.LoadedJob;
+import io.quorate.protocol.model.Digests;
+import io.quorate.protocol.model.Manifests;
+import io.quorate.protocol.wire.Manifest;
+import io.quorate.protocol.wire.ShippedFile;
+import io.quorate.protocol.wire.Specification;
+import io.quorate.store.Store;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.IntPredicate;
+
+/** The code, shipped files, manifests and scratch folders of the jobs that this JVM has worked on. Thread-safe. */
+final class LocalJobs {
+    // A loader outlives its job, so that the next job with the same jar finds its code compiled already.
+    private static final int KEPT_LOADERS = 16;
+
+    record Input(Manifest manifest, List<Manifests.Split> splits) {}
+
+    private final Store store;
+    private final Path scratch;
+    private final Map<Integer, LocalJob> jobs = new ConcurrentHashMap<>();
+    /** Least recently used first. */
+    private final Map<ByteString, ClassLoader> loaders = new LinkedHashMap<>(KEPT_LOADERS, 0.75f, true);
+
+    LocalJobs(Store store, Path scratch) {
+        this.store = store;
+        this.scratch = scratch;
+    }
+
+    LocalJob of(OpenedJob job) {
+        return jobs.computeIfAbsent(job.serial(), serial -> new LocalJob(job));
+    }
+
+    void forget(IntPredicate isClosed) throws IOException {
+        for (int serial : List.copyOf(jobs.keySet())) {
+            if (isClosed.test(serial)) {
+                deleteFolder(jobs.get(serial).folder);
+                jobs.remove(serial);
+            }
+        }
+    }
+
+    /** For people. It reads nothing, since it is called when things have gone wrong already. */
+    String describeInput(TaskOrder order) {
+        if (order.round() > 0) {
+            return "partition " + order.partition() + " of what round " + (order.round() - 1) + " emitted";
+        }
+        Input input = of(order.job()).input;
+        if (input == null) {
+            return "split " + order.task() + " of " + order.job().specification().getDataset();
+        }
+        Manifests.Split split = input.splits().get(order.task());
+        return input.manifest().getFiles(split.file()).getPath() + ", bytes " + split.offsetBytes() + " to "
+                + (split.offsetBytes() + split.lengthBytes());
+    }
+
+    static void deleteFolder(Path folder) throws IOException {
+        if (Files.exists(folder)) {
+            MoreFiles.deleteRecursively(folder, RecursiveDeleteOption.ALLOW_INSECURE);
+        }
+    }
+
+    private synchronized ClassLoader loaderOf(ByteString codeDigest) throws IOException {
+        ClassLoader loader = loaders.get(codeDigest);
+        if (loader == null) {
+            loader = new JobClassLoader(download(codeDigest, jarOf(codeDigest)));
+            loaders.put(codeDigest, loader);
+            dropUnusedLoader();
+        }
+        return loader;
+    }
+
+    private void dropUnusedLoader() throws IOException {
+        if (loaders.size() <= KEPT_LOADERS) {
+            return;
+        }
+        Set<ByteString> inUse = Set.copyOf(jobs.values().stream()
+                .map(local -> local.specification.getCodeDigest())
+                .toList());
+        for (ByteString codeDigest : loaders.keySet()) {
+            if (!inUse.contains(codeDigest)) {
+                loaders.remove(codeDigest);
+                Files.deleteIfExists(jarOf(codeDigest));
+                return;
+            }
+        }
+    }
+
+    private Path jarOf(ByteString codeDigest) {
+        return scratch.resolve("code").resolve(Digests.hex(codeDigest) + ".jar");
+    }
+
+    /** The store's stream throws in place of its end if the blob does not have its digest. */
+    private Path download(ByteString digest, Path target) throws IOException {
+        Files.createDirectories(target.getParent());
+        try (InputStream blob = store.blobs().open(digest)) {
+            Files.copy(blob, target, StandardCopyOption.REPLACE_EXISTING);
+        }
+        return target;
+    }
+
+    /** Each part is fetched by the first task that needs it; if that fails, the next one tries. */
+    final class LocalJob {
+        private final Specification specification;
+        private final Path folder;
+        private LoadedJob loaded;
+        private volatile Input input;
+
+        private LocalJob(OpenedJob job) {
+            this.specification = job.specification();
+            this.folder = scratch.resolve("job-" + job.serial());
+        }
+
+        Path spills() throws IOException {
+            return Files.isDirectory(folder) ? folder : Files.createDirectories(folder);
+        }
+
+        ClassLoader loader() throws IOException {
+            return loaderOf(specification.getCodeDigest());
+        }
+
+        synchronized LoadedJob load(Progress progress) throws IOException, JobFailure {
+            if (loaded == null) {
+                Map<String, String> parameters = new TreeMap<>();
+                specification.getParametersList().forEach(each -> parameters.put(each.getName(), each.getValue()));
+                Map<String, Path> files = new TreeMap<>();
+                progress.enterStore();
+                for (ShippedFile file : specification.getFilesList()) {
+                    // Its name is the client's choice, so it stays out of the path.
+                    Path target = folder.resolve("files").resolve(Integer.toString(files.size()));
+                    files.put(file.getName(), download(file.getDigest(), target));
+                }
+                ClassLoader loader = loader();
+                progress.leaveStore();
+                loaded = LoadedJob.load(
+                        loader, specification.getClassName(), parameters, specification.getPartitionsList(), files);
+            }
+            return loaded;
+        }
+
+        synchronized Input input() throws IOException {
+            if (input == null) {
+                Manifest manifest = store.blobs().readManifest(specification.getManifestDigest());
+                if (Manifests.countSplits(manifest, specification.getSplitBytes()) != specification.getMaps()) {
+                    throw new IOException("the job claims " + specification.getMaps()
+                            + " maps, but its dataset has another number of splits");
+                }
+                input = new Input(manifest, Manifests.splits(manifest, specification.getSplitBytes()));
+            }
+            return input;
+        }
+    }
+}

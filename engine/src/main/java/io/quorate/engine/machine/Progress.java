@@ -1,0 +1,59 @@
+package io.quorate.engine.machine;
+
+import java.util.concurrent.CancellationException;
+
+/** Shared by the thread that runs a bundle, which writes it, and the thread that watches. */
+final class Progress {
+    private volatile boolean moved;
+    private volatile boolean inStore;
+    private volatile int task;
+    private volatile boolean cancelled;
+
+    void start(int nextTask) {
+        task = nextTask;
+        inStore = false;
+        tick();
+    }
+
+    /** Throws once the work is cancelled. */
+    void tick() {
+        if (cancelled) {
+            throw new CancellationException("the task is no longer wanted");
+        }
+        moved = true;
+    }
+
+    /** A task that is stuck between this and {@link #leaveStore} is held up by the site, not by the job. */
+    void enterStore() {
+        tick();
+        inStore = true;
+    }
+
+    void leaveStore() {
+        inStore = false;
+    }
+
+    boolean isInStore() {
+        return inStore;
+    }
+
+    int task() {
+        return task;
+    }
+
+    boolean hasMovedSinceLastAsked() {
+        boolean answer = moved;
+        if (answer) {
+            moved = false;
+        }
+        return answer;
+    }
+
+    void cancel() {
+        cancelled = true;
+    }
+
+    boolean isCancelled() {
+        return cancelled;
+    }
+}

@@ -1,0 +1,57 @@
+package io.quorate.engine.machine;
+
+import io.quorate.engine.work.Report;
+import io.quorate.engine.work.SurveyStep;
+import io.quorate.engine.work.SurveyStep.Range;
+import io.quorate.protocol.wire.ManifestFile;
+import io.quorate.store.ChunkSums;
+import io.quorate.store.Store;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** Performs the steps of a survey. */
+final class Surveyor {
+    private final Store store;
+
+    Surveyor(Store store) {
+        this.store = store;
+    }
+
+    Report perform(SurveyStep step) {
+        try {
+            if (step instanceof SurveyStep.ListFiles list) {
+                return new Report.Listed(store.inputs().list(list.root()));
+            }
+            if (step instanceof SurveyStep.Hash hash) {
+                return hash(hash);
+            }
+            if (step instanceof SurveyStep.Index index) {
+                ManifestFile file = store.inputs().index(index.path(), index.lengthBytes(), index.ranges());
+                return new Report.Hashed(List.of(file), Map.of());
+            }
+            return new Report.ManifestStored(
+                    store.blobs().put(((SurveyStep.StoreManifest) step).manifest().toByteString()));
+        } catch (IllegalArgumentException e) {
+            return new Report.SurveyFailed(String.valueOf(e.getMessage()));
+        } catch (IOException | RuntimeException e) {
+            return new Report.SurveyFailed(e.toString());
+        }
+    }
+
+    private Report hash(SurveyStep.Hash step) throws IOException {
+        List<ManifestFile> files = new ArrayList<>();
+        Map<Range, ChunkSums> ranges = new HashMap<>();
+        for (Range range : step.ranges()) {
+            ChunkSums sums = store.inputs().hash(step.root(), range.path(), range.offsetBytes(), range.lengthBytes());
+            if (range.isWholeFile()) {
+                files.add(store.inputs().index(range.path(), range.fileBytes(), List.of(sums)));
+            } else {
+                ranges.put(range, sums);
+            }
+        }
+        return new Report.Hashed(files, ranges);
+    }
+}

@@ -1,0 +1,221 @@
+package io.quorate.engine.machine;
+
+import com.google.common.util.concurrent.ThreadFactoryBuilder;
+import io.quorate.engine.shuffle.BlockStore;
+import io.quorate.engine.work.Assignment;
+import io.quorate.engine.work.Audit;
+import io.quorate.engine.work.Bundle;
+import io.quorate.engine.work.Machine;
+import io.quorate.engine.work.Orders;
+import io.quorate.engine.work.Outcome;
+import io.quorate.engine.work.Report;
+import io.quorate.engine.work.SurveyStep;
+import io.quorate.protocol.wire.Attempt;
+import io.quorate.protocol.wire.FailureKind;
+import io.quorate.store.Store;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BooleanSupplier;
+import java.util.stream.Collectors;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * All that one executor does with its assignments. A job's code runs on a thread of its own while
+ * Spark's thread watches, so a task that never returns still gets an answer and gives its core back.
+ * Thread-safe.
+ */
+public final class Workshop {
+    private static final Logger LOG = LoggerFactory.getLogger(Workshop.class);
+
+    private static final long WATCH_MILLIS = 100;
+    // Ten seconds for cancelled work to notice. After that its thread counts as a runaway.
+    private static final int GRACE_PULSES = 20;
+
+    private final MachineSettings settings;
+    private final BlockStore blocks;
+    private final Path scratch;
+    private final LocalJobs jobs;
+    private final Computer inThisJvm;
+    private final Surveyor surveyor;
+    private final ExecutorService threads = Executors.newCachedThreadPool(
+            new ThreadFactoryBuilder().setNameFormat("task-%d").setDaemon(true).build());
+    /** The serial of the job, by bundle, for every bundle that has ended here and may have a file. */
+    private final Map<Long, Integer> shuffleFiles = new ConcurrentHashMap<>();
+    /** For how many pulses each abandoned bundle has run on. */
+    private final Map<Future<?>, Integer> abandoned = new ConcurrentHashMap<>();
+
+    private final Set<Long> running = ConcurrentHashMap.newKeySet();
+    private volatile Orders orders = Orders.NONE;
+    private volatile int cores = 1;
+
+    public Workshop(MachineSettings settings, BlockStore blocks, Path scratch) throws IOException {
+        MachineSettings.pinLocaleAndTimeZone();
+        Store store = Store.open(settings.store(), settings.hadoop());
+        this.settings = settings;
+        this.blocks = blocks;
+        this.scratch = scratch;
+        this.jobs = new LocalJobs(store, scratch);
+        this.inThisJvm = new KernelComputer(store, jobs);
+        this.surveyor = new Surveyor(store);
+    }
+
+    /** @param isUnwanted whether the driver has given up on the assignment */
+    public Report perform(Assignment assignment, BooleanSupplier isUnwanted) throws InterruptedException {
+        cores = assignment.machine().cores();
+        if (assignment.work() instanceof SurveyStep step) {
+            return surveyor.perform(step);
+        }
+        if (assignment.work() instanceof Audit audit) {
+            return Auditor.audit(blocks, audit);
+        }
+        Bundle bundle = (Bundle) assignment.work();
+        BooleanSupplier isCancelled =
+                () -> isUnwanted.getAsBoolean() || orders.isClosed(bundle.job().serial());
+        return isCancelled.getAsBoolean() ? new Report.Skipped() : new Watch(assignment, bundle).run(isCancelled);
+    }
+
+    /** Called after each pulse. Frees the disk space of closed jobs. */
+    public void obey(Orders latest) {
+        orders = latest;
+        shuffleFiles.forEach((bundle, serial) -> {
+            if (latest.isClosed(serial)) {
+                blocks.delete(serial, bundle);
+                shuffleFiles.remove(bundle);
+            }
+        });
+        try {
+            jobs.forget(latest::isClosed);
+        } catch (IOException e) {
+            LOG.debug("A closed job's scratch folder is still in use, and will be deleted later", e);
+        }
+        abandoned.keySet().removeIf(Future::isDone);
+        abandoned.replaceAll((work, pulses) -> Math.min(GRACE_PULSES, pulses + 1));
+    }
+
+    /**
+     * Java cannot stop a thread, so only a new JVM gets rid of a runaway. That loses this machine's
+     * shuffle files, and so waits until it has none, or until the runaways could fill its cores twice.
+     */
+    public boolean needsRestart() {
+        long runaways = abandoned.values().stream()
+                .filter(pulses -> pulses >= GRACE_PULSES)
+                .count();
+        return runaways > 2L * cores || (runaways > 0 && shuffleFiles.isEmpty() && running.isEmpty());
+    }
+
+    private boolean isSilent(Machine holder) {
+        return orders.silentExecutors().contains(holder.executor());
+    }
+
+    private final class Watch {
+        private final Assignment assignment;
+        private final Bundle bundle;
+        private final Progress progress = new Progress();
+        private final ChildComputer child;
+        private final BundleRun tasks;
+        private final AtomicReference<Thread> worker = new AtomicReference<>();
+
+        Watch(Assignment assignment, Bundle bundle) {
+            this.assignment = assignment;
+            this.bundle = bundle;
+            this.child = new ChildComputer(settings, jobs, scratch.resolve("child-" + assignment.id()));
+            Computer computer = bundle.probation() ? child : inThisJvm;
+            this.tasks = new BundleRun(assignment, blocks, computer, progress, Workshop.this::isSilent);
+            progress.start(bundle.tasks().get(0));
+        }
+
+        Report run(BooleanSupplier isCancelled) throws InterruptedException {
+            running.add(assignment.id());
+            Future<Report> work = threads.submit(this::work);
+            try {
+                return await(work, isCancelled);
+            } catch (ExecutionException e) {
+                return brokeDown(e.getCause());
+            } finally {
+                if (!work.isDone()) {
+                    progress.cancel();
+                    child.kill();
+                    interruptWorker();
+                    abandoned.put(work, 0);
+                }
+                running.remove(assignment.id());
+            }
+        }
+
+        private Report work() throws IOException {
+            worker.set(Thread.currentThread());
+            try (child) {
+                return tasks.run();
+            } finally {
+                synchronized (this) {
+                    worker.set(null);
+                }
+                shuffleFiles.put(assignment.id(), bundle.job().serial());
+            }
+        }
+
+        private synchronized void interruptWorker() {
+            if (worker.get() != null) {
+                worker.get().interrupt();
+            }
+        }
+
+        /** Time is counted in waits, not read from a clock, so that a paused machine finds no task hanging. */
+        private Report await(Future<Report> work, BooleanSupplier isCancelled)
+                throws InterruptedException, ExecutionException {
+            for (long stillMillis = 0; stillMillis < TimeUnit.SECONDS.toMillis(settings.taskLimitSeconds()); ) {
+                try {
+                    return work.get(WATCH_MILLIS, TimeUnit.MILLISECONDS);
+                } catch (TimeoutException stillRunning) {
+                    if (isCancelled.getAsBoolean()) {
+                        return new Report.Skipped();
+                    }
+                    stillMillis = progress.hasMovedSinceLastAsked() ? 0 : stillMillis + WATCH_MILLIS;
+                }
+            }
+            return only(new Outcome.Fruitless(hang()));
+        }
+
+        private Attempt hang() {
+            TaskOrder order = tasks.orderFor(progress.task());
+            String what = "no progress for " + settings.taskLimitSeconds() + " s";
+            if (progress.isInStore()) {
+                return order.trouble("the store or the machine's disk made " + what);
+            }
+            Thread stuck = worker.get();
+            String trace = stuck == null || bundle.probation()
+                    ? ""
+                    : Arrays.stream(stuck.getStackTrace())
+                            .map(frame -> "\n\tat " + frame)
+                            .collect(Collectors.joining());
+            return order.failure(
+                    FailureKind.FAILURE_KIND_HANG, jobs.describeInput(order), "The task made " + what + "." + trace);
+        }
+
+        private Report brokeDown(Throwable cause) {
+            if (cause instanceof OutOfMemoryError && !bundle.probation()) {
+                return only(new Outcome.Suspect(progress.task()));
+            }
+            LOG.warn("A bundle of job {} broke down", bundle.job().id(), cause);
+            return only(new Outcome.Fruitless(tasks.orderFor(progress.task()).trouble(cause.toString())));
+        }
+
+        /** The bundle's other tasks run again, since its shuffle file was never finished. */
+        private Report only(Outcome outcome) {
+            return new Report.Ran(List.of(outcome), 0);
+        }
+    }
+}

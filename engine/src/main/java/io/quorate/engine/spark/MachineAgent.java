@@ -1,0 +1,91 @@
+package io.quorate.engine.spark;
+
+import io.quorate.engine.machine.MachineSettings;
+import io.quorate.engine.machine.Workshop;
+import io.quorate.engine.work.Orders;
+import java.io.Serializable;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.apache.spark.api.plugin.ExecutorPlugin;
+import org.apache.spark.api.plugin.PluginContext;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Sets an executor up, then sends its pulse to the driver for as long as it lives. */
+final class MachineAgent implements ExecutorPlugin {
+    private static final Logger LOG = LoggerFactory.getLogger(MachineAgent.class);
+
+    /** Names the machine. Set it for the Spark worker, whose executors inherit it. */
+    private static final String NAME_VARIABLE = "QUORATE_MACHINE";
+
+    private static final long STARTING_POLL_MILLIS = 20;
+    private static final int EXIT_CODE = 70;
+
+    // Spark offers a task no way to reach its executor's plugin, and runs one executor in a JVM.
+    private static final CompletableFuture<Workshop> WORKSHOP = new CompletableFuture<>();
+
+    /** Answered with the {@link MachineSettings}. */
+    record Hello() implements Serializable {}
+
+    /** Answered with {@link Orders}. */
+    record Pulse(String executor, String name, String host, int blockPort) implements Serializable {}
+
+    private volatile boolean stopped;
+
+    static Workshop workshop() {
+        return WORKSHOP.join();
+    }
+
+    @Override
+    public void init(PluginContext context, Map<String, String> extraConfiguration) {
+        Thread thread = new Thread(() -> live(context), "pulse");
+        thread.setDaemon(true);
+        thread.start();
+    }
+
+    private void live(PluginContext context) {
+        try {
+            SparkBlocks blocks = awaitBlocks();
+            Workshop workshop = new Workshop((MachineSettings) context.ask(new Hello()), blocks, blocks.scratch());
+            WORKSHOP.complete(workshop);
+            String name = Optional.ofNullable(System.getenv(NAME_VARIABLE)).orElse(context.hostname());
+            Pulse pulse = new Pulse(context.executorID(), name, blocks.host(), blocks.port());
+            while (!stopped && !workshop.needsRestart()) {
+                beat(context, pulse, workshop);
+                Thread.sleep(Orders.PULSE_MILLIS);
+            }
+            if (stopped) {
+                return;
+            }
+            LOG.warn("Restarting, to be rid of a task that will not stop");
+        } catch (Exception | Error e) {
+            LOG.error("This machine cannot work", e);
+        }
+        Runtime.getRuntime().halt(EXIT_CODE);
+    }
+
+    private void beat(PluginContext context, Pulse pulse, Workshop workshop) {
+        try {
+            workshop.obey((Orders) context.ask(pulse));
+        } catch (Exception | OutOfMemoryError e) {
+            // Spark ends an executor whose driver is really gone, and a task that fills the heap will end too.
+            LOG.debug("A pulse was not answered", e);
+        }
+    }
+
+    private static SparkBlocks awaitBlocks() throws InterruptedException {
+        while (true) {
+            Optional<SparkBlocks> blocks = SparkBlocks.ifReady();
+            if (blocks.isPresent()) {
+                return blocks.get();
+            }
+            Thread.sleep(STARTING_POLL_MILLIS);
+        }
+    }
+
+    @Override
+    public void shutdown() {
+        stopped = true;
+    }
+}

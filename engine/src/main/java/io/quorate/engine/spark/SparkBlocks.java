@@ -1,0 +1,127 @@
+package io.quorate.engine.spark;
+
+import io.quorate.engine.shuffle.BlockName;
+import io.quorate.engine.shuffle.BlockStore;
+import io.quorate.engine.work.Machine;
+import java.io.BufferedInputStream;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.apache.spark.SparkEnv;
+import org.apache.spark.network.buffer.ManagedBuffer;
+import org.apache.spark.network.shuffle.BlockFetchingListener;
+import org.apache.spark.shuffle.IndexShuffleBlockResolver;
+import org.apache.spark.storage.BlockManager;
+import org.apache.spark.storage.ShuffleBlockId;
+
+/**
+ * Keeps bundles as ordinary Spark shuffle files, and fetches their blocks through Spark's transfer
+ * service. Spark's scheduler and map-output tracker never hear of them, so Spark neither recomputes nor
+ * chooses anything on its own. This is the one class that calls what Spark marks as internal (the block
+ * manager and its resolver); check it first when Spark is upgraded.
+ */
+final class SparkBlocks implements BlockStore {
+    private static final int READ_BUFFER_BYTES = 64 * 1024;
+
+    private final BlockManager manager;
+    private final IndexShuffleBlockResolver resolver;
+
+    private SparkBlocks(SparkEnv environment) {
+        this.manager = environment.blockManager();
+        this.resolver =
+                (IndexShuffleBlockResolver) environment.shuffleBlockResolver().get();
+    }
+
+    /** Empty while Spark is still starting in this process. */
+    static Optional<SparkBlocks> ifReady() {
+        SparkEnv environment = SparkEnv.get();
+        boolean ready = environment != null
+                && environment.isShuffleManagerInitialized()
+                && environment.blockManager().blockManagerId() != null;
+        return ready ? Optional.of(new SparkBlocks(environment)) : Optional.empty();
+    }
+
+    String host() {
+        return manager.blockManagerId().host();
+    }
+
+    int port() {
+        return manager.blockManagerId().port();
+    }
+
+    /** Inside Spark's own, so that it goes when the executor does. */
+    Path scratch() {
+        return manager.diskBlockManager().localDirs()[0].toPath().resolve("quorate");
+    }
+
+    @Override
+    public Path draft(int job, long bundle) {
+        return resolver.createTempFile(resolver.getDataFile(job, bundle)).toPath();
+    }
+
+    @Override
+    public void publish(int job, long bundle, Path draft, long[] blockLengths) {
+        resolver.writeMetadataFileAndCommit(job, bundle, blockLengths, new long[0], draft.toFile());
+    }
+
+    @Override
+    public void delete(int job, long bundle) {
+        resolver.removeDataByMap(job, bundle);
+    }
+
+    @Override
+    public boolean isLocal(Machine holder) {
+        return holder.executor().equals(manager.executorId());
+    }
+
+    @Override
+    public Block openLocal(BlockName name) throws IOException {
+        try {
+            ManagedBuffer buffer = manager.getLocalBlockData(idOf(name));
+            int bufferBytes = (int) Math.max(1, Math.min(READ_BUFFER_BYTES, buffer.size()));
+            return new Block(buffer.size(), new BufferedInputStream(buffer.createInputStream(), bufferBytes));
+        } catch (IOException e) {
+            throw e;
+        } catch (Exception e) {
+            // Scala throws checked exceptions undeclared, and a damaged index can cause nearly any.
+            throw new IOException(e);
+        }
+    }
+
+    @Override
+    public void fetch(Machine holder, List<BlockName> names, long memoryBytes, Receiver receiver) {
+        Map<String, BlockName> byId = new HashMap<>();
+        String[] ids = new String[names.size()];
+        for (int index = 0; index < ids.length; index++) {
+            ids[index] = idOf(names.get(index)).name();
+            byId.put(ids[index], names.get(index));
+        }
+        BlockFetchingListener listener = new BlockFetchingListener() {
+            @Override
+            public void onBlockFetchSuccess(String id, ManagedBuffer data) {
+                try {
+                    receiver.received(byId.get(id), new Block(data.size(), data.createInputStream()));
+                } catch (IOException e) {
+                    onBlockFetchFailure(id, e);
+                }
+            }
+
+            @Override
+            public void onBlockFetchFailure(String id, Throwable cause) {
+                receiver.failed(byId.get(id), cause);
+            }
+        };
+        Downloads downloads = new Downloads(
+                memoryBytes,
+                () -> manager.diskBlockManager().createTempLocalBlock()._2().toPath());
+        manager.blockTransferService()
+                .fetchBlocks(holder.host(), holder.blockPort(), holder.executor(), ids, listener, downloads);
+    }
+
+    private static ShuffleBlockId idOf(BlockName name) {
+        return new ShuffleBlockId(name.job(), name.bundle(), name.index());
+    }
+}

@@ -1,0 +1,80 @@
+package io.quorate.engine.spark;
+
+import io.quorate.engine.Settings;
+import io.quorate.engine.machine.MachineSettings;
+import java.io.File;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.apache.spark.SparkConf;
+
+/** Spark's configuration: our defaults, then the operator's, then what the engine cannot work without. */
+final class SparkSettings {
+    // A retry only reports that the first try was lost, and may itself meet a dying executor.
+    private static final int TRIES = 8;
+
+    private SparkSettings() {}
+
+    static SparkConf of(Settings settings, Path scratch) {
+        SparkConf conf = new SparkConf(false).setAppName("quorate");
+        setDefaults(conf, settings, scratch);
+        settings.spark().forEach(conf::set);
+        conf.setMaster(settings.master().orElse("local[" + settings.cores() + "," + TRIES + "]"));
+        conf.set("spark.task.maxFailures", Integer.toString(TRIES));
+        conf.set("spark.serializer", "org.apache.spark.serializer.JavaSerializer");
+        conf.set("spark.speculation", "false");
+        conf.set("spark.dynamicAllocation.enabled", "false");
+        // The planner has chosen the executor, knowing that it has a core free or nearly so.
+        conf.set("spark.locality.wait", settings.isEmbedded() ? "0" : "365d");
+        prepend(conf, "spark.plugins", EnginePlugin.class.getName(), ",");
+        prepend(conf, "spark.executor.extraClassPath", classpath(settings), File.pathSeparator);
+        prepend(conf, "spark.executor.extraJavaOptions", executorOptions(settings), " ");
+        return conf;
+    }
+
+    private static void setDefaults(SparkConf conf, Settings settings, Path scratch) {
+        conf.set("spark.local.dir", scratch.toString());
+        conf.set("spark.executor.memory", settings.memory());
+        conf.set("spark.executorEnv.LC_ALL", "C.UTF-8");
+        if (settings.isEmbedded()) {
+            conf.set("spark.driver.host", "127.0.0.1");
+            conf.set("spark.driver.bindAddress", "127.0.0.1");
+        }
+        // The planner notices silence in seconds, and harmlessly. Spark's verdict kills, so it may be slow.
+        conf.set("spark.network.timeout", "120s");
+        conf.set("spark.shuffle.io.maxRetries", "0");
+        conf.set("spark.shuffle.io.connectionCreationTimeout", "5s");
+        // Every wave broadcasts a kilobyte, for which Spark would allocate and compress a whole block.
+        conf.set("spark.broadcast.blockSize", "128k");
+        conf.set("spark.broadcast.compress", "false");
+        // The limit is on all the reports of a wave together, though each is consumed at once.
+        conf.set("spark.driver.maxResultSize", "0");
+        conf.set("spark.ui.enabled", "false");
+        conf.set("spark.ui.showConsoleProgress", "false");
+        conf.set("spark.ui.retainedJobs", "100");
+        conf.set("spark.ui.retainedStages", "100");
+        conf.set("spark.ui.retainedTasks", "1000");
+        conf.set("spark.executor.metrics.fileSystemSchemes", "");
+    }
+
+    private static void prepend(SparkConf conf, String key, String value, String separator) {
+        conf.set(key, conf.contains(key) ? value + separator + conf.get(key) : value);
+    }
+
+    /** Machines have the engine's jars at the same paths as the driver. */
+    private static String classpath(Settings settings) {
+        return Stream.of(System.getProperty("java.class.path"), settings.executorClasspath())
+                .flatMap(paths -> Arrays.stream(paths.split(File.pathSeparator)))
+                .filter(path -> !path.isEmpty())
+                .map(path -> new File(path).getAbsolutePath())
+                .collect(Collectors.joining(File.pathSeparator));
+    }
+
+    private static String executorOptions(Settings settings) {
+        String own = settings.executorJavaOptions();
+        // Throughput matters and pauses do not; but a JVM refuses to start with two collectors.
+        String collector = own.matches(".*-XX:\\+Use\\w+GC.*") ? "" : " -XX:+UseParallelGC";
+        return String.join(" ", MachineSettings.PINNED_JVM_OPTIONS) + collector + " " + own;
+    }
+}
