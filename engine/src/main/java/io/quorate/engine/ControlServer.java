@@ -37,7 +37,8 @@ final class ControlServer {
         void received(Connection connection, EngineCommand command);
     }
 
-    private final ServerSocket server = new ServerSocket(0, BACKLOG, InetAddress.getByAddress(new byte[] {127, 0, 0, 1}));
+    private final ServerSocket server =
+            new ServerSocket(0, BACKLOG, InetAddress.getByAddress(new byte[] {127, 0, 0, 1}));
     private final String token;
     private final Listener listener;
 
@@ -73,8 +74,7 @@ final class ControlServer {
                 start("commands", connection::read);
             } catch (IOException e) {
                 LOG.warn("Cannot accept a connection: {}", e.toString());
-                LockSupport.parkNanos(
-                        TimeUnit.MILLISECONDS.toNanos(ACCEPT_RETRY_MILLIS));
+                LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(ACCEPT_RETRY_MILLIS));
             }
         }
     }

@@ -133,14 +133,18 @@ final class Engine implements ControlServer.Listener, SparkHost.Listener {
     private void obey(EngineCommand command, Connection connection) {
         switch (command.getKindCase()) {
             case OPEN_JOB ->
-                planner.open(command.getOpenJob(), markers.tasksOf(command.getOpenJob().getJobId()));
+                planner.open(
+                        command.getOpenJob(),
+                        markers.tasksOf(command.getOpenJob().getJobId()));
             case RUN_TASKS -> runTasks(command.getRunTasks());
             case CLOSE_JOB -> closeJobs(command.getCloseJob()::equals);
-            case KEEP_JOBS -> closeJobs(Predicate.not(Set.copyOf(command.getKeepJobs().getIdsList())::contains));
+            case KEEP_JOBS ->
+                closeJobs(Predicate.not(Set.copyOf(command.getKeepJobs().getIdsList())::contains));
             case QUARANTINE -> planner.quarantine(command.getQuarantine().getNamesList());
             case SURVEY -> planner.survey(command.getSurvey().getRoot());
             case PING ->
-                connection.send(EngineEvent.newBuilder().setPong(command.getPing()).build());
+                connection.send(
+                        EngineEvent.newBuilder().setPong(command.getPing()).build());
             case KIND_NOT_SET -> LOG.warn("Ignoring a command that this version of the engine does not know");
         }
     }

@@ -28,7 +28,10 @@ final class Locator {
     private final MachineSettings settings;
     private final ExecutorService threads = Executors.newFixedThreadPool(
             THREADS,
-            new ThreadFactoryBuilder().setNameFormat("locator-%d").setDaemon(true).build());
+            new ThreadFactoryBuilder()
+                    .setNameFormat("locator-%d")
+                    .setDaemon(true)
+                    .build());
     private Store store;
 
     Locator(MachineSettings settings) {
@@ -39,7 +42,8 @@ final class Locator {
     void locate(OpenedJob job, List<Integer> maps, Consumer<Map<Integer, List<String>>> answer) {
         threads.execute(() -> {
             try {
-                Manifest manifest = store().blobs().readManifest(job.specification().getManifestDigest());
+                Manifest manifest =
+                        store().blobs().readManifest(job.specification().getManifestDigest());
                 List<Manifests.Split> splits =
                         Manifests.splits(manifest, job.specification().getSplitBytes());
                 for (List<Integer> some : Lists.partition(maps, MAPS_PER_ANSWER)) {
@@ -59,7 +63,8 @@ final class Locator {
             for (int map : maps) {
                 Manifests.Split split = splits.get(map);
                 String path = manifest.getFiles(split.file()).getPath();
-                hosts.put(map, store().inputs().hosts(job.datasetRoot(), path, split.offsetBytes(), split.lengthBytes()));
+                hosts.put(
+                        map, store().inputs().hosts(job.datasetRoot(), path, split.offsetBytes(), split.lengthBytes()));
             }
         } catch (IOException | RuntimeException e) {
             LOG.warn("Cannot locate some splits of job {}: {}", job.id(), e.toString());

@@ -95,7 +95,9 @@ public record Settings(
     }
 
     private static Optional<String> optional(Properties properties, String key) {
-        return Optional.ofNullable(properties.getProperty(key)).map(String::strip).filter(value -> !value.isEmpty());
+        return Optional.ofNullable(properties.getProperty(key))
+                .map(String::strip)
+                .filter(value -> !value.isEmpty());
     }
 
     private static String required(Properties properties, String key) {

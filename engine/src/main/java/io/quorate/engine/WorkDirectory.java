@@ -33,7 +33,8 @@ final class WorkDirectory implements Closeable {
     /** Empty if another engine has it. */
     static Optional<WorkDirectory> claim(Path folder) throws IOException {
         Files.createDirectories(folder);
-        FileChannel lock = FileChannel.open(folder.resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+        FileChannel lock =
+                FileChannel.open(folder.resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
         if (lock.tryLock() == null) {
             lock.close();
             return Optional.empty();
@@ -62,7 +63,8 @@ final class WorkDirectory implements Closeable {
     void announce(int port, String token) throws IOException {
         // A temporary file is readable by its owner only.
         Path draft = Files.createTempFile(folder, "control", ".draft");
-        Files.writeString(draft, "port=" + port + "\npid=" + ProcessHandle.current().pid() + "\ntoken=" + token + "\n");
+        Files.writeString(
+                draft, "port=" + port + "\npid=" + ProcessHandle.current().pid() + "\ntoken=" + token + "\n");
         Files.move(draft, control(), StandardCopyOption.ATOMIC_MOVE);
     }
 

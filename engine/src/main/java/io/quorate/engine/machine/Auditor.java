@@ -6,6 +6,7 @@ import io.quorate.engine.shuffle.BlockStore;
 import io.quorate.engine.shuffle.UnreadableBlockException;
 import io.quorate.engine.work.Audit;
 import io.quorate.engine.work.Report;
+import io.quorate.kernel.LoadedJob;
 import io.quorate.kernel.Piece;
 import java.io.IOException;
 import java.util.List;
@@ -24,7 +25,7 @@ final class Auditor {
         Set<Integer> damaged = new TreeSet<>();
         try (BlockReader reader = new BlockReader(name, BlockReader.openLocal(blocks, name), tasks, byte[]::new)) {
             for (Piece piece = reader.next(); piece != null; piece = reader.next()) {
-                if (!piece.isIntact()) {
+                if (!LoadedJob.isIntact(piece)) {
                     damaged.add(piece.task());
                 }
             }

@@ -50,7 +50,11 @@ final class BundleRun {
     private final List<Outcome> outcomes = new ArrayList<>();
 
     BundleRun(
-            Assignment assignment, BlockStore blocks, Computer computer, Progress progress, Predicate<Machine> isSilent) {
+            Assignment assignment,
+            BlockStore blocks,
+            Computer computer,
+            Progress progress,
+            Predicate<Machine> isSilent) {
         this.assignment = assignment;
         this.bundle = (Bundle) assignment.work();
         this.layout = bundle.job().layout();
@@ -130,7 +134,11 @@ final class BundleRun {
             return trouble(task, e.toString());
         } catch (RuntimeException | LinkageError e) {
             progress.tick();
-            LOG.warn("{} of job {} met an error of the engine's", layout.describe(task), bundle.job().id(), e);
+            LOG.warn(
+                    "{} of job {} met an error of the engine's",
+                    layout.describe(task),
+                    bundle.job().id(),
+                    e);
             return trouble(task, e.toString());
         }
     }
@@ -148,7 +156,9 @@ final class BundleRun {
         }
         Computer.NoOutput noOutput = (Computer.NoOutput) ending;
         boolean outOfMemory = noOutput.attempt().getResult().getFailure() == FailureKind.FAILURE_KIND_OUT_OF_MEMORY;
-        return outOfMemory && !bundle.probation() ? new Outcome.Suspect(task) : new Outcome.Fruitless(noOutput.attempt());
+        return outOfMemory && !bundle.probation()
+                ? new Outcome.Suspect(task)
+                : new Outcome.Fruitless(noOutput.attempt());
     }
 
     /** The partitions to which this attempt gives something else than the one that it replaces. When unsure, all. */

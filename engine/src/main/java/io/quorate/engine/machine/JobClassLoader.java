@@ -20,6 +20,8 @@ final class JobClassLoader extends URLClassLoader {
 
     @Override
     protected Class<?> loadClass(String name, boolean resolve) throws ClassNotFoundException {
-        return name.startsWith(API_PACKAGE) ? Job.class.getClassLoader().loadClass(name) : super.loadClass(name, resolve);
+        return name.startsWith(API_PACKAGE)
+                ? Job.class.getClassLoader().loadClass(name)
+                : super.loadClass(name, resolve);
     }
 }

@@ -1,8 +1,8 @@
 package io.quorate.engine.machine;
 
 import com.google.protobuf.ByteString;
-import io.quorate.engine.TaskHooks;
-import io.quorate.engine.TaskHooks.Hooks;
+import io.quorate.engine.TaskHook;
+import io.quorate.engine.TaskHook.Session;
 import io.quorate.engine.machine.LocalJobs.LocalJob;
 import io.quorate.engine.shuffle.PieceSink;
 import io.quorate.engine.shuffle.SegmentTable;
@@ -38,8 +38,8 @@ import java.util.ServiceLoader;
 final class KernelComputer implements Computer {
     private final Store store;
     private final LocalJobs jobs;
-    private final Optional<TaskHooks> taskHooks =
-            ServiceLoader.load(TaskHooks.class, TaskHooks.class.getClassLoader()).findFirst();
+    private final Optional<TaskHook> hook =
+            ServiceLoader.load(TaskHook.class, TaskHook.class.getClassLoader()).findFirst();
 
     KernelComputer(Store store, LocalJobs jobs) {
         this.store = store;
@@ -50,8 +50,8 @@ final class KernelComputer implements Computer {
     public Ending compute(TaskOrder order, PieceSource input, PieceSink output, Progress progress) throws IOException {
         Thread thread = Thread.currentThread();
         ClassLoader engineLoader = thread.getContextClassLoader();
-        try (Hooks hooks = hooksFor(order)) {
-            return new Run(order, hooks, progress).compute(input, output);
+        try (Session session = begin(order)) {
+            return new Run(order, session, progress).compute(input, output);
         } catch (JobFailure failure) {
             return new NoOutput(order.failure(
                     FailureKind.FAILURE_KIND_EXCEPTION,
@@ -70,11 +70,21 @@ final class KernelComputer implements Computer {
         }
     }
 
-    private Hooks hooksFor(TaskOrder order) {
-        return taskHooks
-                .map(hooks -> hooks.started(
-                        order.machine(), order.job().id(), order.task(), order.round(), order.isInLastRound()))
-                .orElse(Hooks.NONE);
+    private Session begin(TaskOrder order) throws IOException {
+        if (hook.isEmpty()) {
+            return Session.NONE;
+        }
+        int round = order.round();
+        int size = order.job().layout().size(round);
+        return hook.get()
+                .begin(
+                        order.machine(),
+                        order.job().id(),
+                        order.task(),
+                        round,
+                        order.partition(),
+                        size,
+                        order.isInLastRound());
     }
 
     private static Ending blameMachine(TaskOrder order, IOException damage) {
@@ -88,13 +98,13 @@ final class KernelComputer implements Computer {
 
     private final class Run {
         private final TaskOrder order;
-        private final Hooks hooks;
+        private final Session session;
         private final Progress progress;
         private final LocalJob local;
 
-        Run(TaskOrder order, Hooks hooks, Progress progress) {
+        Run(TaskOrder order, Session session, Progress progress) {
             this.order = order;
-            this.hooks = hooks;
+            this.session = session;
             this.progress = progress;
             this.local = jobs.of(order.job());
         }
@@ -104,18 +114,14 @@ final class KernelComputer implements Computer {
             Thread.currentThread().setContextClassLoader(local.loader());
             progress.leaveStore();
             LoadedJob job = local.load(progress);
-            Resources resources = new Resources(order.memoryBytes(), local.spills(), false, hooks.tamper());
+            Resources resources = new Resources(order.memoryBytes(), local.spills(), false, session, progress::tick);
             if (order.round() == 0) {
                 return map(job, resources, output);
             }
-            PieceSource watched = () -> {
-                progress.tick();
-                return input.next();
-            };
             if (order.isInLastRound()) {
-                return reduceLast(job, resources, watched);
+                return reduceLast(job, resources, input);
             }
-            return drain(job.reduce(order.task(), order.round(), order.partition(), watched, resources), output);
+            return drain(job.reduce(order.task(), order.round(), order.partition(), input, resources), output);
         }
 
         private Ending map(LoadedJob job, Resources resources, PieceSink output) throws IOException, JobFailure {
@@ -142,7 +148,6 @@ final class KernelComputer implements Computer {
 
         private Ending drain(TaskOutput pieces, PieceSink output) throws IOException, JobFailure {
             try (pieces) {
-                hooks.beforeScratchWrite();
                 for (Piece piece = pieces.next(); piece != null; piece = pieces.next()) {
                     progress.tick();
                     output.accept(piece);
@@ -176,9 +181,9 @@ final class KernelComputer implements Computer {
                 @Override
                 public void write(byte[] bytes, int offset, int length) throws IOException {
                     progress.enterStore();
-                    if (taskHooks.isPresent()) {
+                    if (hook.isPresent()) {
                         byte[] copy = Arrays.copyOfRange(bytes, offset, offset + length);
-                        hooks.storingPart(copy, 0, length);
+                        session.partBytes(copy, 0, length);
                         part.write(copy, 0, length);
                     } else {
                         part.write(bytes, offset, length);

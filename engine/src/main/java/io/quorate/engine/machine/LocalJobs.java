@@ -63,7 +63,8 @@ final class LocalJobs {
         }
         Input input = of(order.job()).input;
         if (input == null) {
-            return "split " + order.task() + " of " + order.job().specification().getDataset();
+            return "split " + order.task() + " of "
+                    + order.job().specification().getDataset();
         }
         Manifests.Split split = input.splits().get(order.task());
         return input.manifest().getFiles(split.file()).getPath() + ", bytes " + split.offsetBytes() + " to "

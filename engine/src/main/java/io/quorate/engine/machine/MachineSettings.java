@@ -7,12 +7,11 @@ import java.util.Map;
 import java.util.TimeZone;
 
 /** @param taskLimitSeconds how long a task may go without progress before it counts as hanging */
-public record MachineSettings(String store, Map<String, String> hadoop, long taskLimitSeconds)
-        implements Serializable {
+public record MachineSettings(String store, Map<String, String> hadoop, long taskLimitSeconds) implements Serializable {
 
     /** What a JVM that runs tasks must be started with, so that a job behaves and fails alike everywhere. */
-    public static final List<String> PINNED_JVM_OPTIONS = List.of(
-            "-Dfile.encoding=UTF-8", "-Duser.timezone=UTC", "-XX:-OmitStackTraceInFastThrow");
+    public static final List<String> PINNED_JVM_OPTIONS =
+            List.of("-Dfile.encoding=UTF-8", "-Duser.timezone=UTC", "-XX:-OmitStackTraceInFastThrow");
 
     public boolean hasLocalStore() {
         return store.startsWith("/") || store.startsWith("file:");

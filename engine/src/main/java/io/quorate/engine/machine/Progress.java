@@ -20,7 +20,10 @@ final class Progress {
         if (cancelled) {
             throw new CancellationException("the task is no longer wanted");
         }
-        moved = true;
+        // The kernel calls this every few records, and a volatile read is far cheaper than a write.
+        if (!moved) {
+            moved = true;
+        }
     }
 
     /** A task that is stuck between this and {@link #leaveStore} is held up by the site, not by the job. */

@@ -32,8 +32,8 @@ final class Surveyor {
                 ManifestFile file = store.inputs().index(index.path(), index.lengthBytes(), index.ranges());
                 return new Report.Hashed(List.of(file), Map.of());
             }
-            return new Report.ManifestStored(
-                    store.blobs().put(((SurveyStep.StoreManifest) step).manifest().toByteString()));
+            return new Report.ManifestStored(store.blobs()
+                    .put(((SurveyStep.StoreManifest) step).manifest().toByteString()));
         } catch (IllegalArgumentException e) {
             return new Report.SurveyFailed(String.valueOf(e.getMessage()));
         } catch (IOException | RuntimeException e) {

@@ -210,7 +210,9 @@ final class JobPlan implements Backlog {
                 replaced,
                 afresh,
                 onProbation,
-                onProbation ? PROBATION_TIME_BOX_MILLIS : rounds.get(round).pace().timeBoxMillis());
+                onProbation
+                        ? PROBATION_TIME_BOX_MILLIS
+                        : rounds.get(round).pace().timeBoxMillis());
     }
 
     /** Audits run on the machine that holds the block, however busy or distrusted it is. */
@@ -273,7 +275,9 @@ final class JobPlan implements Backlog {
         complaints.remove(task);
         if (outputsOf(task).latest(task).isPresent() && !outputsOf(task).holds(task)) {
             // Nobody need ask for this task again, so the engine has to pace and place its own retries.
-            int ticks = pauses.containsKey(task) ? Math.min(LONGEST_PAUSE_TICKS, 2 * pauses.get(task).ticks()) : 1;
+            int ticks = pauses.containsKey(task)
+                    ? Math.min(LONGEST_PAUSE_TICKS, 2 * pauses.get(task).ticks())
+                    : 1;
             pauses.put(task, new Pause(ticks, tick + ticks));
             queueOf(task).avoid(task, List.of(attempt.getMachine()));
         }
@@ -283,7 +287,8 @@ final class JobPlan implements Backlog {
     private void complained(Outcome.Unreadable complaint, Bundle bundle, Machine reader) {
         int task = complaint.task();
         if (complaints.merge(task, 1, Integer::sum) > MOST_COMPLAINTS) {
-            fruitless(trouble(task, reader.name(), "its input was unreadable again: " + complaint.description()), bundle);
+            fruitless(
+                    trouble(task, reader.name(), "its input was unreadable again: " + complaint.description()), bundle);
             return;
         }
         Edition.Source source = bundle.upstream().sources().stream()
@@ -322,7 +327,8 @@ final class JobPlan implements Backlog {
         }
         queueOf(reduce).avoid(reduce, List.of(reader));
         if (vainAudits.merge(source.bundle(), 1, Integer::sum) >= MOST_VAIN_AUDITS) {
-            String description = "reduces cannot fetch its segments from " + source.holder().name();
+            String description =
+                    "reduces cannot fetch its segments from " + source.holder().name();
             stillHeld(source).forEach(task -> mend(task, source.holder(), description, ""));
         }
     }

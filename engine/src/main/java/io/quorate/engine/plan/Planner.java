@@ -199,7 +199,8 @@ public final class Planner {
 
     private void startAudits(JobPlan plan) {
         plan.takeAudits().forEach(audit -> {
-            Assignment assignment = new Assignment(++lastAssignment, audit.source().holder(), audit);
+            Assignment assignment =
+                    new Assignment(++lastAssignment, audit.source().holder(), audit);
             if (fleet.isAlive(assignment.machine())) {
                 launch(assignment, plan);
             } else {
@@ -213,8 +214,9 @@ public final class Planner {
      *     report travels. Only while work is plentiful: near the end it would wait as other machines idle
      */
     private void fillCores(boolean ahead) {
-        PriorityQueue<Machine> byRoom = new PriorityQueue<>(
-                Comparator.comparingInt((Machine machine) -> -room(machine, ahead)).thenComparing(Machine::executor));
+        PriorityQueue<Machine> byRoom =
+                new PriorityQueue<>(Comparator.comparingInt((Machine machine) -> -room(machine, ahead))
+                        .thenComparing(Machine::executor));
         fleet.usable().stream().filter(machine -> room(machine, ahead) > 0).forEach(byRoom::add);
         while (!byRoom.isEmpty() && (!ahead || countReady() > fleet.usableCores())) {
             Machine machine = byRoom.remove();

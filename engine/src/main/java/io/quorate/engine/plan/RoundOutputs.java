@@ -93,7 +93,8 @@ final class RoundOutputs {
                     .forEach(task -> missing.set(
                             task,
                             discarded.get(task)
-                                    || !isAlive.test(outputs[task - first].place().holder())));
+                                    || !isAlive.test(
+                                            outputs[task - first].place().holder())));
         }
     }
 

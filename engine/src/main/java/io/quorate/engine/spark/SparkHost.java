@@ -86,7 +86,9 @@ public final class SparkHost {
         SimpleFutureAction<BoxedUnit> job = context.submitJob(
                 new Wave(context, parcels),
                 new Wave.OnlyElement(),
-                Wave.sequenceOf(IntStream.range(0, parcels.size()).<Object>mapToObj(index -> index).toList()),
+                Wave.sequenceOf(IntStream.range(0, parcels.size())
+                        .<Object>mapToObj(index -> index)
+                        .toList()),
                 (index, report) -> ended(assignments.get((Integer) index), report, unreported),
                 () -> BoxedUnit.UNIT);
         // However Spark gives a wave up, its assignments go back to the planner.
@@ -95,7 +97,7 @@ public final class SparkHost {
                     assignments.forEach(assignment -> ended(assignment, new Report.Lost(), unreported));
                     return BoxedUnit.UNIT;
                 },
-                ExecutionContext.parasitic());
+                ExecutionContext.fromExecutor(Runnable::run));
         Launched wave = new Launched(job, ids, unreported);
         ids.forEach(id -> launched.put(id, wave));
     }

@@ -75,7 +75,8 @@ final class Wave extends RDD<Report> {
     @Override
     public Seq<String> getPreferredLocations(Partition partition) {
         Machine machine = ((Parcel) partition).assignment().machine();
-        return sequenceOf(context().isLocal() ? List.of() : List.of("executor_" + machine.host() + "_" + machine.executor()));
+        return sequenceOf(
+                context().isLocal() ? List.of() : List.of("executor_" + machine.host() + "_" + machine.executor()));
     }
 
     /** Spark's retries do nothing but tell the planner, which decides what runs again, where and how. */
@@ -85,7 +86,10 @@ final class Wave extends RDD<Report> {
         Report report;
         if (task.attemptNumber() > 0) {
             report = new Report.Lost();
-        } else if (!parcel.assignment().machine().executor().equals(SparkEnv.get().executorId())) {
+        } else if (!parcel.assignment()
+                .machine()
+                .executor()
+                .equals(SparkEnv.get().executorId())) {
             report = new Report.Skipped();
         } else {
             report = perform(parcel.unpack(), task);

@@ -1,0 +1,35 @@
+package io.quorate.engine;
+
+import io.quorate.kernel.Tamper;
+import java.io.IOException;
+
+/**
+ * Lets fault injection reach into a running task. Every process that runs tasks looks for an
+ * implementation with {@link java.util.ServiceLoader}; a production classpath has none. All calls come
+ * from the task's own thread, and may sleep. An exception ends the attempt as trouble.
+ */
+public interface TaskHook {
+    /** Round 0 is the maps. The index is the task's place in its round. */
+    Session begin(String machine, String jobId, int task, int round, int index, int tasksInRound, boolean lastRound)
+            throws IOException;
+
+    /** One attempt. The kernel gets it as its {@link Tamper}. */
+    interface Session extends Tamper, AutoCloseable {
+        Session NONE = new Session() {};
+
+        @Override
+        default boolean wants(Point point) {
+            return false;
+        }
+
+        @Override
+        default void change(Point point, byte[] bytes, int[] positions) {}
+
+        /** The bytes are a copy, on its way to the store after the kernel hashed the original. */
+        default void partBytes(byte[] bytes, int offset, int length) {}
+
+        /** The task has ended, and is not yet reported. */
+        @Override
+        default void close() throws IOException {}
+    }
+}
