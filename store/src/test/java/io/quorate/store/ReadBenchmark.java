@@ -25,7 +25,8 @@ public final class ReadBenchmark {
 
     public static void main(String[] arguments) throws IOException {
         Path folder = Path.of(arguments[0]);
-        try (OutputStream out = Files.newOutputStream(Files.createDirectories(folder.resolve("in")).resolve("f"))) {
+        try (OutputStream out = Files.newOutputStream(
+                Files.createDirectories(folder.resolve("in")).resolve("f"))) {
             for (int block = 0; block < FILE_BYTES >> 20; block++) {
                 out.write(Fixtures.randomBytes(1 << 20, block));
             }
@@ -62,10 +63,16 @@ public final class ReadBenchmark {
             long before = ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
             pass.run();
             // Nanoseconds per byte are seconds per GB.
-            costs[round] = (double) (ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime() - before) / FILE_BYTES;
+            costs[round] =
+                    (double) (ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime() - before) / FILE_BYTES;
         }
         Arrays.sort(costs);
         System.out.printf(
-                Locale.ROOT, "%-26s %.3f core-s per GB (%.3f to %.3f)%n", name, costs[ROUNDS / 2], costs[0], costs[ROUNDS - 1]);
+                Locale.ROOT,
+                "%-26s %.3f core-s per GB (%.3f to %.3f)%n",
+                name,
+                costs[ROUNDS / 2],
+                costs[0],
+                costs[ROUNDS - 1]);
     }
 }

@@ -10,6 +10,7 @@ import io.quorate.protocol.wire.Announcements;
 import io.quorate.protocol.wire.CustodyMessage;
 import io.quorate.protocol.wire.Fetch;
 import io.quorate.protocol.wire.Proposal;
+import io.quorate.protocol.wire.StorageProof;
 import io.quorate.protocol.wire.StoreEvent;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -207,6 +208,42 @@ class OutputCustodyTest {
 
         federation.run(TIMING.scrubMillis() / 2);
         assertThat(federation.holdersOf("job")).contains("d");
+    }
+
+    @Test
+    void aSignerThatCannotProveItsCopyIsNotCountedThoughItNeverAdmitsALoss() throws IOException {
+        Proposal.Builder outcome = federation.compute("job", LARGE, INTERMEDIATE_BYTES);
+        a.store.outputs().deleteAll("job");
+        a.wrongPartsToMake = 1_000;
+        StorageProof.Builder guess =
+                StorageProof.newBuilder().setJobId("job").setDigest(federation.bytes(Digests.BYTES));
+        a.lie = message ->
+                Optional.of(CustodyMessage.newBuilder().setProof(guess).build());
+        federation.decide(outcome);
+        federation.run(60_000);
+
+        assertThat(federation.holdersOf("job")).containsExactly("b", "c");
+        assertThat(b.incidents).anyMatch(text -> text.contains("site a signed for the output but did not prove"));
+    }
+
+    @Test
+    void aHolderThatAccusesEveryoneCausesOneMoreCopyAndNoRescue() throws IOException {
+        commit(LARGE);
+        Announcements.Builder lie = Announcements.newBuilder();
+        lie.addItemsBuilder()
+                .setName(Names.OUTCOME + "job")
+                .setStoredParts(ByteString.copyFrom(new byte[] {0b111}))
+                .addAllAccused(List.of("b", "c", "d"));
+        for (String victim : List.of("b", "c", "d")) {
+            federation.send(
+                    "a",
+                    victim,
+                    CustodyMessage.newBuilder().setAnnouncements(lie).build());
+        }
+        federation.run(3 * TIMING.scrubMillis());
+
+        assertThat(federation.holdersOf("job")).containsExactly("a", "b", "c");
+        assertThat(federation.sentBytes()).isLessThan(10_000);
     }
 
     @Test

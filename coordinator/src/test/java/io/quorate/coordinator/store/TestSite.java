@@ -78,7 +78,7 @@ final class TestSite implements Custody.Host {
                 name,
                 federation.random.nextLong(),
                 notary,
-                notary.signer(name, ByteString.EMPTY),
+                notary.signer(name, Digests.sha256(ByteString.copyFromUtf8(name))),
                 TestFederation.TIMING,
                 outbox);
         custody = new Custody(context, this, new Recovered(new TreeMap<>(journal)), federation.nowMillis);

@@ -13,13 +13,14 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
 
 /**
  * Who holds which part of one committed job, as far as this site knows, and what follows for it.
  *
- * <p>A signer of the receipt is believed: if it lies it is one of the f, which f+1 copies allow for.
+ * <p>A signer of the receipt is believed until another holder accuses it of failing an {@link Audit}.
  * Any other site's claim to hold a part is believed at first, and doubted in the long run.
  */
 final class Copies {
@@ -30,6 +31,7 @@ final class Copies {
     private final Map<String, BitSet> signed = new HashMap<>();
     private final Map<String, BitSet> stored = new HashMap<>();
     private final Set<String> restoring = new HashSet<>();
+    private final Map<String, Set<String>> accusations = new HashMap<>();
     private final List<String> ranking;
 
     Copies(Surroundings site, Job job, Committed committed, Predicate<String> isGone) {
@@ -77,6 +79,26 @@ final class Copies {
         return partsChanged || promiseChanged;
     }
 
+    /** Returns whether this is news. */
+    boolean setAccused(String accuser, List<String> names) {
+        Set<String> accused = new HashSet<>(names);
+        accused.retainAll(signed.keySet());
+        return !accused.equals(Objects.requireNonNullElse(accusations.put(accuser, accused), Set.of()));
+    }
+
+    /** The peers that signed for some part, if this site did too. */
+    List<String> fellowSigners() {
+        return site.peers().stream()
+                .filter(peer -> signed.get(peer).intersects(signed.get(site.self())))
+                .toList();
+    }
+
+    BitSet sharedWith(String peer) {
+        BitSet shared = own();
+        shared.and(stored.get(peer));
+        return shared;
+    }
+
     List<String> sources(int part) {
         List<String> sources = new ArrayList<>(
                 site.peers().stream().filter(peer -> holds(peer, part)).toList());
@@ -84,8 +106,9 @@ final class Copies {
         return sources;
     }
 
+    /** Either the accused or its accuser is faulty, so accusations take away f copies at most. */
     int count(int part) {
-        return count(ranking, each -> holds(each, part));
+        return countWithout(part, each -> isAccused(each, part));
     }
 
     boolean isShort(int part) {
@@ -100,12 +123,9 @@ final class Copies {
 
     /** Short, if f of the claims that no receipt backs are lies. */
     boolean isDoubtful(int part) {
-        int sure = count(
-                ranking,
-                each -> holds(each, part)
-                        && (each.equals(site.self()) || signed.get(each).get(part)));
-        int unsure = count(part) - sure;
-        return sure + Math.max(0, unsure - site.federation().faults())
+        Predicate<String> isUnsure =
+                each -> !each.equals(site.self()) && !signed.get(each).get(part);
+        return countWithout(part, isUnsure.or(each -> isAccused(each, part)))
                 < site.federation().witnesses();
     }
 
@@ -122,6 +142,20 @@ final class Copies {
 
     boolean isBeyondRecomputing(int part) {
         return count(ranking, each -> couldRecompute(each, part)) == 0;
+    }
+
+    private int countWithout(int part, Predicate<String> isSuspect) {
+        int suspects = count(ranking, each -> holds(each, part) && isSuspect.test(each));
+        return count(ranking, each -> holds(each, part))
+                - Math.min(suspects, site.federation().faults());
+    }
+
+    private boolean isAccused(String holder, int part) {
+        return count(
+                        ranking,
+                        accuser -> holds(accuser, part)
+                                && accusations.getOrDefault(accuser, Set.of()).contains(holder))
+                > 0;
     }
 
     private boolean couldRecompute(String each, int part) {

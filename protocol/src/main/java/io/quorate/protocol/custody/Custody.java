@@ -111,6 +111,12 @@ public final class Custody {
             case FETCH -> server.onFetch(from, message.getFetch());
             case PIECE -> fetcher.onPiece(from, message.getPiece());
             case REFUSED -> fetcher.onRefused(from, message.getRefused());
+            case CHALLENGE ->
+                outputs.find(message.getChallenge().getJobId())
+                        .ifPresent(output -> output.audit().onChallenge(from, message.getChallenge()));
+            case PROOF ->
+                outputs.find(message.getProof().getJobId())
+                        .ifPresent(output -> output.audit().onProof(from, message.getProof()));
             case KIND_NOT_SET -> {}
         }
     }

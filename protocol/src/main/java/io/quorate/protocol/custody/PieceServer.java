@@ -94,7 +94,9 @@ final class PieceServer {
                 return;
             }
             Optional<StoredItem> item = itemOf(fetch);
-            if (item.isEmpty() || fetch.getOffsetBytes() < 0) {
+            if (item.isEmpty()
+                    || fetch.getOffsetBytes() < 0
+                    || (fetch.hasPart() && outputOf(fetch).audit().awaitsProofFrom(peer, fetch.getPart()))) {
                 refuse(fetch, false);
             } else if (!fetch.hasBlob() && !mightPay(fetch, item.get())) {
                 refuse(fetch, true);

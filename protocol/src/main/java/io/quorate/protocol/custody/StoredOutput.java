@@ -27,6 +27,7 @@ final class StoredOutput implements Scrubber.Subject {
     private final Copies copies;
     private final Consumer<Optional<OutputCustody>> reportShortage;
     private final Restoration restoration;
+    private final Audit audit;
     private final Agenda.Timer reviewing;
     private final Backoff newsDelays;
     private final long costOfAll;
@@ -55,6 +56,7 @@ final class StoredOutput implements Scrubber.Subject {
         this.copies = copies;
         this.reportShortage = reportShortage;
         this.restoration = new Restoration(services, recomputer, job, result, copies, this);
+        this.audit = new Audit(site, job, copies, this);
         this.reviewing = site.agenda().timer(this::review);
         this.newsDelays = new Backoff(site.timing().heartbeatMillis(), site.allowances(8));
         this.costOfAll = restoration.costOf(where(part -> true));
@@ -64,6 +66,13 @@ final class StoredOutput implements Scrubber.Subject {
     void start(Scrubber scrubber, boolean atStart) {
         mustAnnounce = atStart;
         scrubs = Optional.of(scrubber.schedule(this, !atStart));
+        if (!atStart) {
+            audit.challenge(copies.fellowSigners());
+        }
+    }
+
+    Audit audit() {
+        return audit;
     }
 
     Optional<StoredPart> heldPart(int index) {
@@ -100,7 +109,9 @@ final class StoredOutput implements Scrubber.Subject {
     }
 
     void heard(String peer, Announcement announcement) {
-        if (copies.set(peer, copies.partsIn(announcement.getStoredParts()), announcement.getRestoring())) {
+        boolean holdingsChanged =
+                copies.set(peer, copies.partsIn(announcement.getStoredParts()), announcement.getRestoring());
+        if (copies.setAccused(peer, announcement.getAccusedList()) || holdingsChanged) {
             reconsider();
         }
     }
@@ -127,6 +138,9 @@ final class StoredOutput implements Scrubber.Subject {
     @Override
     public Scrub begin(boolean thorough) {
         gainedDuringScrub.clear();
+        if (thorough) {
+            audit.challenge(audit.accused());
+        }
         if (thorough && !job.dataset().isRemoved()) {
             // Recomputing takes the job's code, so that is kept as well, and fetched again if it is lost.
             services.blobs().require(job.blobs());
@@ -228,13 +242,15 @@ final class StoredOutput implements Scrubber.Subject {
         boolean restoring = restoration.isPromising();
         if (mustAnnounce
                 || restoring
+                || !audit.accused().isEmpty()
                 || !copies.isAsSigned()
                 || services.announcer().hasAnnounced(name)) {
             long cost = services.announcer()
                     .announce(Announcement.newBuilder()
                             .setName(name)
                             .setStoredParts(ByteString.copyFrom(copies.own().toByteArray()))
-                            .setRestoring(restoring));
+                            .setRestoring(restoring)
+                            .addAllAccused(audit.accused()));
             // What a site says at its start belongs to catching up.
             job.budget().count(mustAnnounce ? 0 : cost);
             mustAnnounce = false;

@@ -1,9 +1,13 @@
 package io.quorate.protocol.custody;
 
+import com.google.protobuf.ByteString;
 import io.quorate.protocol.core.Context;
 import io.quorate.protocol.core.Outbox;
 import io.quorate.protocol.core.Timing;
+import io.quorate.protocol.model.Digests;
 import io.quorate.protocol.model.Federation;
+import io.quorate.protocol.model.Hasher;
+import io.quorate.protocol.wire.Challenge;
 import io.quorate.protocol.wire.CustodyMessage;
 import io.quorate.protocol.wire.PeerMessage;
 import io.quorate.protocol.wire.StoreCommand;
@@ -73,6 +77,15 @@ final class Surroundings {
     /** For asking again after a failure that will probably pass. */
     Backoff retries() {
         return new Backoff(2 * timing().heartbeatMillis(), allowances(4));
+    }
+
+    /** Bytes that no peer can foresee. The core draws no random numbers, but only this site can make its signature. */
+    ByteString secret(String occasion) {
+        ByteString seed =
+                new Hasher("quorate secret").add(incarnation()).add(occasion).finish();
+        return Digests.sha256(context.signer()
+                .sign(Challenge.newBuilder().setNonce(seed).build())
+                .getSignature());
     }
 
     void send(String peer, CustodyMessage.Builder message) {

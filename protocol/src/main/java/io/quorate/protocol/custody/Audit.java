@@ -1,0 +1,205 @@
+package io.quorate.protocol.custody;
+
+import static io.quorate.protocol.model.Manifests.CHUNK_BYTES;
+
+import com.google.protobuf.ByteString;
+import io.quorate.protocol.model.Digests;
+import io.quorate.protocol.model.Hasher;
+import io.quorate.protocol.wire.Challenge;
+import io.quorate.protocol.wire.CustodyMessage;
+import io.quorate.protocol.wire.ReadPiece;
+import io.quorate.protocol.wire.StorageProof;
+import io.quorate.protocol.wire.StoreCommand;
+import io.quorate.protocol.wire.StoredItem;
+import java.util.BitSet;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.SortedMap;
+import java.util.SortedSet;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+
+/**
+ * Makes the signers of one receipt show each other that they stored what they signed for. Scrubbing
+ * cannot do that, since a liar scrubs its own disk. A site that fails is accused in this site's
+ * announcement, which can only lead to one more copy.
+ */
+final class Audit {
+    // Each costs both sites the reading of a whole part. One is enough to catch a site that kept nothing.
+    private static final int SAMPLES = 2;
+
+    private static final int ALLOWANCES_TO_ANSWER = 3;
+    private static final long SLOWEST_DISK_BYTES_PER_MILLI = 20_000;
+    private static final int PROOFS_PER_PERIOD = 8;
+
+    private final Surroundings site;
+    private final Job job;
+    private final Copies copies;
+    private final StoredOutput output;
+    private final SortedMap<String, Inquiry> inquiries = new TreeMap<>();
+    private final SortedSet<String> accused = new TreeSet<>();
+    private final Map<String, Ration> proofs = new HashMap<>();
+    private long challenges;
+
+    Audit(Surroundings site, Job job, Copies copies, StoredOutput output) {
+        this.site = site;
+        this.job = job;
+        this.copies = copies;
+        this.output = output;
+    }
+
+    void challenge(Collection<String> peers) {
+        for (String peer : peers) {
+            inquiries.computeIfAbsent(peer, Inquiry::new);
+        }
+    }
+
+    /** A copy, in order of name. */
+    List<String> accused() {
+        return List.copyOf(accused);
+    }
+
+    /** Such a peer is sent no piece, or it could ask for the answer. */
+    boolean awaitsProofFrom(String peer, int part) {
+        Inquiry inquiry = inquiries.get(peer);
+        return inquiry != null && inquiry.challenge.getPartsList().contains(part) && copies.holds(peer, part);
+    }
+
+    void onChallenge(String from, Challenge challenge) {
+        if (challenge.getPartsCount() > SAMPLES
+                || challenge.getNonce().size() != Digests.BYTES
+                || !proofs.computeIfAbsent(from, peer -> new Ration(site)).take(1, PROOFS_PER_PERIOD)) {
+            return;
+        }
+        prove(site.self(), challenge, digest -> {
+            StorageProof proof = StorageProof.newBuilder()
+                    .setJobId(job.id())
+                    .setDigest(digest)
+                    .build();
+            job.budget().count(Budget.costOf(proof.getSerializedSize()));
+            site.send(from, CustodyMessage.newBuilder().setProof(proof));
+        });
+    }
+
+    void onProof(String from, StorageProof proof) {
+        Inquiry inquiry = inquiries.get(from);
+        if (inquiry != null && inquiry.expected.equals(Optional.of(proof.getDigest()))) {
+            inquiry.end(false);
+        }
+    }
+
+    /** Never ends if this site lacks a sample: it scrubs instead, and announces the loss. */
+    private void prove(String prover, Challenge challenge, Consumer<ByteString> then) {
+        Hasher hasher = new Hasher("quorate storage proof").add(prover).add(challenge.getNonce());
+        addSamples(hasher, challenge, 0, then);
+    }
+
+    private void addSamples(Hasher hasher, Challenge challenge, int sample, Consumer<ByteString> then) {
+        if (sample == challenge.getPartsCount()) {
+            then.accept(hasher.finish());
+            return;
+        }
+        output.heldPart(challenge.getParts(sample)).ifPresent(part -> {
+            long pieces = Math.max(0, part.getPart().getLengthBytes() - 1) / CHUNK_BYTES + 1;
+            ReadPiece.Builder read = ReadPiece.newBuilder()
+                    .setItem(StoredItem.newBuilder().setPart(part))
+                    .setOffsetBytes(draw(challenge.getNonce(), "piece " + sample, pieces) * CHUNK_BYTES);
+            site.call(StoreCommand.newBuilder().setRead(read), event -> {
+                if (event.hasPiece()) {
+                    addSamples(hasher.add(event.getPiece().getData()), challenge, sample + 1, then);
+                } else {
+                    output.suspect();
+                }
+            });
+        });
+    }
+
+    private static long draw(ByteString nonce, String purpose, long bound) {
+        return Math.floorMod(
+                new Hasher(purpose).add(nonce).finish().asReadOnlyByteBuffer().getLong(), bound);
+    }
+
+    private final class Inquiry {
+        private final String peer;
+        private final Agenda.Timer asking = site.agenda().timer(this::ask);
+        private final Backoff pauses = new Backoff(2 * site.timing().heartbeatMillis(), site.allowances(1));
+        private Challenge challenge = Challenge.getDefaultInstance();
+        private Optional<ByteString> expected = Optional.empty();
+        private long waitedMillis;
+
+        Inquiry(String peer) {
+            this.peer = peer;
+            // The peer may not have learned of the commit yet.
+            asking.after(site.timing().heartbeatMillis());
+        }
+
+        private void ask() {
+            BitSet shared = copies.sharedWith(peer);
+            if (shared.isEmpty()) {
+                end(false);
+                return;
+            }
+            if (challenge.getPartsCount() == 0
+                    || !challenge.getPartsList().stream().allMatch(shared::get)) {
+                choose(shared);
+            }
+            long sampledBytes = challenge.getPartsList().stream()
+                    .mapToLong(part ->
+                            output.heldPart(part).orElseThrow().getPart().getLengthBytes())
+                    .sum();
+            if (waitedMillis >= site.allowances(ALLOWANCES_TO_ANSWER) + sampledBytes / SLOWEST_DISK_BYTES_PER_MILLI) {
+                end(true);
+                return;
+            }
+            long pauseMillis = pauses.nextMillis();
+            asking.after(pauseMillis);
+            // Silence has its own, more patient rule.
+            if (expected.isPresent() && !site.host().isSilent(peer)) {
+                waitedMillis += pauseMillis;
+                send();
+            }
+        }
+
+        private void choose(BitSet shared) {
+            ByteString nonce = site.secret(job.id() + " " + ++challenges);
+            int[] candidates = shared.stream().toArray();
+            Challenge.Builder next = Challenge.newBuilder().setJobId(job.id()).setNonce(nonce);
+            for (int sample = 0; sample < SAMPLES; sample++) {
+                next.addParts(candidates[(int) draw(nonce, "part " + sample, candidates.length)]);
+            }
+            challenge = next.build();
+            expected = Optional.empty();
+            prove(peer, challenge, digest -> {
+                if (challenge.getNonce().equals(nonce)) {
+                    expected = Optional.of(digest);
+                    send();
+                }
+            });
+        }
+
+        private void send() {
+            job.budget().count(Budget.costOf(challenge.getSerializedSize()));
+            site.send(peer, CustodyMessage.newBuilder().setChallenge(challenge));
+        }
+
+        void end(boolean failed) {
+            asking.cancel();
+            inquiries.remove(peer);
+            if (failed ? accused.add(peer) : accused.remove(peer)) {
+                if (failed) {
+                    site.host()
+                            .incident(
+                                    job.id(),
+                                    "site %s signed for the output but did not prove to site %s that it has it, so its copy is not counted"
+                                            .formatted(peer, site.self()));
+                }
+                copies.setAccused(site.self(), accused());
+                output.review();
+            }
+        }
+    }
+}
