@@ -49,7 +49,7 @@ final class MachineAgent implements ExecutorPlugin {
             SparkBlocks blocks = awaitBlocks();
             Workshop workshop = new Workshop((MachineSettings) context.ask(new Hello()), blocks, blocks.scratch());
             WORKSHOP.complete(workshop);
-            String name = Optional.ofNullable(System.getenv(NAME_VARIABLE)).orElse(context.hostname());
+            String name = Optional.ofNullable(System.getenv(NAME_VARIABLE)).orElse(blocks.host());
             Pulse pulse = new Pulse(context.executorID(), name, blocks.host(), blocks.port());
             while (!stopped && !workshop.needsRestart()) {
                 beat(context, pulse, workshop);
