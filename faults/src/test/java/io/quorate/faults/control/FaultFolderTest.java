@@ -30,7 +30,9 @@ class FaultFolderTest {
         for (Fault fault : faults) {
             lab.order(fault);
         }
-        assertThat(node.standing(Fault.class)).map(FaultFolder.Order::fault).containsExactlyInAnyOrderElementsOf(faults);
+        assertThat(node.standing(Fault.class))
+                .map(FaultFolder.Order::fault)
+                .containsExactlyInAnyOrderElementsOf(faults);
         lab.heal();
         assertThat(node.standing(Fault.class)).isEmpty();
     }

@@ -19,7 +19,6 @@ record Founding(LabHome home, LabPlan plan, Checkout checkout) {
     void createKeys() throws IOException {
         Folders.delete(home.sites());
         Folders.delete(home.clientIdentity());
-        Files.deleteIfExists(home.byteCounts());
         List<SiteEntry> sites = plan.siteNames().parallelStream()
                 .map(name -> new SiteEntry(
                         Identity.create(home.site(name).identity(), name).member(), addressOf(name)))
