@@ -74,11 +74,13 @@ final class Chaos {
         }
     }
 
+    /** One fault more than promised: f liars, and a lost disk. It may stall, but must stay safe. */
+    void runOverloaded() {
+        storm(network.federation.faults() + 1);
+    }
+
     void run() {
-        for (int step = 0; step < STORM_STEPS; step++) {
-            disturb();
-            advance();
-        }
+        storm(network.federation.faults());
         isStormy = false;
         network.crashBeforeSync = 0;
         cutOff.clear();
@@ -101,7 +103,14 @@ final class Chaos {
                         .allMatch(name -> node.register().decision(name).isPresent()));
     }
 
-    private void disturb() {
+    private void storm(int faults) {
+        for (int step = 0; step < STORM_STEPS; step++) {
+            disturb(faults);
+            advance();
+        }
+    }
+
+    private void disturb(int faults) {
         Node node = pick(network.nodes);
         int dice = random.nextInt(100);
         if (dice < 20) {
@@ -119,7 +128,7 @@ final class Chaos {
         } else if (dice < 57) {
             backups.put(node, new TreeMap<>(node.journal));
         } else if (dice < 62) {
-            loseDisk(node);
+            loseDisk(node, faults);
         }
     }
 
@@ -138,9 +147,10 @@ final class Chaos {
     }
 
     /** A site counts among the f until it has caught up. */
-    private void loseDisk(Node node) {
+    private void loseDisk(Node node, int faults) {
         if (!isLiar(node)) {
-            if (!recovering.contains(node) && liars.size() + recovering.size() >= network.federation.faults()) {
+            int room = Math.min(network.federation.faults(), faults - liars.size());
+            if (!recovering.contains(node) && recovering.size() >= room) {
                 return;
             }
             recovering.add(node);

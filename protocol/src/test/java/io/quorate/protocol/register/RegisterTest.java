@@ -6,7 +6,9 @@ import com.google.protobuf.ByteString;
 import io.quorate.protocol.evidence.Verdict;
 import io.quorate.protocol.model.Digests;
 import io.quorate.protocol.model.Names;
+import io.quorate.protocol.wire.Decision;
 import io.quorate.protocol.wire.RegisterMessage;
+import io.quorate.protocol.wire.RegisterMessage.Fetched;
 import io.quorate.protocol.wire.RegisterMessage.Standing;
 import java.util.HashSet;
 import java.util.List;
@@ -222,6 +224,24 @@ class RegisterTest {
         };
         network.run(1_000);
         assertThat(remembered).hasSize(16);
+    }
+
+    @Test
+    void aDecisionWithTooFewSignaturesIsNotBelieved() {
+        ByteString value = Node.proposal(name, "v").toByteString();
+        Decision.Builder forged = Decision.newBuilder().setProposal(value);
+        Stream.of("c", "d", "d")
+                .forEach(site -> forged.addPrecommits(
+                        Vote.sign(network.signer(site), Vote.Step.PRECOMMIT, name, 0, Digests.sha256(value), 1)
+                                .signed()));
+        network.send(
+                d,
+                "a",
+                RegisterMessage.newBuilder()
+                        .setFetched(Fetched.newBuilder().addDecisions(forged))
+                        .build());
+        network.run(1_000);
+        assertThat(a.register().decision(name)).isEmpty();
     }
 
     /** Sends a prevote of d's, with a value whose evidence never comes. */
