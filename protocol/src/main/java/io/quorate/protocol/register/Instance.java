@@ -22,6 +22,9 @@ import java.util.stream.Stream;
  * value, a polka or f+1 sites' votes, none of which liars can make up.
  */
 final class Instance {
+    /** A value this small is sent unasked to whoever may have to propose it, to save a round trip. */
+    private static final int SMALL_VALUE_BYTES = 8 << 10;
+
     private final Surroundings site;
     private final String name;
     private final Consensus consensus;
@@ -220,7 +223,14 @@ final class Instance {
     }
 
     private Optional<Value> offerFor(String peer) {
-        return consensus.values.candidate().filter(value -> hasNewOffer && !puller.hasHeardFrom(peer));
+        String proposer = consensus.proposer();
+        return consensus
+                .values
+                .candidate()
+                .filter(value -> hasNewOffer
+                        && value.bytes().size() <= SMALL_VALUE_BYTES
+                        && !puller.hasHeardFrom(peer)
+                        && (peer.equals(proposer) || site.isSilent(proposer)));
     }
 
     private void broadcast(Function<String, Optional<Value>> valueFor) {
