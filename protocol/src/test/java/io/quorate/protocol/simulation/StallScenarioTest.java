@@ -1,0 +1,126 @@
+package io.quorate.protocol.simulation;
+
+import static io.quorate.protocol.simulation.Scenario.ALL_TASKS;
+import static io.quorate.protocol.simulation.Scenario.FIRST_FINAL;
+import static io.quorate.protocol.simulation.Scenario.FIRST_REDUCE;
+import static io.quorate.protocol.simulation.Scenario.MAPS;
+import static io.quorate.protocol.simulation.Scenario.TASKS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.quorate.protocol.core.Timing;
+import io.quorate.protocol.model.Names;
+import io.quorate.protocol.simulation.Machine.Defect;
+import io.quorate.protocol.wire.Attempt;
+import io.quorate.protocol.wire.FailureKind;
+import io.quorate.protocol.wire.Proposal;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class StallScenarioTest {
+    private static final long TEN_MINUTES_MILLIS = 600_000;
+
+    private final Scenario scenario = new Scenario();
+
+    @Test
+    void withTwoDarkSitesTheJobStallsQuietlyAndFinishesAfterRepair() {
+        FakeJob job = scenario.submit(scenario.job("night"));
+        scenario.awaitAttempts("a", 4);
+        scenario.world.network().cut(scenario.site("b"));
+        scenario.world.network().cut(scenario.site("d"));
+        scenario.pass(60_000);
+        assertThat(scenario.view("a", job).getStallReason()).contains("needs 3 of the 4 sites", "b, d");
+
+        assertQuietForTenMinutes(job, 0);
+
+        long repairedAtMillis = scenario.nowMillis();
+        scenario.world.network().reconnect(scenario.site("d"));
+        scenario.awaitCommit(job);
+        assertThat(scenario.nowMillis() - repairedAtMillis).isLessThan(10_000);
+    }
+
+    @Test
+    void withThreeWrongSitesTheJobStallsQuietlyAndFinishesAfterRepair() {
+        Stream.of("a", "b", "d").forEach(site -> scenario.afflictAll(site, Defect.REPEATS_ERROR));
+        FakeJob job = scenario.submit(scenario.job("night"));
+        scenario.pass(120_000);
+        assertThat(scenario.view("c", job).getStallReason()).contains("map 0", "a, b, c, d", "mend");
+
+        // One probe at each site every half minute.
+        assertQuietForTenMinutes(job, 4 * 21);
+
+        long repairedAtMillis = scenario.nowMillis();
+        scenario.engine("d").machines().forEach(Machine::repair);
+        scenario.awaitCommit(job);
+        assertThat(scenario.nowMillis() - repairedAtMillis).isLessThan(60_000);
+    }
+
+    @Test
+    void twoWrongSitesAreOutvotedWhileTwoOthersAgree() {
+        Stream.of("a", "b").forEach(site -> scenario.afflictAll(site, Defect.REPEATS_ERROR));
+
+        scenario.run(scenario.job("night"));
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {3, FIRST_REDUCE, FIRST_FINAL})
+    void aNondeterministicJobIsReportedAndNobodyIsBlamed(int task) {
+        FakeJob job = scenario.submit(scenario.job("night").nondeterministicAt(task));
+        scenario.pass(90_000);
+
+        for (String site : scenario.world.federation().sites()) {
+            assertThat(scenario.view(site, job).getStallReason()).contains("nondeterministic", job.layout().describe(task));
+            assertThat(scenario.tasksRunAt(site).stream().filter(each -> each == task)).hasSizeLessThan(10);
+        }
+        assertQuietForTenMinutes(job, 4 * 21);
+        scenario.world.client().cancel(job.id(), false);
+        assertThat(scenario.outcome(job).hasCancelled()).isTrue();
+        assertThat(scenario.quarantined()).isEmpty();
+        assertThat(scenario.world.federation().sites()).allMatch(site -> scenario.distrustedBy(site).isEmpty());
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {3, FIRST_FINAL})
+    void anExceptionFailsTheJobAfterThreeTriesAtEachActiveSite(int task) {
+        Proposal outcome = scenario.outcome(scenario.submit(scenario.job("night").failingAt(task, FailureKind.FAILURE_KIND_EXCEPTION)));
+
+        assertThat(outcome.getFailed().getStatementsCount()).isEqualTo(2);
+        assertThat(scenario.attempts("a").stream().filter(each -> each.getTask() == task).map(Attempt::getMachine)).hasSize(3).contains("a1", "a2");
+        assertThat(scenario.tasksRunAt("c")).isEmpty();
+        assertThat(scenario.quarantined()).isEmpty();
+    }
+
+    @Test
+    void aTaskThatKillsItsJvmTakesThreeSitesToFailItsJobAndSparesTheOthers() {
+        FakeJob killer = scenario.submit(scenario.job("killer").failingAt(3, FailureKind.FAILURE_KIND_DEAD_JVM));
+        scenario.run(scenario.job("bystander"));
+
+        assertThat(scenario.outcome(killer).getFailed().getStatementsCount()).isGreaterThanOrEqualTo(3);
+        assertThat(scenario.world.federation().sites()).allMatch(site -> scenario.distrustedBy(site).isEmpty());
+    }
+
+    private void assertQuietForTenMinutes(FakeJob job, int mostAttempts) {
+        int attemptsBefore = totalAttempts();
+        long bytesBefore = scenario.world.oracle().traffic().totalBytes();
+        scenario.pass(TEN_MINUTES_MILLIS);
+
+        assertThat(scenario.hasEnded(job)).isFalse();
+        assertThat(totalAttempts() - attemptsBefore).isLessThanOrEqualTo(mostAttempts);
+        assertThat(scenario.world.oracle().traffic().totalBytes() - bytesBefore)
+                .as("a kilobyte a second on all links together, heartbeats included")
+                .isLessThan(TEN_MINUTES_MILLIS);
+    }
+
+    private int totalAttempts() {
+        return scenario.world.nodes().stream().mapToInt(node -> node.engine().computed().size()).sum();
+    }
+}
