@@ -10,6 +10,9 @@ final class Forecast {
     /** Before this, cold caches say more than the job does. */
     private static final double LEAST_PROGRESS = 0.1;
 
+    /** Tasks that start together end within about a quarter of each other. */
+    private static final double FIRST_WAVE_SPREAD = 1.25;
+
     /** A standby starts cold, and the estimate may be low. */
     private static final double SAFETY_FACTOR = 1.25;
 
@@ -21,6 +24,7 @@ final class Forecast {
     private long firstVoteAtMillis;
     private long lastVoteAtMillis;
     private double progress;
+    private double firstWaveProgress;
 
     Forecast(BoundJob job, JobClock clock) {
         this.job = job;
@@ -35,13 +39,20 @@ final class Forecast {
         progress += task < job.layout().maps()
                 ? MAP_SHARE / job.layout().maps()
                 : (1 - MAP_SHARE) / job.layout().reduces();
+        if (lastVoteAtMillis <= firstVoteAtMillis * FIRST_WAVE_SPREAD) {
+            firstWaveProgress = progress;
+        }
     }
 
     private long runMillis() {
         if (progress < LEAST_PROGRESS) {
             return clock.millis();
         }
-        return firstVoteAtMillis + (long) ((lastVoteAtMillis - firstVoteAtMillis) / progress);
+        // The first wave was computed before the first vote, so the time since then is the others' alone.
+        double millisPerRun = progress > firstWaveProgress
+                ? (lastVoteAtMillis - firstVoteAtMillis) / (progress - firstWaveProgress)
+                : lastVoteAtMillis / progress;
+        return lastVoteAtMillis + (long) (millisPerRun * Math.max(0, 1 - progress));
     }
 
     /** Whether a standby that starts any later would miss the deadline. */

@@ -22,7 +22,7 @@ final class Standby {
     private final Forecast forecast;
     private final List<String> ahead;
     private final BitSet openDisputes = new BitSet();
-    private int tieBreaks;
+    private final BitSet tiesBroken = new BitSet();
 
     /** @param suspects the sites whose fault the takeover seems to be */
     record Takeover(String reason, List<String> suspects) {}
@@ -54,7 +54,8 @@ final class Standby {
                 .boxed()
                 .toList()
                 .forEach(turn::clear);
-        tieBreaks += turn.cardinality();
+        turn.andNot(tiesBroken);
+        tiesBroken.or(turn);
         return turn;
     }
 
@@ -71,8 +72,8 @@ final class Standby {
         if (ahead.stream().anyMatch(this::isDeadlocked) && standbys.stream().allMatch(this::isDeadlocked)) {
             return because("a reduce is still disputed after it was run again", List.of());
         }
-        if (this.tieBreaks > Math.max(TIE_BREAKS_WITHOUT_TAKEOVER, job.layout().maps() / 4)) {
-            return because(this.tieBreaks + " maps were disputed", List.of());
+        if (tiesBroken.cardinality() > Math.max(TIE_BREAKS_WITHOUT_TAKEOVER, job.layout().maps() / 4)) {
+            return because(tiesBroken.cardinality() + " maps were disputed", List.of());
         }
         if (standbys.isEmpty() && forecast.isLastMomentForStandby()) {
             return because("there is only just time left to meet the deadline if another site fails", List.of());
@@ -90,7 +91,7 @@ final class Standby {
                 next = backstop.takeOverdue(patience)) {
             int task = next.getAsInt();
             if (task < job.layout().maps() && backstop.isDisputed(task)) {
-                tieBreaks.set(task);
+                tieBreaks.set(task, tieBreaks.get(task) || !tiesBroken.get(task));
             } else {
                 var voters = tally.ballot(task).voters();
                 return because(
@@ -108,12 +109,24 @@ final class Standby {
                             .filter(site -> !statements.hasStated(site))
                             .toList());
         }
-        if (backstop.isIdle(patience)) {
+        if (backstop.isIdle(patience) && awaitsAFirstVote()) {
             return because(
                     "no site has voted on a new task for " + Texts.seconds(backstop.millisWithoutProgress()),
                     List.of());
         }
         return Optional.empty();
+    }
+
+    /** Later rounds cannot be voted on yet, and a task that has a vote has a timer of its own. */
+    private boolean awaitsAFirstVote() {
+        BitSet unagreed = tally.unagreed();
+        if (unagreed.isEmpty()) {
+            return false;
+        }
+        int end = job.layout().end(job.layout().roundOf(unagreed.nextSetBit(0)));
+        return unagreed.stream()
+                .takeWhile(task -> task < end)
+                .anyMatch(task -> tally.ballot(task).voters().isEmpty());
     }
 
     private static Optional<Takeover> because(String reason, List<String> suspects) {

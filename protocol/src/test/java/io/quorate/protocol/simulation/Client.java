@@ -17,7 +17,7 @@ import java.util.TreeSet;
 
 /** Clients that repeat a request until a site that they can reach has a decision on its name. */
 final class Client {
-    private static final int RETRY_MILLIS = 1_500;
+    private static final int RETRY_MILLIS = 700;
 
     private final World world;
     private final SortedSet<String> awaited = new TreeSet<>();

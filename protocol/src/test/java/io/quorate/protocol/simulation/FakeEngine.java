@@ -290,7 +290,7 @@ final class FakeEngine {
                     ? FakeJob.failure(FailureKind.FAILURE_KIND_EXCEPTION, "")
                     : null;
         }
-        if (task == job.failingTask()) {
+        if (task == job.failingTask() && defect != Defect.COLLUDES) {
             return job.truth(task);
         }
         if (jvmDeaths > 0) {

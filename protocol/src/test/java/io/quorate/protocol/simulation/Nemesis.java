@@ -3,6 +3,7 @@ package io.quorate.protocol.simulation;
 import com.google.protobuf.ByteString;
 import io.quorate.protocol.simulation.Machine.Defect;
 import io.quorate.protocol.wire.StoredPart;
+import io.quorate.protocol.wire.VoteBatch;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -59,17 +60,25 @@ final class Nemesis {
         dice = world.dice();
         budget = new FaultBudget(world);
         mix = dice.shuffled(List.of(Fault.values())).subList(0, dice.anyScale(2, Fault.values().length));
-        meanGapMillis = Math.max(20, chaosMillis / dice.anyScale(3, 80));
+        meanGapMillis = Math.max(20, chaosMillis / dice.anyScale(2, 60));
         longestMillis = dice.anyScale(300, 30_000);
         mayBeWeak = dice.shuffled(world.nodes()).subList(0, world.federation().faults());
         world.timeline().note("fault", () -> mix + " about every " + meanGapMillis + " ms for " + chaosMillis + " ms");
     }
 
     void start() {
+        world.nodes().forEach(this::backUp);
         if (mix.contains(Fault.WEATHER)) {
             changeWeather();
         }
         next();
+        // A name is decided in a few hundred milliseconds, which faults at random times would seldom hit.
+        double ambushRate = dice.rateOrNone(0.6, 0.3);
+        world.oracle().onSigning = (node, message) -> {
+            if (!healed && dice.chance(message instanceof VoteBatch ? ambushRate / 4 : ambushRate)) {
+                world.timeline().after(dice.below(2 * Network.ONE_WAY_MILLIS), () -> strike(node));
+            }
+        };
     }
 
     /** Ends every fault but the Byzantine sites and lone bad machines. Returns the sites that go dark for good instead. */
@@ -91,19 +100,42 @@ final class Nemesis {
         return dark;
     }
 
+    /** Once all else is over: one more site loses its output, perhaps with no input left to recompute it from. */
+    void loseOutput(List<Node> living) {
+        Node node = dice.pick(living);
+        if (budget.charge(node, this::isOutputSafe)) {
+            world.timeline().note("fault", () -> "the output rots at " + node);
+            node.store().rotParts();
+            if (dice.chance(0.4)) {
+                world.oracle().traffic().inputWasLost = true;
+                world.client().remove(workload.dataset());
+            }
+        }
+    }
+
     private void next() {
         world.timeline().after(dice.below(2 * meanGapMillis), () -> {
             if (!healed) {
-                Fault fault = dice.pick(mix);
-                Node node = dice.pick(world.nodes());
-                world.timeline().note("fault", () -> fault + " at " + node);
-                if (mix.contains(Fault.OLD_JOURNAL)) {
-                    backups.computeIfAbsent(node, any -> new ArrayList<>()).add(node.copyOfJournal());
-                }
-                inject(fault, node);
+                strike(dice.pick(world.nodes()));
                 next();
             }
         });
+    }
+
+    private void strike(Node node) {
+        if (healed) {
+            return;
+        }
+        Fault fault = dice.pick(mix);
+        world.timeline().note("fault", () -> fault + " at " + node);
+        if (mix.contains(Fault.OLD_JOURNAL)) {
+            world.nodes().forEach(this::backUp);
+        }
+        inject(fault, node);
+    }
+
+    private void backUp(Node node) {
+        backups.computeIfAbsent(node, any -> new ArrayList<>()).add(node.copyOfJournal());
     }
 
     private void inject(Fault fault, Node node) {

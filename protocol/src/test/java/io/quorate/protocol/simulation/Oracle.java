@@ -34,6 +34,7 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.BiConsumer;
 
 /** Checks the safety promises at every step of every correct site, against what really happened in the fakes. */
 final class Oracle {
@@ -49,6 +50,9 @@ final class Oracle {
     private final Map<Node, Set<String>> known = new HashMap<>();
     /** For a site that is catching up: what it has no excuse not to know when it is done. */
     private final Map<Node, Set<String>> mustLearn = new HashMap<>();
+
+    /** Told of all that a correct site signs, as it leaves the site. */
+    BiConsumer<Node, Message> onSigning = (node, message) -> {};
 
     Oracle(World world) {
         this.world = world;
@@ -159,6 +163,7 @@ final class Oracle {
     }
 
     private void signed(Node node, Message message) {
+        onSigning.accept(node, message);
         if (message instanceof Prevote vote) {
             register.prevoted(node, vote);
         } else if (message instanceof Precommit vote) {

@@ -20,6 +20,7 @@ final class SeededRun {
     /** Far above every capped back-off, so that missing it means stuck, not slow. */
     private static final long COMPLETION_MILLIS = 30 * 60_000;
 
+    private static final long WARM_UP_MILLIS = 1_200;
     private static final long SCRUB_MILLIS = 20_000;
     private static final long LOOK_EVERY_MILLIS = 500;
 
@@ -43,11 +44,16 @@ final class SeededRun {
     /** Throws a {@link Violation}, or whatever the sites threw. */
     void run() {
         world.timeline().note("", () -> world.shape().toString());
-        int chaosMillis = dice.anyScale(1_000, 60_000);
+        int chaosMillis = dice.anyScale(2_000, 45_000);
         Conspiracy.draw(world);
         drawHardware();
         world.start();
         Workload workload = new Workload(world, chaosMillis);
+        if (dice.chance(0.8)) {
+            // Or most seeds would spend their faults before there is a job to spoil.
+            world.timeline().runFor(WARM_UP_MILLIS);
+        }
+        workload.start();
         Nemesis nemesis = new Nemesis(world, workload, chaosMillis);
         nemesis.start();
         world.timeline().runFor(chaosMillis);
@@ -63,10 +69,15 @@ final class SeededRun {
                 COMPLETION,
                 "not every name is bound at every site",
                 () -> living.stream().allMatch(this::knowsEverything));
-        demand(
-                OUTPUT_IS_STORED,
-                "a part is left with too few copies",
-                () -> world.oracle().acknowledgedParts().stream().allMatch(nemesis::hasEnoughCopies));
+        demandCopies(nemesis);
+        if (dice.chance(0.2)) {
+            nemesis.loseOutput(living);
+            demandCopies(nemesis);
+        }
+    }
+
+    private void demandCopies(Nemesis nemesis) {
+        demand(OUTPUT_IS_STORED, "a part is left with too few copies", () -> world.oracle().acknowledgedParts().stream().allMatch(nemesis::hasEnoughCopies));
     }
 
     private static World.Shape drawShape(Dice dice) {

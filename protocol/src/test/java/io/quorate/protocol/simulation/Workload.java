@@ -14,17 +14,20 @@ final class Workload {
     private final List<String> holders;
     private final List<FakeJob> jobs = new ArrayList<>();
 
-    /** Every request is made within the given time. */
+    /** Adopts the dataset. Every other request is made within the given time of {@link #start}. */
     Workload(World world, int withinMillis) {
         this.world = world;
         this.withinMillis = withinMillis;
         dice = world.dice();
         Federation federation = world.federation();
-        dataset = FakeDataset.of("night", "payments", dice.anyScale(1, 14));
+        dataset = FakeDataset.of("night", "payments", dice.anyScale(1, 20));
         holders = dice.chance(0.85)
                 ? federation.sites()
                 : dice.shuffled(federation.sites()).subList(0, federation.correctMajority());
         world.client().adopt(dataset, holders);
+    }
+
+    void start() {
         if (dice.chance(0.1)) {
             raceForADatasetName();
         }
@@ -77,7 +80,7 @@ final class Workload {
     private void submit(FakeJob job, int atMillis) {
         jobs.add(job);
         boolean viaOneSite = dice.chance(0.4);
-        world.timeline().note("client", () -> "will submit " + job + " at " + atMillis + " ms");
+        world.timeline().note("client", () -> "will submit " + job + " in " + atMillis + " ms");
         world.timeline().after(atMillis, () -> world.client().submit(job, viaOneSite));
     }
 
@@ -88,7 +91,7 @@ final class Workload {
             partitions.add(dice.between(1, 3));
         }
         FakeJob job = new FakeJob(id, id + "-" + code, dataset, partitions)
-                .taking(dice.anyScale(10, 3_000))
+                .taking(dice.anyScale(10, Math.min(4_000, withinMillis / 2)))
                 .writing(
                         dice.chance(0.5) ? 1_000 : dice.anyScale(1_000_000, 1_000_000_000),
                         dice.anyScale(1, 300_000) - 1);
