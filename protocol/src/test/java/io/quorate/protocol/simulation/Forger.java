@@ -38,34 +38,10 @@ final class Forger {
 
     private final World world;
     private final String site;
-    private final Set<List<Object>> agreedWith = new HashSet<>();
 
     Forger(World world, String site) {
         this.world = world;
         this.site = site;
-    }
-
-    /** A prevote and a precommit for whatever the peer prevoted, once. */
-    Optional<PeerMessage> agreeWith(String peer, PeerMessage message) {
-        return world.keys()
-                .contentOf(message.getRegister().getStanding().getPrevote(), Prevote.class)
-                .filter(vote -> agreedWith.add(List.of(peer, vote)))
-                .map(vote -> register(standing(vote.getName(), vote.getRound(), vote.getProposalSha256())));
-    }
-
-    /** Where the message proposes a job's binding, an equally valid one with another order of sites. */
-    PeerMessage rivalOf(PeerMessage message) {
-        RegisterMessage.Standing honest = message.getRegister().getStanding();
-        Optional<Prevote> prevote = world.keys().contentOf(honest.getPrevote(), Prevote.class);
-        Optional<Proposal> value = Mutator.proposalIn(honest.getValue()).filter(Proposal::hasJob);
-        if (prevote.isEmpty() || value.isEmpty() || world.dice().chance(0.5)) {
-            return message;
-        }
-        Proposal.Builder rival = value.get().toBuilder();
-        rival.getJobBuilder()
-                .clearOrder()
-                .addAllOrder(world.dice().shuffled(world.federation().sites()));
-        return propose(rival.build(), prevote.get().getRound());
     }
 
     /** One attack on a job that is bound. */
@@ -89,7 +65,7 @@ final class Forger {
                         .setWithBacking(true))));
             case 5 -> List.of(drainBudget(job));
             case 6 ->
-                List.of(propose(
+                List.of(new Equivocator(world, site).propose(
                         outcome(job, task),
                         world.dice().below(world.federation().size())));
             default -> decide(outcome(job, task));
@@ -181,26 +157,6 @@ final class Forger {
         return signatures;
     }
 
-    private PeerMessage propose(Proposal value, int round) {
-        ByteString bytes = value.toByteString();
-        return register(standing(value.getName(), round, Digests.sha256(bytes)).setValue(bytes));
-    }
-
-    private RegisterMessage.Standing.Builder standing(String name, int round, ByteString value) {
-        return RegisterMessage.Standing.newBuilder()
-                .setName(name)
-                .setPrevote(sign(Prevote.newBuilder()
-                        .setName(name)
-                        .setRound(round)
-                        .setProposalSha256(value)
-                        .build()))
-                .setPrecommit(sign(Precommit.newBuilder()
-                        .setName(name)
-                        .setRound(round)
-                        .setProposalSha256(value)
-                        .build()));
-    }
-
     private static ResultStatement claimsAll(FakeJob job, JobResult result) {
         return ResultStatement.newBuilder()
                 .setJobId(job.id())
@@ -234,11 +190,5 @@ final class Forger {
 
     private static PeerMessage voting(VotingMessage.Builder message) {
         return PeerMessage.newBuilder().setVoting(message).build();
-    }
-
-    private static PeerMessage register(RegisterMessage.Standing.Builder standing) {
-        return PeerMessage.newBuilder()
-                .setRegister(RegisterMessage.newBuilder().setStanding(standing))
-                .build();
     }
 }

@@ -27,6 +27,7 @@ final class Liar {
     private final World world;
     private final Node node;
     private final Forger forger;
+    private final Equivocator equivocator;
     private final List<PeerMessage> kept = new ArrayList<>();
     private Mutator mutator;
 
@@ -41,7 +42,7 @@ final class Liar {
     double forgeryRate;
     /** It signs its peers' votes as its own. */
     boolean echoes;
-    /** It tells each peer, in the register, what that peer wants to hear. */
+    /** It lets the {@link Equivocator} speak for it in the register. */
     boolean equivocates;
     /** Its heartbeats say that it runs every job and all is well. */
     boolean boasts;
@@ -50,6 +51,7 @@ final class Liar {
         this.world = world;
         this.node = node;
         forger = new Forger(world, node.site());
+        equivocator = new Equivocator(world, node.site());
         victims = world.federation().sites();
     }
 
@@ -59,13 +61,13 @@ final class Liar {
             echo(message.getVoting());
         }
         if (equivocates && !world.node(from).isByzantine()) {
-            forger.agreeWith(from, message).ifPresent(answer -> world.network().send(node, from, answer));
+            equivocator.answer(from, message).ifPresent(answer -> world.network().send(node, from, answer));
         }
     }
 
     void send(String to, PeerMessage honest) {
         keep(honest);
-        PeerMessage message = equivocates ? forger.rivalOf(honest) : honest;
+        PeerMessage message = equivocates ? equivocator.twist(honest) : honest;
         if (boasts && message.hasHeartbeat()) {
             message = boast(message.getHeartbeat());
         }

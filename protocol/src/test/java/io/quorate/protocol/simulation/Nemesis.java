@@ -2,6 +2,7 @@ package io.quorate.protocol.simulation;
 
 import com.google.protobuf.ByteString;
 import io.quorate.protocol.simulation.Machine.Defect;
+import io.quorate.protocol.wire.PeerMessage.KindCase;
 import io.quorate.protocol.wire.StoredPart;
 import io.quorate.protocol.wire.VoteBatch;
 import java.util.ArrayList;
@@ -17,6 +18,7 @@ import java.util.function.BooleanSupplier;
 final class Nemesis {
     private enum Fault {
         WEATHER,
+        LOSS_OF_ONE_KIND,
         PARTITION,
         BLOCKED_LINK,
         CUT,
@@ -71,6 +73,9 @@ final class Nemesis {
         if (mix.contains(Fault.WEATHER)) {
             changeWeather();
         }
+        if (dice.chance(0.3)) {
+            loseOneKind();
+        }
         next();
         // A name is decided in a few hundred milliseconds, which faults at random times would seldom hit.
         double ambushRate = dice.rateOrNone(0.6, 0.3);
@@ -86,6 +91,7 @@ final class Nemesis {
         healed = true;
         world.timeline().note("fault", () -> "everything is healed");
         world.network().weather = new Network.Weather(0, 0, dice.below(30), 0, 0);
+        world.network().lossByKind.clear();
         world.network().unblockAll();
         repairs.forEach(Runnable::run);
         List<Node> dark = new ArrayList<>();
@@ -143,6 +149,7 @@ final class Nemesis {
         Network network = world.network();
         switch (fault) {
             case WEATHER -> changeWeather();
+            case LOSS_OF_ONE_KIND -> loseOneKind();
             case PARTITION -> {
                 network.unblockAll();
                 network.separate(dice.some(world.nodes()));
@@ -216,6 +223,14 @@ final class Nemesis {
                 dice.anyScale(500, 20_000));
         world.timeline().note("fault", weather::toString);
         world.network().weather = weather;
+    }
+
+    private void loseOneKind() {
+        KindCase kind = dice.pick(List.of(KindCase.REGISTER, KindCase.REGISTER, KindCase.VOTING, KindCase.CUSTODY));
+        double loss = dice.between(30, 75) / 100.0;
+        world.timeline().note("fault", () -> loss + " of " + kind + " messages are lost");
+        world.network().lossByKind.clear();
+        world.network().lossByKind.put(kind, loss);
     }
 
     private void crash(Node node) {

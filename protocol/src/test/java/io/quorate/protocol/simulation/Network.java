@@ -3,7 +3,9 @@ package io.quorate.protocol.simulation;
 import io.quorate.protocol.site.Event;
 import io.quorate.protocol.wire.PeerMessage;
 import java.util.BitSet;
+import java.util.EnumMap;
 import java.util.List;
+import java.util.Map;
 
 /** The links between nodes. Like TLS, it tells the receiver truly whose key the sender holds. */
 final class Network {
@@ -25,6 +27,8 @@ final class Network {
     private final BitSet cutOff = new BitSet();
 
     Weather weather = Weather.CALM;
+    /** Loses this share of one kind of message. Heartbeats get through, so no site takes a shortcut round the silent. */
+    final Map<PeerMessage.KindCase, Double> lossByKind = new EnumMap<>(PeerMessage.KindCase.class);
 
     Network(World world) {
         this.world = world;
@@ -33,7 +37,7 @@ final class Network {
     void send(Node from, String site, PeerMessage message) {
         for (Node to : world.nodesOf(site)) {
             Dice dice = world.dice();
-            if (!isOpen(from, to) || dice.chance(weather.loss())) {
+            if (!isOpen(from, to) || dice.chance(weather.loss()) || dice.chance(lossByKind.getOrDefault(message.getKindCase(), 0.0))) {
                 world.timeline().note(from.toString(), () -> "-x " + to + " " + world.describe(message));
                 continue;
             }

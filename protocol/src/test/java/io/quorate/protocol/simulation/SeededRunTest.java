@@ -9,7 +9,7 @@ import org.junit.jupiter.api.Test;
 class SeededRunTest {
     @Test
     void everyPromiseHoldsOnTwoThousandSeeds() {
-        assertThat(new Seeds().run(0, 2_000, 5))
+        assertThat(new Seeds().run(0, Seeds.IN_EVERY_BUILD, failure -> true))
                 .as("replay one with `scripts/simulate SEED`")
                 .isEmpty();
     }

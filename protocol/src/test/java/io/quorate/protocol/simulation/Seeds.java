@@ -6,6 +6,7 @@ import java.util.Optional;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
 /**
@@ -13,6 +14,8 @@ import java.util.stream.IntStream;
  * scripts/simulate SEED} prints the trace of one.
  */
 public final class Seeds {
+    static final int IN_EVERY_BUILD = 2_000;
+
     private static final long REPORT_EVERY_SEEDS = 50_000;
 
     /** A seed that broke a promise, or on which a site threw. */
@@ -41,7 +44,7 @@ public final class Seeds {
         long failed = 0;
         for (long done = 0; done < count; ) {
             long batch = Math.min(REPORT_EVERY_SEEDS, count - done);
-            List<Failure> failures = seeds.run(first + done, batch, Integer.MAX_VALUE);
+            List<Failure> failures = seeds.run(first + done, batch, failure -> false);
             failures.forEach(System.out::println);
             failed += failures.size();
             done += batch;
@@ -63,14 +66,19 @@ public final class Seeds {
         System.exit(failed == 0 ? 0 : 1);
     }
 
-    /** The failures in order of seed. No further seed is started once there are {@code enoughFailures}. */
-    List<Failure> run(long first, long count, int enoughFailures) {
+    /** Runs the build's seeds until one breaks the promise. Public for callers in another class loader. */
+    public static List<?> runUntilBroken(String promise) {
+        return new Seeds().run(0, IN_EVERY_BUILD, failure -> failure.toString().contains(promise));
+    }
+
+    /** The failures in order of seed. No further seed is started after a failure that {@code suffices}. */
+    List<Failure> run(long first, long count, Predicate<Failure> suffices) {
         AtomicLong next = new AtomicLong(first);
         ConcurrentSkipListMap<Long, Failure> failures = new ConcurrentSkipListMap<>();
         IntStream.range(0, Runtime.getRuntime().availableProcessors())
                 .parallel()
                 .forEach(worker -> {
-                    while (failures.size() < enoughFailures) {
+                    while (failures.values().stream().noneMatch(suffices)) {
                         long seed = next.getAndIncrement();
                         if (seed >= first + count) {
                             return;

@@ -76,14 +76,16 @@ final class WorkAudit {
         for (int index = 0; index < batch.getTasksCount(); index++) {
             int task = batch.getTasks(index);
             ByteString seal = batch.getSeals().substring(index * Digests.BYTES, (index + 1) * Digests.BYTES);
-            require(
-                    attemptsOf(node, task).stream()
-                            .anyMatch(each -> seal.equals(seal(node.site(), task, each.getResult()))),
-                    VOTES_ONLY_FOR_OWN_WORK,
-                    "%s voted on task %s of %s for something that it never computed",
-                    node,
-                    task,
-                    job.id());
+            TaskResult result = attemptsOf(node, task).stream()
+                    .map(Attempt::getResult)
+                    .filter(each -> seal.equals(seal(node.site(), task, each)))
+                    .findFirst()
+                    .orElseThrow(() -> new Violation(
+                            VOTES_ONLY_FOR_OWN_WORK,
+                            "%s voted on task %s of %s for something that it never computed".formatted(node, task, job.id())));
+            if (result.getFailureValue() != 0) {
+                requireRepeatedFailure(node, task, result.getDigest());
+            }
         }
     }
 
@@ -126,18 +128,18 @@ final class WorkAudit {
     }
 
     void stated(Node node, FailureStatement statement) {
-        long alike = attemptsOf(node, statement.getTask()).stream()
-                .filter(each ->
-                        readRightInput(each) && each.getResult().getDigest().equals(statement.getDigest()))
+        requireRepeatedFailure(node, statement.getTask(), statement.getDigest());
+    }
+
+    private void requireRepeatedFailure(Node node, int task, ByteString digest) {
+        long alike = attemptsOf(node, task).stream()
+                .filter(each -> readRightInput(each) && each.getResult().getDigest().equals(digest))
                 .count();
         require(
                 alike >= 3,
                 NO_FALSE_FAILURE,
                 "%s says that task %s of %s fails, having seen it fail %s time(s) on the right input",
-                node,
-                statement.getTask(),
-                job.id(),
-                alike);
+                node, task, job.id(), alike);
     }
 
     /** Byzantine sites count as if they had computed and stored everything, since they may say so. */
