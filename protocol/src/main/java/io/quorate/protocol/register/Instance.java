@@ -72,8 +72,9 @@ final class Instance {
 
     void offer(Value value) {
         if (!consensus.values.candidate().map(Value::digest).equals(Optional.of(value.digest()))) {
+            // A later offer waits for the next repeat, or clients that retry would defeat the back-off.
+            hasNewOffer |= consensus.values.candidate().isEmpty();
             consensus.values.offer(value);
-            hasNewOffer = true;
         }
     }
 

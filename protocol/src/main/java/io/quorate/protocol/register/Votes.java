@@ -2,7 +2,9 @@ package io.quorate.protocol.register;
 
 import io.quorate.protocol.model.Federation;
 import java.util.Collection;
+import java.util.EnumMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -16,18 +18,25 @@ final class Votes {
     private final Federation federation;
     private final SortedMap<String, Vote> prevotes = new TreeMap<>();
     private final SortedMap<String, Vote> precommits = new TreeMap<>();
+    /** Asked for many times a tick, and changed only by a vote. */
+    private final Map<Vote.Step, Optional<List<Vote>>> quorums = new EnumMap<>(Vote.Step.class);
 
     Votes(Federation federation) {
         this.federation = federation;
     }
 
     void add(Vote vote) {
+        quorums.remove(vote.step());
         of(vote.step()).merge(vote.site(), vote, (held, fresh) -> fresh.round() > held.round() ? fresh : held);
     }
 
     void removeIf(Predicate<Vote> isVoid) {
-        prevotes.values().removeIf(isVoid);
-        precommits.values().removeIf(isVoid);
+        if (prevotes.values().removeIf(isVoid)) {
+            quorums.remove(Vote.Step.PREVOTE);
+        }
+        if (precommits.values().removeIf(isVoid)) {
+            quorums.remove(Vote.Step.PRECOMMIT);
+        }
     }
 
     Optional<Vote> latest(Vote.Step step, String site) {
@@ -63,6 +72,10 @@ final class Votes {
 
     /** Exactly q votes of one round for one value. */
     Optional<List<Vote>> quorum(Vote.Step step) {
+        return quorums.computeIfAbsent(step, this::findQuorum);
+    }
+
+    private Optional<List<Vote>> findQuorum(Vote.Step step) {
         Collection<Vote> votes = of(step).values();
         return votes.stream()
                 .filter(vote -> !vote.isNil())

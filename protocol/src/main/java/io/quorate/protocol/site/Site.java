@@ -119,7 +119,7 @@ public final class Site implements SiteCore {
         // A lone site decides an outcome as soon as it offers one.
         followDecisions();
         custody.tick(clock.millis());
-        heartbeats.advance(clock.millis(), impediment(), jobs);
+        heartbeats.advance(clock.millis(), this::impediment, jobs);
         return context.outbox().take();
     }
 

@@ -8,6 +8,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Supplier;
 
 /** Tells the peers that this site lives, whether it can compute, and how far its jobs are. */
 public final class Heartbeats {
@@ -29,12 +30,13 @@ public final class Heartbeats {
     }
 
     /** An impediment is announced once it has lasted half the time of a silence: a restart is no reason for a takeover. */
-    public void advance(long nowMillis, Optional<String> impediment, Jobs jobs) {
-        if (impediment.isEmpty()) {
-            ableAtMillis = nowMillis;
-        }
+    public void advance(long nowMillis, Supplier<Optional<String>> currentImpediment, Jobs jobs) {
         if (nowMillis < dueAtMillis) {
             return;
+        }
+        Optional<String> impediment = currentImpediment.get();
+        if (impediment.isEmpty()) {
+            ableAtMillis = nowMillis;
         }
         dueAtMillis = nowMillis + context.timing().heartbeatMillis();
         Heartbeat.Builder heartbeat = Heartbeat.newBuilder();

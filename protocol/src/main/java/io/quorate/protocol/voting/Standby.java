@@ -72,7 +72,8 @@ final class Standby {
         if (ahead.stream().anyMatch(this::isDeadlocked) && standbys.stream().allMatch(this::isDeadlocked)) {
             return because("a reduce is still disputed after it was run again", List.of());
         }
-        if (tiesBroken.cardinality() > Math.max(TIE_BREAKS_WITHOUT_TAKEOVER, job.layout().maps() / 4)) {
+        if (tiesBroken.cardinality()
+                > Math.max(TIE_BREAKS_WITHOUT_TAKEOVER, job.layout().maps() / 4)) {
             return because(tiesBroken.cardinality() + " maps were disputed", List.of());
         }
         if (standbys.isEmpty() && forecast.isLastMomentForStandby()) {

@@ -4,26 +4,16 @@ import static io.quorate.protocol.simulation.Scenario.ALL_TASKS;
 import static io.quorate.protocol.simulation.Scenario.FIRST_FINAL;
 import static io.quorate.protocol.simulation.Scenario.FIRST_REDUCE;
 import static io.quorate.protocol.simulation.Scenario.MAPS;
-import static io.quorate.protocol.simulation.Scenario.TASKS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.quorate.protocol.core.Timing;
-import io.quorate.protocol.model.Names;
 import io.quorate.protocol.simulation.Machine.Defect;
 import io.quorate.protocol.wire.Attempt;
-import io.quorate.protocol.wire.FailureKind;
-import io.quorate.protocol.wire.Proposal;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.TreeMap;
-import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.EnumSource;
-import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class CorruptionScenarioTest {
@@ -39,10 +29,14 @@ class CorruptionScenarioTest {
         assertThat(scenario.tasksRerunAt("b")).isEmpty();
         assertThat(scenario.tasksRunAt("c")).containsExactly(1);
         assertThat(scenario.tasksRunAt("d")).isEmpty();
-        List<String> machines = scenario.attempts("a").stream().filter(each -> each.getTask() == 1).map(Attempt::getMachine).toList();
+        List<String> machines = scenario.attempts("a").stream()
+                .filter(each -> each.getTask() == 1)
+                .map(Attempt::getMachine)
+                .toList();
         assertThat(machines).doesNotHaveDuplicates();
         assertThat(scenario.quarantined()).containsExactly(machines.get(0));
-        assertThat(scenario.explanation("a", job)).contains("Map 1", "disputed", "sites b, c", machines.get(0), "run again");
+        assertThat(scenario.explanation("a", job))
+                .contains("Map 1", "disputed", "sites b, c", machines.get(0), "run again");
     }
 
     @ParameterizedTest
@@ -53,7 +47,10 @@ class CorruptionScenarioTest {
         scenario.run(scenario.job("night"));
 
         // The flip spoils the first partition of each round. The first round had read it before the tie was broken.
-        assertThat(scenario.tasksRerunAt("a")).contains(map, FIRST_REDUCE).doesNotHaveDuplicates().isSubsetOf(map, FIRST_REDUCE, FIRST_FINAL);
+        assertThat(scenario.tasksRerunAt("a"))
+                .contains(map, FIRST_REDUCE)
+                .doesNotHaveDuplicates()
+                .isSubsetOf(map, FIRST_REDUCE, FIRST_FINAL);
         assertThat(scenario.tasksRerunAt("b")).isEmpty();
         assertThat(scenario.tasksRunAt("c")).containsExactly(map);
         assertThat(scenario.tasksRunAt("d")).isEmpty();
@@ -65,7 +62,10 @@ class CorruptionScenarioTest {
         scenario.strikeOnce("a", task, Defect.FLIPS_BITS);
         scenario.run(scenario.job("night"));
 
-        assertThat(scenario.tasksRerunAt("a")).contains(task).doesNotHaveDuplicates().isSubsetOf(task, FIRST_FINAL);
+        assertThat(scenario.tasksRerunAt("a"))
+                .contains(task)
+                .doesNotHaveDuplicates()
+                .isSubsetOf(task, FIRST_FINAL);
         assertThat(scenario.tasksRerunAt("b")).containsExactly(task);
         assertNoStandbyRan();
     }
@@ -164,7 +164,9 @@ class CorruptionScenarioTest {
         scenario.awaitAttempts("a", 1);
         scenario.site("a").store().full = true;
 
-        assertThat(scenario.outcome(job).getCommitted().getStatementsList().stream().map(each -> each.getSigner())).contains("b", "c");
+        assertThat(scenario.outcome(job).getCommitted().getStatementsList().stream()
+                        .map(each -> each.getSigner()))
+                .contains("b", "c");
         assertThat(scenario.fewestCopies()).isGreaterThanOrEqualTo(2);
     }
 

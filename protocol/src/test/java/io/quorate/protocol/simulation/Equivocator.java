@@ -77,9 +77,18 @@ final class Equivocator {
         Dice dice = world.dice();
         Proposal.Builder rival = value.toBuilder();
         switch (value.getValueCase()) {
-            case JOB -> rival.getJobBuilder().clearOrder().addAllOrder(dice.shuffled(value.getJob().getOrderList()));
-            case DATASET -> rival.getDatasetBuilder().clearStatements().addAllStatements(dice.shuffled(value.getDataset().getStatementsList()));
-            case COMMITTED -> rival.getCommittedBuilder().clearStatements().addAllStatements(dice.shuffled(value.getCommitted().getStatementsList()));
+            case JOB ->
+                rival.getJobBuilder()
+                        .clearOrder()
+                        .addAllOrder(dice.shuffled(value.getJob().getOrderList()));
+            case DATASET ->
+                rival.getDatasetBuilder()
+                        .clearStatements()
+                        .addAllStatements(dice.shuffled(value.getDataset().getStatementsList()));
+            case COMMITTED ->
+                rival.getCommittedBuilder()
+                        .clearStatements()
+                        .addAllStatements(dice.shuffled(value.getCommitted().getStatementsList()));
             default -> {}
         }
         return rival.build();
@@ -88,7 +97,8 @@ final class Equivocator {
     private Standing.Builder votes(String name, int round, ByteString value) {
         return Standing.newBuilder()
                 .setName(name)
-                .setPrevote(sign(Prevote.newBuilder().setName(name).setRound(round).setProposalSha256(value)))
+                .setPrevote(
+                        sign(Prevote.newBuilder().setName(name).setRound(round).setProposalSha256(value)))
                 .setPrecommit(sign(Precommit.newBuilder()
                         .setName(name)
                         .setRound(round)
@@ -100,6 +110,8 @@ final class Equivocator {
     }
 
     private static PeerMessage wrap(Standing.Builder standing) {
-        return PeerMessage.newBuilder().setRegister(RegisterMessage.newBuilder().setStanding(standing)).build();
+        return PeerMessage.newBuilder()
+                .setRegister(RegisterMessage.newBuilder().setStanding(standing))
+                .build();
     }
 }

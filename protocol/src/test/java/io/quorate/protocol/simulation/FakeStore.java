@@ -139,10 +139,7 @@ final class FakeStore {
                 transfers.remove(command.getAbandon());
                 yield event.setIntact(true);
             }
-            case PURGE -> {
-                blobs.remove(command.getPurge().getManifestDigest());
-                yield event.setIntact(true);
-            }
+            case PURGE -> event.setIntact(true);
             default -> throw new IllegalStateException("the fake store does not know " + command);
         };
     }

@@ -2,28 +2,16 @@ package io.quorate.protocol.simulation;
 
 import static io.quorate.protocol.simulation.Scenario.ALL_TASKS;
 import static io.quorate.protocol.simulation.Scenario.FIRST_FINAL;
-import static io.quorate.protocol.simulation.Scenario.FIRST_REDUCE;
 import static io.quorate.protocol.simulation.Scenario.MAPS;
 import static io.quorate.protocol.simulation.Scenario.TASKS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.quorate.protocol.core.Timing;
-import io.quorate.protocol.model.Names;
-import io.quorate.protocol.simulation.Machine.Defect;
-import io.quorate.protocol.wire.Attempt;
-import io.quorate.protocol.wire.FailureKind;
-import io.quorate.protocol.wire.Proposal;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.TreeMap;
-import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.EnumSource;
-import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class FaultFreeScenarioTest {
@@ -74,7 +62,10 @@ class FaultFreeScenarioTest {
         scenario.pass(60_000);
 
         assertThat(scenario.outcome(job).getCommitted().getResult()).isEqualTo(job.result());
-        assertThat(scenario.world.nodes().stream().mapToInt(node -> node.engine().computed().size()).sum()).isEqualTo(2 * TASKS);
+        assertThat(scenario.world.nodes().stream()
+                        .mapToInt(node -> node.engine().computed().size())
+                        .sum())
+                .isEqualTo(2 * TASKS);
     }
 
     @Test
@@ -102,7 +93,9 @@ class FaultFreeScenarioTest {
     void aDeadlineIsMetThoughASiteGoesDarkAtTheLastTask() {
         FakeJob job = scenario.submit(scenario.job("night").taking(10_000).withDeadline(110_000));
         scenario.pass(20_000);
-        assertThat(scenario.engine("c").isBusy()).as("the standby waits while it can").isFalse();
+        assertThat(scenario.engine("c").isBusy())
+                .as("the standby waits while it can")
+                .isFalse();
         scenario.awaitAttempts("a", FIRST_FINAL);
         scenario.pass(9_000);
         scenario.world.network().cut(scenario.site("a"));

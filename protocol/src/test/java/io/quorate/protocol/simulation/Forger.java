@@ -14,7 +14,6 @@ import io.quorate.protocol.wire.Fetch;
 import io.quorate.protocol.wire.JobResult;
 import io.quorate.protocol.wire.PeerMessage;
 import io.quorate.protocol.wire.Precommit;
-import io.quorate.protocol.wire.Prevote;
 import io.quorate.protocol.wire.Proposal;
 import io.quorate.protocol.wire.RegisterMessage;
 import io.quorate.protocol.wire.Request;
@@ -27,10 +26,7 @@ import io.quorate.protocol.wire.VoteBatch;
 import io.quorate.protocol.wire.VotingMessage;
 import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Optional;
-import java.util.Set;
 
 /** The lies that take knowledge of the protocol. It holds the keys of all Byzantine sites, and no others. */
 final class Forger {
@@ -65,9 +61,10 @@ final class Forger {
                         .setWithBacking(true))));
             case 5 -> List.of(drainBudget(job));
             case 6 ->
-                List.of(new Equivocator(world, site).propose(
-                        outcome(job, task),
-                        world.dice().below(world.federation().size())));
+                List.of(new Equivocator(world, site)
+                        .propose(
+                                outcome(job, task),
+                                world.dice().below(world.federation().size())));
             default -> decide(outcome(job, task));
         };
     }

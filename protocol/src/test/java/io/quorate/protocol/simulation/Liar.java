@@ -61,7 +61,9 @@ final class Liar {
             echo(message.getVoting());
         }
         if (equivocates && !world.node(from).isByzantine()) {
-            equivocator.answer(from, message).ifPresent(answer -> world.network().send(node, from, answer));
+            equivocator
+                    .answer(from, message)
+                    .ifPresent(answer -> world.network().send(node, from, answer));
         }
     }
 

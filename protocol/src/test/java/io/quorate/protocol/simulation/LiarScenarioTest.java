@@ -1,27 +1,16 @@
 package io.quorate.protocol.simulation;
 
-import static io.quorate.protocol.simulation.Scenario.ALL_TASKS;
-import static io.quorate.protocol.simulation.Scenario.FIRST_FINAL;
 import static io.quorate.protocol.simulation.Scenario.FIRST_REDUCE;
 import static io.quorate.protocol.simulation.Scenario.MAPS;
 import static io.quorate.protocol.simulation.Scenario.TASKS;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.quorate.protocol.core.Timing;
-import io.quorate.protocol.model.Names;
 import io.quorate.protocol.simulation.Machine.Defect;
-import io.quorate.protocol.wire.Attempt;
-import io.quorate.protocol.wire.FailureKind;
-import io.quorate.protocol.wire.Proposal;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.TreeMap;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -31,7 +20,8 @@ class LiarScenarioTest {
 
     static Stream<Arguments> trickles() {
         return Stream.of(100, 1_000, 10_000, 100_000)
-                .flatMap(millis -> Stream.of(-1, 0, MAPS - 1, FIRST_REDUCE, TASKS - 1).map(task -> Arguments.of(millis, task)));
+                .flatMap(millis ->
+                        Stream.of(-1, 0, MAPS - 1, FIRST_REDUCE, TASKS - 1).map(task -> Arguments.of(millis, task)));
     }
 
     /** With no task to withhold, it works at 1% of its speed. */
@@ -48,13 +38,15 @@ class LiarScenarioTest {
             scenario.strikeOnce("a", withheldTask, Defect.NEVER_FINISHES);
         }
 
-        assertThat(scenario.run(scenario.job("night").taking(millisPerTask))).isLessThanOrEqualTo(faultFreeMillis * 5 / 2 + 10_000);
+        assertThat(scenario.run(scenario.job("night").taking(millisPerTask)))
+                .isLessThanOrEqualTo(faultFreeMillis * 5 / 2 + 10_000);
         assertThat(scenario.tasksRunAt("d")).isEmpty();
     }
 
     static Stream<Arguments> withholdings() {
         return Stream.of(Liar.Withheld.values())
-                .flatMap(what -> Stream.of(List.of("b"), List.of("c", "d"), List.of("b", "c", "d")).map(victims -> Arguments.of(what, victims)));
+                .flatMap(what -> Stream.of(List.of("b"), List.of("c", "d"), List.of("b", "c", "d"))
+                        .map(victims -> Arguments.of(what, victims)));
     }
 
     @ParameterizedTest
@@ -77,7 +69,9 @@ class LiarScenarioTest {
         long faultFreeMillis = plain.run(plain.job("night"));
 
         scenario.site("a").turnByzantine().boasts = true;
-        scenario.engine("a").machines().forEach(machine -> machine.afflict(Defect.FLIPS_BITS, task -> task >= fromTask, Integer.MAX_VALUE));
+        scenario.engine("a")
+                .machines()
+                .forEach(machine -> machine.afflict(Defect.FLIPS_BITS, task -> task >= fromTask, Integer.MAX_VALUE));
 
         assertThat(scenario.run(scenario.job("night"))).isLessThanOrEqualTo(faultFreeMillis * 5 / 2 + 10_000);
         assertThat(scenario.distrustedBy("d")).containsExactly("a");
@@ -111,7 +105,9 @@ class LiarScenarioTest {
         assertThat(scenario.fewestCopies()).isPositive();
 
         scenario.pass(10_000);
-        assertThat(scenario.fewestCopies()).as("with the slack of a small output").isEqualTo(2);
+        assertThat(scenario.fewestCopies())
+                .as("with the slack of a small output")
+                .isEqualTo(2);
     }
 
     @ParameterizedTest

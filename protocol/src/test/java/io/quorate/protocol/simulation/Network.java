@@ -37,7 +37,9 @@ final class Network {
     void send(Node from, String site, PeerMessage message) {
         for (Node to : world.nodesOf(site)) {
             Dice dice = world.dice();
-            if (!isOpen(from, to) || dice.chance(weather.loss()) || dice.chance(lossByKind.getOrDefault(message.getKindCase(), 0.0))) {
+            if (!isOpen(from, to)
+                    || dice.chance(weather.loss())
+                    || dice.chance(lossByKind.getOrDefault(message.getKindCase(), 0.0))) {
                 world.timeline().note(from.toString(), () -> "-x " + to + " " + world.describe(message));
                 continue;
             }

@@ -2,27 +2,18 @@ package io.quorate.protocol.simulation;
 
 import static io.quorate.protocol.simulation.Scenario.ALL_TASKS;
 import static io.quorate.protocol.simulation.Scenario.FIRST_FINAL;
-import static io.quorate.protocol.simulation.Scenario.FIRST_REDUCE;
 import static io.quorate.protocol.simulation.Scenario.MAPS;
 import static io.quorate.protocol.simulation.Scenario.TASKS;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.quorate.protocol.core.Timing;
 import io.quorate.protocol.model.Names;
-import io.quorate.protocol.simulation.Machine.Defect;
 import io.quorate.protocol.wire.Attempt;
-import io.quorate.protocol.wire.FailureKind;
-import io.quorate.protocol.wire.Proposal;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.TreeMap;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -55,7 +46,8 @@ class OutageScenarioTest {
     static Stream<Arguments> outages() {
         return Stream.of("a", "b")
                 .flatMap(site -> Stream.of(Outage.values())
-                        .flatMap(outage -> Stream.of(Moment.values()).map(moment -> Arguments.of(site, outage, moment))));
+                        .flatMap(outage ->
+                                Stream.of(Moment.values()).map(moment -> Arguments.of(site, outage, moment))));
     }
 
     @ParameterizedTest
@@ -100,7 +92,8 @@ class OutageScenarioTest {
         seven.site("c").crash();
         seven.awaitCommit(job);
 
-        assertThat(Stream.of("d", "e", "f", "g").map(seven::tasksRunAt)).containsExactly(ALL_TASKS, ALL_TASKS, List.of(), List.of());
+        assertThat(Stream.of("d", "e", "f", "g").map(seven::tasksRunAt))
+                .containsExactly(ALL_TASKS, ALL_TASKS, List.of(), List.of());
     }
 
     @ParameterizedTest
@@ -130,7 +123,10 @@ class OutageScenarioTest {
     void aDeadMachineCostsOnlyItsOwnTasks() {
         FakeJob job = scenario.submit(scenario.job("night"));
         scenario.awaitAttempts("a", 8);
-        List<Integer> lost = scenario.attempts("a").stream().filter(each -> each.getMachine().equals("a1")).map(Attempt::getTask).toList();
+        List<Integer> lost = scenario.attempts("a").stream()
+                .filter(each -> each.getMachine().equals("a1"))
+                .map(Attempt::getTask)
+                .toList();
         scenario.engine("a").kill(scenario.engine("a").machines().get(0));
         scenario.awaitCommit(job);
 

@@ -29,7 +29,8 @@ final class PatchedBuild extends ClassLoader {
     PatchedBuild(List<Edit> edits, Path folder) throws IOException {
         super(PatchedBuild.class.getClassLoader());
         this.folder = folder;
-        List<String> arguments = new ArrayList<>(List.of("-proc:none", "-d", folder.toString(), "-cp", System.getProperty("java.class.path")));
+        List<String> arguments = new ArrayList<>(
+                List.of("-proc:none", "-d", folder.toString(), "-cp", System.getProperty("java.class.path")));
         for (Edit edit : edits) {
             arguments.add(apply(edit).toString());
         }
@@ -42,7 +43,11 @@ final class PatchedBuild extends ClassLoader {
         String sources = edit.file().startsWith("simulation/") ? "src/test/java" : "src/main/java";
         Path original = Path.of(sources, PACKAGE.replace('.', '/'), edit.file() + ".java");
         Path copy = folder.resolve(original.getFileName());
-        Pattern text = Pattern.compile(edit.text().replace(" ", "").chars().mapToObj(each -> Pattern.quote(Character.toString(each))).collect(joining("\\s*")));
+        Pattern text = Pattern.compile(edit.text()
+                .replace(" ", "")
+                .chars()
+                .mapToObj(each -> Pattern.quote(Character.toString(each)))
+                .collect(joining("\\s*")));
         Matcher matcher = text.matcher(Files.readString(Files.exists(copy) ? copy : original));
         checkState(matcher.results().count() == 1, "the code has changed; plant this bug anew: %s", edit);
         return Files.writeString(copy, matcher.replaceFirst(Matcher.quoteReplacement(edit.replacement())));

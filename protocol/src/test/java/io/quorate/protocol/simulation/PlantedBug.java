@@ -8,28 +8,65 @@ import static io.quorate.protocol.simulation.Violation.Promise.NO_WRONG_RESULT;
 import static io.quorate.protocol.simulation.Violation.Promise.ONE_VALUE_PER_NAME;
 import static io.quorate.protocol.simulation.Violation.Promise.TRAFFIC_BOUND;
 
-import io.quorate.protocol.simulation.PatchedBuild.Edit;
 import com.google.common.collect.ImmutableList;
+import io.quorate.protocol.simulation.PatchedBuild.Edit;
 
 /** Mistakes that the seeds must find, each with the promise that it has to be seen to break. */
 enum PlantedBug {
     QUORUM_OF_F_PLUS_ONE(ONE_VALUE_PER_NAME, new Edit("model/Federation", "(size() + faults + 2) / 2", "faults + 1")),
-    LOCKS_IGNORED(ONE_VALUE_PER_NAME, new Edit("register/Locks", "if (lock.isEmpty()) { return true;", "if (true) { return true;")),
-    SITE_COUNTED_TWICE_IN_THE_TALLY(NO_WRONG_RESULT, new Edit("voting/Ballot", "if (has(vote.site(), vote.seal()))", "if (vote.batch().isEmpty() && has(vote.site(), vote.seal()))")),
-    SITE_COUNTED_TWICE_IN_THE_REGISTER(ONE_VALUE_PER_NAME, new Edit("evidence/Decisions", "Statements.requireDistinctSigners(decision.getPrecommitsList());", "")),
+    LOCKS_IGNORED(
+            ONE_VALUE_PER_NAME,
+            new Edit("register/Locks", "if (lock.isEmpty()) { return true;", "if (true) { return true;")),
+    SITE_COUNTED_TWICE_IN_THE_TALLY(
+            NO_WRONG_RESULT,
+            new Edit(
+                    "voting/Ballot",
+                    "if (has(vote.site(), vote.seal()))",
+                    "if (vote.batch().isEmpty() && has(vote.site(), vote.seal()))")),
+    SITE_COUNTED_TWICE_IN_THE_REGISTER(
+            ONE_VALUE_PER_NAME,
+            new Edit("evidence/Decisions", "Statements.requireDistinctSigners(decision.getPrecommitsList());", "")),
     SENDING_BEFORE_SYNCING(
             NO_SELF_CONTRADICTION,
-            new Edit("simulation/Node", "inThisLife(syncMillis / 2, () -> write(effects.journal()));", "perform(effects, connection); inThisLife(syncMillis / 2, () -> write(effects.journal()));"),
-            new Edit("simulation/Node", "inThisLife(syncMillis, () -> { perform(effects, connection);", "inThisLife(syncMillis, () -> {")),
-    NO_CATCH_UP(CAUGHT_UP_FIRST, new Edit("register/CatchUp", "private int needed() {", "private int needed() { if (true) return 0;")),
+            new Edit(
+                    "simulation/Node",
+                    "inThisLife(syncMillis / 2, () -> write(effects.journal()));",
+                    "perform(effects, connection); inThisLife(syncMillis / 2, () -> write(effects.journal()));"),
+            new Edit(
+                    "simulation/Node",
+                    "inThisLife(syncMillis, () -> { perform(effects, connection);",
+                    "inThisLife(syncMillis, () -> {")),
+    NO_CATCH_UP(
+            CAUGHT_UP_FIRST,
+            new Edit("register/CatchUp", "private int needed() {", "private int needed() { if (true) return 0;")),
     VOTES_THAT_CAN_BE_ECHOED(
             NO_WRONG_RESULT,
             new Edit("model/Digests", "Hasher(\"quorate seal\").add(site)", "Hasher(\"quorate seal\")"),
             new Edit("simulation/WorkAudit", "Hasher(\"quorate seal\").add(site)", "Hasher(\"quorate seal\")")),
-    STATEMENTS_OF_F_SITES_SUFFICE(NO_WRONG_RESULT, new Edit("evidence/OutcomeRules", "int needed = notary.federation().witnesses();", "int needed = notary.federation().faults();")),
-    FAILURE_VOTED_ON_GARBAGE_INPUT(NO_FALSE_FAILURE, new Edit("voting/LocalResults", "return round == 0 ||", "return round == 0 || Tally.isFailure(attempt.getResult()) ||")),
-    NO_TRAFFIC_BUDGET(TRAFFIC_BOUND, new Edit("custody/Budget", "private long share(long intermediate) {", "private long share(long intermediate) { if (true) return 1L << 40;")),
-    NO_BACKSTOP(COMPLETION, new Edit("voting/Backstop", "return clock.millis() > sinceMillis", "return false && clock.millis() > sinceMillis"));
+    STATEMENTS_OF_F_SITES_SUFFICE(
+            NO_WRONG_RESULT,
+            new Edit(
+                    "evidence/OutcomeRules",
+                    "int needed = notary.federation().witnesses();",
+                    "int needed = notary.federation().faults();")),
+    FAILURE_VOTED_ON_GARBAGE_INPUT(
+            NO_FALSE_FAILURE,
+            new Edit(
+                    "voting/LocalResults",
+                    "return round == 0 ||",
+                    "return round == 0 || Tally.isFailure(attempt.getResult()) ||")),
+    NO_TRAFFIC_BUDGET(
+            TRAFFIC_BOUND,
+            new Edit(
+                    "custody/Budget",
+                    "private long share(long intermediate) {",
+                    "private long share(long intermediate) { if (true) return 1L << 40;")),
+    NO_BACKSTOP(
+            COMPLETION,
+            new Edit(
+                    "voting/Backstop",
+                    "return clock.millis() > sinceMillis",
+                    "return false && clock.millis() > sinceMillis"));
 
     final Violation.Promise broken;
     final ImmutableList<Edit> edits;

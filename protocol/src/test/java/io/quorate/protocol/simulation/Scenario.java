@@ -82,7 +82,9 @@ final class Scenario {
     }
 
     void await(BooleanSupplier condition) {
-        assertThat(world.timeline().runUntil(condition, PATIENCE_MILLIS)).as("within a simulated hour").isTrue();
+        assertThat(world.timeline().runUntil(condition, PATIENCE_MILLIS))
+                .as("within a simulated hour")
+                .isTrue();
     }
 
     void awaitAttempts(String site, int count) {
@@ -125,7 +127,9 @@ final class Scenario {
     /** The next attempt at the task goes wrong, on whichever machine it runs. */
     void strikeOnce(String site, int task, Machine.Defect defect) {
         int[] strikes = {0};
-        engine(site).machines().forEach(machine -> machine.afflict(defect, each -> each == task && strikes[0]++ == 0, 1));
+        engine(site)
+                .machines()
+                .forEach(machine -> machine.afflict(defect, each -> each == task && strikes[0]++ == 0, 1));
     }
 
     void afflictAll(String site, Machine.Defect defect) {
@@ -133,7 +137,11 @@ final class Scenario {
     }
 
     List<String> order(FakeJob job) {
-        return world.oracle().valueOf(Names.JOB + job.id()).orElseThrow().getJob().getOrderList();
+        return world.oracle()
+                .valueOf(Names.JOB + job.id())
+                .orElseThrow()
+                .getJob()
+                .getOrderList();
     }
 
     JobView view(String site, FakeJob job) {
@@ -141,7 +149,9 @@ final class Scenario {
     }
 
     String explanation(String site, FakeJob job) {
-        return view(site, job).getIncidentsList().stream().map(Incident::getText).collect(joining("\n"));
+        return view(site, job).getIncidentsList().stream()
+                .map(Incident::getText)
+                .collect(joining("\n"));
     }
 
     List<String> quarantined() {
@@ -162,7 +172,9 @@ final class Scenario {
     /** The fewest sites that really hold any one part of any committed job. */
     long fewestCopies() {
         return world.oracle().acknowledgedParts().stream()
-                .mapToLong(part -> world.nodes().stream().filter(node -> node.store().holds(part)).count())
+                .mapToLong(part -> world.nodes().stream()
+                        .filter(node -> node.store().holds(part))
+                        .count())
                 .min()
                 .orElseThrow();
     }

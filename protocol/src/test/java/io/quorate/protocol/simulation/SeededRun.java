@@ -77,7 +77,10 @@ final class SeededRun {
     }
 
     private void demandCopies(Nemesis nemesis) {
-        demand(OUTPUT_IS_STORED, "a part is left with too few copies", () -> world.oracle().acknowledgedParts().stream().allMatch(nemesis::hasEnoughCopies));
+        demand(
+                OUTPUT_IS_STORED,
+                "a part is left with too few copies",
+                () -> world.oracle().acknowledgedParts().stream().allMatch(nemesis::hasEnoughCopies));
     }
 
     private static World.Shape drawShape(Dice dice) {

@@ -1,29 +1,16 @@
 package io.quorate.protocol.simulation;
 
-import static io.quorate.protocol.simulation.Scenario.ALL_TASKS;
 import static io.quorate.protocol.simulation.Scenario.FIRST_FINAL;
 import static io.quorate.protocol.simulation.Scenario.FIRST_REDUCE;
-import static io.quorate.protocol.simulation.Scenario.MAPS;
-import static io.quorate.protocol.simulation.Scenario.TASKS;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.quorate.protocol.core.Timing;
-import io.quorate.protocol.model.Names;
 import io.quorate.protocol.simulation.Machine.Defect;
 import io.quorate.protocol.wire.Attempt;
 import io.quorate.protocol.wire.FailureKind;
 import io.quorate.protocol.wire.Proposal;
-import java.util.ArrayList;
-import java.util.List;
-import java.util.TreeMap;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.Arguments;
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.EnumSource;
-import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class StallScenarioTest {
@@ -78,23 +65,31 @@ class StallScenarioTest {
         scenario.pass(90_000);
 
         for (String site : scenario.world.federation().sites()) {
-            assertThat(scenario.view(site, job).getStallReason()).contains("nondeterministic", job.layout().describe(task));
-            assertThat(scenario.tasksRunAt(site).stream().filter(each -> each == task)).hasSizeLessThan(10);
+            assertThat(scenario.view(site, job).getStallReason())
+                    .contains("nondeterministic", job.layout().describe(task));
+            assertThat(scenario.tasksRunAt(site).stream().filter(each -> each == task))
+                    .hasSizeLessThan(10);
         }
         assertQuietForTenMinutes(job, 4 * 21);
         scenario.world.client().cancel(job.id(), false);
         assertThat(scenario.outcome(job).hasCancelled()).isTrue();
         assertThat(scenario.quarantined()).isEmpty();
-        assertThat(scenario.world.federation().sites()).allMatch(site -> scenario.distrustedBy(site).isEmpty());
+        assertThat(scenario.world.federation().sites())
+                .allMatch(site -> scenario.distrustedBy(site).isEmpty());
     }
 
     @ParameterizedTest
     @ValueSource(ints = {3, FIRST_FINAL})
     void anExceptionFailsTheJobAfterThreeTriesAtEachActiveSite(int task) {
-        Proposal outcome = scenario.outcome(scenario.submit(scenario.job("night").failingAt(task, FailureKind.FAILURE_KIND_EXCEPTION)));
+        Proposal outcome = scenario.outcome(
+                scenario.submit(scenario.job("night").failingAt(task, FailureKind.FAILURE_KIND_EXCEPTION)));
 
         assertThat(outcome.getFailed().getStatementsCount()).isEqualTo(2);
-        assertThat(scenario.attempts("a").stream().filter(each -> each.getTask() == task).map(Attempt::getMachine)).hasSize(3).contains("a1", "a2");
+        assertThat(scenario.attempts("a").stream()
+                        .filter(each -> each.getTask() == task)
+                        .map(Attempt::getMachine))
+                .hasSize(3)
+                .contains("a1", "a2");
         assertThat(scenario.tasksRunAt("c")).isEmpty();
         assertThat(scenario.quarantined()).isEmpty();
     }
@@ -105,7 +100,8 @@ class StallScenarioTest {
         scenario.run(scenario.job("bystander"));
 
         assertThat(scenario.outcome(killer).getFailed().getStatementsCount()).isGreaterThanOrEqualTo(3);
-        assertThat(scenario.world.federation().sites()).allMatch(site -> scenario.distrustedBy(site).isEmpty());
+        assertThat(scenario.world.federation().sites())
+                .allMatch(site -> scenario.distrustedBy(site).isEmpty());
     }
 
     private void assertQuietForTenMinutes(FakeJob job, int mostAttempts) {
@@ -121,6 +117,8 @@ class StallScenarioTest {
     }
 
     private int totalAttempts() {
-        return scenario.world.nodes().stream().mapToInt(node -> node.engine().computed().size()).sum();
+        return scenario.world.nodes().stream()
+                .mapToInt(node -> node.engine().computed().size())
+                .sum();
     }
 }

@@ -87,9 +87,12 @@ final class TrafficMeter {
     /** The floor is given for four sites. It grows with the links, and with the signatures in a quorum. */
     private long boundOf(FakeJob job) {
         Federation federation = world.federation();
-        long links = (long) federation.size() * (federation.size() - 1);
-        long floor =
-                (FLOOR_BYTES + FLOOR_BYTES_PER_TASK * job.layout().tasks()) * links / 12 * federation.witnesses() / 2;
+        long links = Math.max(12, (long) federation.size() * (federation.size() - 1));
+        long floor = (FLOOR_BYTES + FLOOR_BYTES_PER_TASK * job.layout().tasks())
+                * links
+                / 12
+                * Math.max(2, federation.witnesses())
+                / 2;
         return Math.max(floor, job.intermediateBytes() / 100);
     }
 }

@@ -82,7 +82,8 @@ final class WorkAudit {
                     .findFirst()
                     .orElseThrow(() -> new Violation(
                             VOTES_ONLY_FOR_OWN_WORK,
-                            "%s voted on task %s of %s for something that it never computed".formatted(node, task, job.id())));
+                            "%s voted on task %s of %s for something that it never computed"
+                                    .formatted(node, task, job.id())));
             if (result.getFailureValue() != 0) {
                 requireRepeatedFailure(node, task, result.getDigest());
             }
@@ -133,13 +134,17 @@ final class WorkAudit {
 
     private void requireRepeatedFailure(Node node, int task, ByteString digest) {
         long alike = attemptsOf(node, task).stream()
-                .filter(each -> readRightInput(each) && each.getResult().getDigest().equals(digest))
+                .filter(each ->
+                        readRightInput(each) && each.getResult().getDigest().equals(digest))
                 .count();
         require(
                 alike >= 3,
                 NO_FALSE_FAILURE,
                 "%s says that task %s of %s fails, having seen it fail %s time(s) on the right input",
-                node, task, job.id(), alike);
+                node,
+                task,
+                job.id(),
+                alike);
     }
 
     /** Byzantine sites count as if they had computed and stored everything, since they may say so. */
