@@ -2,8 +2,10 @@ package io.quorate.cli;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.quorate.client.Client;
 import io.quorate.client.QuorateException;
 import io.quorate.client.Untrusted;
+import io.quorate.transport.FederationFile;
 import java.io.PrintStream;
 import java.io.PrintWriter;
 import java.nio.file.Path;
@@ -66,6 +68,8 @@ public final class Main {
     private final PrintStream out;
     private final PrintStream err;
 
+    private final WarmUp warmUp = new WarmUp();
+
     Main(PrintStream out, PrintStream err) {
         this.out = out;
         this.err = err;
@@ -75,7 +79,13 @@ public final class Main {
         Main main = new Main(System.out, System.err);
         // A job's own code runs here when it is submitted, and must not print into the results.
         System.setOut(System.err);
-        System.exit(main.run(arguments));
+        if (!List.of(arguments).contains("verify")) {
+            main.warmUp.start();
+        }
+        int exitCode = main.run(arguments);
+        // Exiting in the middle of it would leave the TLS library's temporary file behind.
+        main.warmUp.await();
+        System.exit(exitCode);
     }
 
     int run(String... arguments) {
@@ -86,6 +96,12 @@ public final class Main {
                 .setParameterExceptionHandler((problem, unused) -> badUsage(problem, arguments))
                 .setExecutionExceptionHandler((problem, unusedCommand, unusedResult) -> failed(problem))
                 .execute(arguments);
+    }
+
+    Client connect() {
+        FederationFile federation = Client.readFederation(home);
+        warmUp.await();
+        return Client.open(federation, home);
     }
 
     Path home() {

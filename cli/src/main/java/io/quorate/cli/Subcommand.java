@@ -18,7 +18,7 @@ abstract class Subcommand implements Callable<Integer> {
     @Override
     public final Integer call() {
         Main main = (Main) command.root().userObject();
-        try (Client client = Client.open(main.home())) {
+        try (Client client = main.connect()) {
             return run(client, main.terminal());
         }
     }

@@ -7,8 +7,8 @@ import io.quorate.protocol.model.Names;
 import io.quorate.protocol.model.Notary;
 import io.quorate.protocol.model.Signer;
 import io.quorate.protocol.wire.SiteView;
-import io.quorate.transport.Channels;
 import io.quorate.transport.ConfigurationException;
+import io.quorate.transport.Dialer;
 import io.quorate.transport.FederationFile;
 import io.quorate.transport.Identity;
 import io.quorate.transport.wire.Nothing;
@@ -35,8 +35,10 @@ public final class Client implements AutoCloseable {
     private final Register register;
     private final Datasets datasets;
     private final BoundJobs jobs;
+    private final Runnable afterClose;
 
-    Client(Sites sites, Signer signer) {
+    Client(Sites sites, Signer signer, Runnable afterClose) {
+        this.afterClose = afterClose;
         this.sites = sites;
         this.signer = signer;
         this.register = new Register(sites);
@@ -46,8 +48,13 @@ public final class Client implements AutoCloseable {
 
     /** Uses the federation's file and the client's identity in this folder. */
     public static Client open(Path home) {
+        return open(readFederation(home), home);
+    }
+
+    /** The same, if the federation's file was read already. */
+    public static Client open(FederationFile file, Path home) {
         try {
-            return open(readFederation(home), Identity.load(home.resolve(Identity.CLIENT_FOLDER)));
+            return open(file, Identity.load(home.resolve(Identity.CLIENT_FOLDER)));
         } catch (ConfigurationException e) {
             throw QuorateException.refused(e.getMessage());
         }
@@ -59,8 +66,9 @@ public final class Client implements AutoCloseable {
         } catch (ConfigurationException e) {
             throw QuorateException.refused(e.getMessage());
         }
-        Sites sites = new Sites(file.notary(), Patience.DEFAULT, name -> Channels.toSite(identity, file.site(name)));
-        return new Client(sites, identity.signer(file.notary()));
+        Dialer dialer = new Dialer(identity);
+        Sites sites = new Sites(file.notary(), Patience.DEFAULT, name -> dialer.toSite(file.site(name)));
+        return new Client(sites, identity.signer(file.notary()), dialer::close);
     }
 
     /** The federation's file in this folder, which is all that {@link ResultFolder#verify} needs. */
@@ -178,6 +186,7 @@ public final class Client implements AutoCloseable {
     @Override
     public void close() {
         sites.close();
+        afterClose.run();
     }
 
     /** Nobody waits for ever on a job that may not exist, and even the shortest timeout allows for connecting. */

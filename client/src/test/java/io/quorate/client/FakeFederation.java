@@ -73,7 +73,8 @@ final class FakeFederation implements AutoCloseable {
                         notary,
                         patience,
                         name -> InProcessChannelBuilder.forName(address + name).build()),
-                signer("client"));
+                signer("client"),
+                () -> {});
         clients.add(client);
         return client;
     }

@@ -11,6 +11,10 @@ public final class Channels {
     private Channels() {}
 
     public static ManagedChannel toSite(Identity self, SiteEntry site) {
+        return builder(self, site).build();
+    }
+
+    static NettyChannelBuilder builder(Identity self, SiteEntry site) {
         ChannelCredentials credentials = TlsChannelCredentials.newBuilder()
                 .keyManager(Transport.keyManager(self))
                 .trustManager(new PinnedTrust(Set.of(site.member().certificate()), "site " + site.name()))
@@ -20,7 +24,6 @@ public final class Channels {
                 .flowControlWindow(Transport.WINDOW_BYTES)
                 .maxInboundMessageSize(Transport.MAX_MESSAGE_BYTES)
                 // Callers know what is safe to repeat; gRPC would keep a copy of every stream in case.
-                .disableRetry()
-                .build();
+                .disableRetry();
     }
 }

@@ -1,0 +1,54 @@
+package io.quorate.transport;
+
+import io.grpc.ManagedChannel;
+import io.grpc.netty.shaded.io.grpc.netty.GrpcSslContexts;
+import io.grpc.netty.shaded.io.netty.channel.EventLoopGroup;
+import io.grpc.netty.shaded.io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.grpc.netty.shaded.io.netty.channel.nio.NioIoHandler;
+import io.grpc.netty.shaded.io.netty.channel.socket.nio.NioSocketChannel;
+import io.grpc.netty.shaded.io.netty.util.ReferenceCountUtil;
+import io.grpc.netty.shaded.io.netty.util.concurrent.DefaultThreadFactory;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import javax.net.ssl.SSLException;
+
+/**
+ * Makes a client's {@link Channels}, on threads that end when it is closed. gRPC's shared threads linger
+ * in native code, and a JVM that exits waits 300 ms for such threads.
+ */
+public final class Dialer implements AutoCloseable {
+    /** One for each site of the usual federation, so that their handshakes and uploads run side by side. */
+    private static final int THREADS = 4;
+
+    private final Identity self;
+    private final EventLoopGroup threads = new MultiThreadIoEventLoopGroup(
+            THREADS, new DefaultThreadFactory("quorate-network", true), NioIoHandler.newFactory());
+
+    public Dialer(Identity self) {
+        this.self = self;
+    }
+
+    /** Loads the TLS library, which takes a while the first time. Optional. */
+    public static void warmUp() {
+        try {
+            ReferenceCountUtil.release(GrpcSslContexts.forClient()
+                    .trustManager(new PinnedTrust(Set.of(), "nobody"))
+                    .build());
+        } catch (SSLException e) {
+            throw new IllegalStateException("TLS is not available", e);
+        }
+    }
+
+    public ManagedChannel toSite(SiteEntry site) {
+        return Channels.builder(self, site)
+                .eventLoopGroup(threads)
+                .channelType(NioSocketChannel.class)
+                .build();
+    }
+
+    /** Shut the channels down first. */
+    @Override
+    public void close() {
+        threads.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly(1, TimeUnit.SECONDS);
+    }
+}
