@@ -95,7 +95,7 @@ class InputCustodyTest {
         federation.run(20_000);
 
         assertRepaired();
-        assertThat(a.incidents).anyMatch(text -> text.contains("site b sent a copy that does not match"));
+        assertThat(a.incidents).anyMatch(text -> text.contains("discarded a copy from site b"));
     }
 
     @Test

@@ -80,8 +80,9 @@ class OutputCustodyTest {
     @Test
     void laterRotIsFoundByTheNextScrubAndRecomputedWhenItIsTooLargeToCopy() throws IOException {
         commit(LARGE);
+        federation.run(2 * TIMING.scrubMillis());
         rot(b);
-        federation.run(TIMING.scrubMillis());
+        federation.run(TIMING.scrubMillis() + 5_000);
 
         assertThat(federation.holdersOf("job")).containsExactly("a", "b");
         assertThat(federation.recomputations()).isOne();
@@ -223,7 +224,7 @@ class OutputCustodyTest {
         federation.run(60_000);
 
         assertThat(federation.holdersOf("job")).containsExactly("b", "c");
-        assertThat(b.incidents).anyMatch(text -> text.contains("site a signed for the output but did not prove"));
+        assertThat(b.incidents).anyMatch(text -> text.contains("got no proof from site a"));
     }
 
     @Test

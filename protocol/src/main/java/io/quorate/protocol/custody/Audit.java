@@ -191,11 +191,10 @@ final class Audit {
             inquiries.remove(peer);
             if (failed ? accused.add(peer) : accused.remove(peer)) {
                 if (failed) {
-                    site.host()
-                            .incident(
-                                    job.id(),
-                                    "site %s signed for the output but did not prove to site %s that it has it, so its copy is not counted"
-                                            .formatted(peer, site.self()));
+                    site.incident(
+                            job,
+                            "got no proof from site " + peer
+                                    + " that it stored the output it signed for, so that copy is not counted");
                 }
                 copies.setAccused(site.self(), accused());
                 output.review();

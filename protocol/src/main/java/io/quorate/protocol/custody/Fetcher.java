@@ -25,6 +25,9 @@ final class Fetcher {
     // 2 MiB in flight fills a link of 200 Mbit/s and 80 ms, and holds up a heartbeat by 84 ms at most.
     static final int WINDOW_PIECES = 32;
 
+    // For each peer: enough to tell an operator, too few for a liar to fill the journal with.
+    private static final int LETDOWNS_REPORTED = 8;
+
     enum Outcome {
         STORED,
         OVER_BUDGET,
@@ -164,13 +167,10 @@ final class Fetcher {
                 }
                 case LACKING -> tryNextSource();
                 case TOO_SLOW, WRONG_BYTES -> {
-                    if (letdowns.merge(peer, 1, Integer::sum) <= 3 && end == Transfer.End.WRONG_BYTES) {
+                    if (letdowns.merge(peer, 1, Integer::sum) <= LETDOWNS_REPORTED && end == Transfer.End.WRONG_BYTES) {
                         want.payer()
-                                .ifPresent(job -> site.host()
-                                        .incident(
-                                                job.id(),
-                                                "site %s sent a copy that does not match its digest; it was discarded"
-                                                        .formatted(peer)));
+                                .ifPresent(job -> site.incident(
+                                        job, "discarded a copy from site " + peer + " that does not match its digest"));
                     }
                     tryNextSource();
                 }

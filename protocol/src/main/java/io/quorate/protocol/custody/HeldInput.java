@@ -76,18 +76,16 @@ final class HeldInput {
 
     /** Empty while the copy is sound, or may yet be repaired. */
     Optional<String> problem() {
-        return loss.isEmpty()
-                ? Optional.empty()
-                : Optional.of("site %s does not hold dataset %s: %s. %s"
-                        .formatted(
-                                site.self(),
-                                dataset.name(),
-                                loss,
-                                dataset.isRemoved()
-                                        ? "The dataset was removed"
-                                        : dataset.isUploaded()
-                                                ? "Refill it by running `dataset put` again"
-                                                : "Deliver the files again, then run `dataset adopt` again"));
+        return loss.isEmpty() ? Optional.empty() : Optional.of(loss + "; " + remedy());
+    }
+
+    private String remedy() {
+        if (dataset.isRemoved()) {
+            return "the dataset was removed";
+        }
+        return dataset.isUploaded()
+                ? "run `dataset put` again to refill it"
+                : "deliver the files again, then run `dataset adopt` again";
     }
 
     /** The engine has just hashed every file, and all match. */
@@ -198,8 +196,9 @@ final class HeldInput {
 
     private void respondTo(InputChecked found) {
         String path = found.getDamagedCount() > 0 ? found.getDamaged(0).getPath() : found.getMissingPath();
-        String damage = String.format(Locale.ROOT, "%,d bytes are changed or missing, in %s", damagedBytes, path)
-                + (found.getDamagedCount() > 1 ? " and other files" : "");
+        String damage =
+                String.format(Locale.ROOT, "%,d bytes of input are changed or missing, in %s", damagedBytes, path)
+                        + (found.getDamagedCount() > 1 ? " and other files" : "");
         if (waiting.isEmpty() || found.getDamagedCount() == 0) {
             // No job has met this damage yet. The site stays a holder only if an ordinary job's budget could mend it.
             if (damagedBytes
@@ -217,11 +216,7 @@ final class HeldInput {
             lose(damage + ", which the traffic budget of job " + payer.id() + " cannot repair");
             return;
         }
-        site.host()
-                .incident(
-                        payer.id(),
-                        "site %s found its input damaged: %s. It fetches them from its peers, checked against the manifest"
-                                .formatted(site.self(), damage));
+        site.incident(payer, "found that " + damage + ". It fetches them from its peers, checked against the manifest");
         repair = Optional.of(new InputRepair(services, payer, found.getDamagedList(), repaired -> {
             repair = Optional.empty();
             if (repaired) {
@@ -242,7 +237,7 @@ final class HeldInput {
     private void loseToBudget(Job job) {
         lose(String.format(
                 Locale.ROOT,
-                "%,d bytes are changed or missing, which the traffic budget of job %s cannot repair",
+                "%,d bytes of input are changed or missing, which the traffic budget of job %s cannot repair",
                 damagedBytes,
                 job.id()));
     }
@@ -252,7 +247,9 @@ final class HeldInput {
         stopRepair();
         publish();
         for (Job job : List.copyOf(dataset.openJobs())) {
-            site.host().incident(job.id(), problem().orElseThrow());
+            site.incident(
+                    job,
+                    "does not hold dataset " + dataset.name() + ": " + problem().orElseThrow());
         }
     }
 

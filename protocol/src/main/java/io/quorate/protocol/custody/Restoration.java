@@ -163,7 +163,9 @@ final class Restoration {
             return;
         }
         if (needed && copied > 0) {
-            incident("copied %s part(s) of the output from its peers, checked against the receipt".formatted(copied));
+            site.incident(
+                    job,
+                    "copied %s of the output's parts from its peers, checked against the receipt".formatted(copied));
         }
         if (copied > 0) {
             // Deletes the damaged copies that the new ones replace.
@@ -178,24 +180,21 @@ final class Restoration {
 
     private void recompute(BitSet parts) {
         recomputing = true;
-        incident(
-                "recomputes %s part(s) of the output, which have too few copies and cannot be copied within the traffic budget"
-                        .formatted(parts.cardinality()));
+        site.incident(
+                job,
+                "recomputes %s of the output, since there are too few copies and none can be had within the traffic budget"
+                        .formatted(StoredOutput.describe(parts)));
         recomputer.recompute(job, result, parts, failure -> {
             recomputing = false;
             failedRuns = failure.isPresent() ? failedRuns + 1 : 0;
             failure.ifPresent(reason -> {
                 failedRunMillis = site.nowMillis();
-                incident("could not recompute the output: " + reason);
+                site.incident(job, "could not recompute the output: " + reason);
             });
             // Only the scrub's word makes a part held. If it finds none, the rest keeps this from spinning.
             resting.after(retries.nextMillis());
             awaitingScrub = true;
             output.sweep();
         });
-    }
-
-    private void incident(String deed) {
-        site.host().incident(job.id(), "site " + site.self() + " " + deed);
     }
 }

@@ -32,8 +32,9 @@ final class Scrubber {
     Schedule schedule(Subject subject, boolean justEnded) {
         Schedule schedule = new Schedule(subject);
         schedule.enqueue(justEnded ? urgent : routine, true);
-        // An attempt that was still running when the job ended leaves its part later.
-        schedule.sweeping.after(site.allowances(2));
+        if (justEnded) {
+            schedule.sweepLater();
+        }
         return schedule;
     }
 
@@ -47,7 +48,12 @@ final class Scrubber {
         private final Subject subject;
         private final Agenda.Timer periodic = site.agenda().timer(() -> enqueue(routine, true));
         private final Agenda.Timer suspecting = site.agenda().timer(() -> enqueue(urgent, true));
-        private final Agenda.Timer sweeping = site.agenda().timer(() -> enqueue(urgent, false));
+        private final Agenda.Timer sweeping = site.agenda().timer(() -> {
+            enqueue(routine, false);
+            sweepLater();
+        });
+        private final Backoff sweepDelays =
+                new Backoff(site.allowances(2), site.timing().scrubMillis());
         private final Backoff retries = site.retries();
         private long suspectedMillis = Long.MIN_VALUE;
         private boolean thorough;
@@ -69,6 +75,17 @@ final class Scrubber {
         /** Looks for new files, and does not read again those known to be good. */
         void sweep() {
             enqueue(urgent, false);
+        }
+
+        /**
+         * Young output is looked at more often, at doubling intervals: an attempt that was still running
+         * when the job ended leaves its part later, and these are the hours in which the output is wanted.
+         */
+        private void sweepLater() {
+            long delayMillis = sweepDelays.nextMillis();
+            if (delayMillis < site.timing().scrubMillis()) {
+                sweeping.after(delayMillis);
+            }
         }
 
         private void enqueue(Set<Schedule> queue, boolean mustBeThorough) {

@@ -20,6 +20,9 @@ final class StoredOutput implements Scrubber.Subject {
     // A store that fails once may only be restarting.
     private static final int FAILED_SCRUBS_TO_GIVE_UP = 3;
 
+    // Hashing this much takes 50 ms, so every sweep may as well read it.
+    private static final long ALWAYS_READ_BYTES = 64L << 20;
+
     private final Services services;
     private final Surroundings site;
     private final Job job;
@@ -146,7 +149,7 @@ final class StoredOutput implements Scrubber.Subject {
             services.blobs().require(job.blobs());
         }
         Scrub.Builder scrub = Scrub.newBuilder().setJobId(job.id()).addAllParts(result.getPartsList());
-        if (!thorough && scrubbed) {
+        if (!thorough && scrubbed && costOfAll > ALWAYS_READ_BYTES) {
             scrub.setTrustedParts(ByteString.copyFrom(copies.own().toByteArray()));
         }
         return scrub.build();
@@ -164,11 +167,7 @@ final class StoredOutput implements Scrubber.Subject {
         lost.andNot(intact);
         if (!lost.isEmpty()) {
             hasNews = true;
-            site.host()
-                    .incident(
-                            job.id(),
-                            "site %s found %s stored part(s) of the output damaged or missing, part %s first"
-                                    .formatted(site.self(), lost.cardinality(), lost.nextSetBit(0)));
+            site.incident(job, "found %s of the output damaged or missing in its store".formatted(describe(lost)));
         }
         copies.set(site.self(), intact, false);
         scrubbed = true;
@@ -269,6 +268,11 @@ final class StoredOutput implements Scrubber.Subject {
                         .setCopies(fewest)
                         .setRestoring(restoration.isPromising())
                         .build());
+    }
+
+    static String describe(BitSet parts) {
+        int others = parts.cardinality() - 1;
+        return "part " + parts.nextSetBit(0) + (others > 0 ? " and " + others + " more" : "");
     }
 
     private BitSet lacking(IntPredicate test) {

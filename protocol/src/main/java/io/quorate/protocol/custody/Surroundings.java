@@ -88,6 +88,11 @@ final class Surroundings {
                 .getSignature());
     }
 
+    /** Takes what this site did or found, as the rest of a sentence that starts with its name. */
+    void incident(Job job, String deed) {
+        host.incident(job.id(), "Site " + self() + " " + deed + ".");
+    }
+
     void send(String peer, CustodyMessage.Builder message) {
         outbox().send(peer, PeerMessage.newBuilder().setCustody(message).build());
     }
