@@ -57,5 +57,10 @@ Incoming, a stream is read only while its *sender* has under 4 MiB waiting for t
 flooder's memory. A peer may have eight streams. The flow-control window is fixed at 4 MiB, twice what a 200 Mbit/s,
 80 ms link holds; left to itself gRPC probes for a window with pings, which would add to every idle link.
 
-Not covered: a member that opens connections without end, and a 16 MiB message that is crafted to grow many times
-over when it is parsed. Both need a member's key, and both can stop a coordinator but cannot change an answer.
+I first took those byte limits for a bound on memory. They are not: a 16 MB message of eight million empty batches
+parsed into 359 MB of objects, so three of them from one liar would have filled any correct site's 1 GB heap. A
+message's fields are now counted before it is parsed, and one with over 250,000 is dropped; a full page of reveals has
+about 25,000. The core's pages must stay under that.
+
+Not covered: anyone who opens connections without end. That can stop a coordinator, never change an answer, and is
+left to the site's firewall.

@@ -1,7 +1,11 @@
 package io.quorate.coordinator.peers;
 
+import io.grpc.BindableService;
+import io.grpc.MethodDescriptor;
+import io.grpc.ServerServiceDefinition;
 import io.grpc.Status;
 import io.grpc.stub.ServerCallStreamObserver;
+import io.grpc.stub.ServerCalls;
 import io.grpc.stub.StreamObserver;
 import io.quorate.protocol.site.Event;
 import io.quorate.protocol.wire.PeerMessage;
@@ -11,6 +15,7 @@ import io.quorate.transport.wire.PeerServiceGrpc;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
@@ -19,7 +24,7 @@ import java.util.function.Function;
  * Receives peers' messages. A stream is read only while the core has room for its sender, so a
  * flood backs up, through HTTP/2's flow control, into the sender's own memory.
  */
-final class PeerService extends PeerServiceGrpc.PeerServiceImplBase {
+final class PeerService implements BindableService {
     static final long PULSE_MILLIS = 1_000;
 
     // A correct peer has one stream, and up to six while it dials. Each can pin a window and a message.
@@ -38,7 +43,17 @@ final class PeerService extends PeerServiceGrpc.PeerServiceImplBase {
     }
 
     @Override
-    public StreamObserver<PeerMessage> deliver(StreamObserver<Nothing> pulses) {
+    public ServerServiceDefinition bindService() {
+        MethodDescriptor<PeerMessage, Nothing> deliver = PeerServiceGrpc.getDeliverMethod();
+        return ServerServiceDefinition.builder(PeerServiceGrpc.SERVICE_NAME)
+                .addMethod(
+                        deliver.toBuilder(new GuardedParser(), deliver.getResponseMarshaller())
+                                .build(),
+                        ServerCalls.asyncBidiStreamingCall(this::deliver))
+                .build();
+    }
+
+    private StreamObserver<Optional<PeerMessage>> deliver(StreamObserver<Nothing> pulses) {
         String peer = Caller.current().name();
         if (!links.containsKey(peer)) {
             throw Status.PERMISSION_DENIED
@@ -81,7 +96,7 @@ final class PeerService extends PeerServiceGrpc.PeerServiceImplBase {
         return streams.remove(stream);
     }
 
-    private final class Incoming implements StreamObserver<PeerMessage> {
+    private final class Incoming implements StreamObserver<Optional<PeerMessage>> {
         final String peer;
         final ServerCallStreamObserver<Nothing> call;
 
@@ -97,9 +112,13 @@ final class PeerService extends PeerServiceGrpc.PeerServiceImplBase {
         }
 
         @Override
-        public void onNext(PeerMessage message) {
-            traffic.received(peer, message);
-            room.compute(peer, (same, before) -> core.apply(new Event.FromPeer(peer, message)));
+        public void onNext(Optional<PeerMessage> parsed) {
+            if (parsed.isPresent()) {
+                traffic.received(peer, parsed.get());
+                room.compute(peer, (same, before) -> core.apply(new Event.FromPeer(peer, parsed.get())));
+            } else {
+                traffic.refused(peer);
+            }
             readWhenThereIsRoom();
         }
 

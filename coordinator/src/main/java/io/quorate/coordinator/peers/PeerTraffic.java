@@ -19,6 +19,10 @@ record PeerTraffic(MeterRegistry metrics) {
         count("quorate.peer.dropped", peer, message);
     }
 
+    void refused(String peer) {
+        metrics.counter("quorate.peer.refused.messages", "peer", peer).increment();
+    }
+
     void dialled(String peer) {
         metrics.counter("quorate.peer.dials", "peer", peer).increment();
     }
