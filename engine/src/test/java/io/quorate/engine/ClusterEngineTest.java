@@ -1,0 +1,154 @@
+package io.quorate.engine;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.quorate.protocol.wire.Attempt;
+import io.quorate.protocol.wire.EngineCommand;
+import io.quorate.protocol.wire.EngineEvent;
+import io.quorate.protocol.wire.Machines;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** What needs a second machine, on a real standalone cluster. */
+class ClusterEngineTest {
+    private static StandaloneCluster cluster;
+    private static Rig rig;
+
+    @BeforeAll
+    static void start(@TempDir Path folder) throws Exception {
+        cluster = new StandaloneCluster(folder.resolve("spark"));
+        cluster.start(2, "a1", "a2");
+        rig = new Rig(
+                folder,
+                List.of("-Xmx512m"),
+                "master=" + cluster.url(),
+                "memory=512m",
+                "spark.driver.host=127.0.0.1",
+                "spark.driver.bindAddress=127.0.0.1");
+        rig.start();
+    }
+
+    @BeforeEach
+    void awaitBothMachines() {
+        rig.awaitMachines("a1", "a2");
+    }
+
+    @AfterAll
+    static void stop() throws IOException {
+        cluster.close();
+        rig.close();
+    }
+
+    private static void runOn(TestJob job, List<Integer> tasks, String machine) {
+        job.ask(tasks, false, machine.equals("a1") ? "a2" : "a1");
+        job.await(tasks);
+    }
+
+    private static void signal(String signal, ProcessHandle process) throws Exception {
+        String command = "kill -" + signal + " " + process.pid();
+        assertThat(new ProcessBuilder("sh", "-c", command).start().waitFor()).isZero();
+    }
+
+    @Test
+    void spreadsAJobWithManySmallMapsOverItsMachines() throws Exception {
+        TestJob job = new TestJob(rig, "spread", 16, TestJob.ordinaryFiles(1_100));
+        job.run(job.all());
+
+        job.assertRightAndNeverFailed();
+        assertThat(job.computed()).containsExactlyInAnyOrderElementsOf(job.all());
+        assertThat(job.attempts()).extracting(Attempt::getMachine).contains("a1", "a2");
+    }
+
+    @Test
+    void fetchesABlockThatIsLargerThanItsMemoryForFetching() throws Exception {
+        String padding = "x".repeat(1_000);
+        String file = IntStream.range(0, 12_000)
+                .mapToObj(line -> line + padding + "\n")
+                .collect(Collectors.joining());
+        TestJob job = new TestJob(rig, "large", 1, List.of(file));
+        runOn(job, List.of(0), "a1");
+        runOn(job, List.of(1), "a2");
+        runOn(job, List.of(2), "a1");
+
+        job.assertRightAndNeverFailed();
+    }
+
+    @Test
+    void keepsAwayFromQuarantinedMachinesUnlessNoOtherIsAlive() throws Exception {
+        TestJob job = new TestJob(rig, "quarantined", 4, TestJob.ordinaryFiles(8));
+        rig.send(EngineCommand.newBuilder().setQuarantine(Machines.newBuilder().addNames("a1")));
+        job.run(job.round(0));
+        assertThat(job.attempts()).extracting(Attempt::getMachine).containsOnly("a2");
+
+        rig.send(EngineCommand.newBuilder()
+                .setQuarantine(Machines.newBuilder().addNames("a1").addNames("a2")));
+        job.run(job.all());
+        rig.send(EngineCommand.newBuilder().setQuarantine(Machines.getDefaultInstance()));
+        job.assertRightAndNeverFailed();
+    }
+
+    @Test
+    void blamesTheHolderOfADamagedSegmentAndNotItsReader() throws Exception {
+        TestJob job = new TestJob(rig, "blamed", 2, TestJob.ordinaryFiles(1));
+        job.arm(0, "SEGMENT");
+        runOn(job, job.round(0), "a1");
+        runOn(job, job.round(1), "a2");
+        job.run(job.all());
+
+        job.assertRightAndNeverFailed();
+        assertThat(rig.events.stream().filter(EngineEvent::hasMended))
+                .extracting(event -> event.getMended().getMachineAtFault())
+                .containsExactly("a1");
+        assertThat(job.latest.get(0).getMachine()).isEqualTo("a2");
+    }
+
+    @Test
+    void reportsWhatItRecomputesForAKilledExecutorEvenIfThatIsCorrupt() throws Exception {
+        TestJob job = new TestJob(rig, "killed", 4, TestJob.ordinaryFiles(4));
+        runOn(job, job.round(0), "a1");
+        Attempt sound = job.latest.get(2);
+        job.arm(2, "MAP_OUTPUT");
+        job.arm(4, "HOLD");
+        job.ask(List.of(4), false, "a2");
+        assertThat(job.awaitHeld(4)).isEqualTo("a1");
+
+        cluster.executorOf("a1").destroyForcibly();
+        rig.awaitMachines("a2");
+        Files.delete(job.fault(4, "HOLD"));
+        job.run(job.round(1));
+
+        assertThat(job.latest.get(2).getResult()).isNotEqualTo(sound.getResult());
+        assertThat(job.latest.get(4).getConsumed()).isEqualTo(job.lineage(0));
+        assertThat(job.run(2, true).getResult()).isEqualTo(sound.getResult());
+        job.run(job.all());
+        job.assertRightAndNeverFailed();
+    }
+
+    @Test
+    void finishesWithoutAPausedExecutorAndTakesItBack() throws Exception {
+        TestJob job = new TestJob(rig, "paused", 4, TestJob.ordinaryFiles(4));
+        runOn(job, job.round(0), "a2");
+        ProcessHandle executor = cluster.executorOf("a2");
+
+        signal("STOP", executor);
+        try {
+            job.run(job.round(1));
+            job.run(job.round(2));
+        } finally {
+            signal("CONT", executor);
+        }
+
+        job.assertRightAndNeverFailed();
+        rig.awaitMachines("a1", "a2");
+        assertThat(job.run(0, true, "a1").getMachine()).isEqualTo("a2");
+    }
+}

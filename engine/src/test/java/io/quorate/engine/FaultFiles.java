@@ -1,0 +1,46 @@
+package io.quorate.engine;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.concurrent.locks.LockSupport;
+
+/**
+ * Faults that a test arms by creating a file named {@code <job>-<task>-<fault>}. The first attempt that
+ * meets a fault uses it up, except {@code HOLD}, which keeps the task waiting until the test deletes it.
+ */
+public final class FaultFiles implements TaskHook {
+    static final String FOLDER_PROPERTY = "quorate.test.faults";
+
+    @Override
+    public Session begin(
+            String machine, String jobId, int task, int round, int index, int tasksInRound, boolean lastRound)
+            throws IOException {
+        String prefix = System.getProperty(FOLDER_PROPERTY) + "/" + jobId + "-" + task + "-";
+        if (Files.exists(Path.of(prefix + "HOLD"))) {
+            Files.writeString(Path.of(prefix + "HELD"), machine);
+            while (Files.exists(Path.of(prefix + "HOLD"))) {
+                LockSupport.parkNanos(Duration.ofMillis(10).toNanos());
+            }
+        }
+        return new Session() {
+            @Override
+            public boolean wants(Point point) {
+                return Path.of(prefix + point).toFile().delete();
+            }
+
+            @Override
+            public void change(Point point, byte[] bytes, int[] positions) {
+                bytes[positions[0]] ^= 2;
+            }
+
+            @Override
+            public void partBytes(byte[] bytes, int offset, int length) {
+                if (Path.of(prefix + "PART").toFile().delete()) {
+                    bytes[offset] ^= 2;
+                }
+            }
+        };
+    }
+}

@@ -1,0 +1,98 @@
+package io.quorate.engine;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.quorate.protocol.wire.Attempt;
+import io.quorate.protocol.wire.FailureKind;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Tasks that endanger the embedded engine's own JVM, and operators who kill it. */
+class HarmfulTaskTest {
+    @TempDir
+    Path folder;
+
+    private Rig start(String... properties) throws Exception {
+        return new Rig(folder, List.of("-Xmx512m", "-XX:TieredStopAtLevel=1"), properties).start();
+    }
+
+    private static FailureKind failureOf(Attempt attempt) {
+        return attempt.getResult().getFailure();
+    }
+
+    @Test
+    void blamesOnlyTheTasksThatKillTheirJvmAndDiesOnlyOnce() throws Exception {
+        try (Rig rig = start("cores=2")) {
+            TestJob bystander = new TestJob(rig, "bystander", 2, TestJob.ordinaryFiles(2));
+            TestJob killer = new TestJob(rig, "killer", 1, List.of("!exit\n", "harmless\n", "!halt\n"));
+            bystander.arm(0, "HOLD");
+            bystander.ask(List.of(0), false);
+            bystander.awaitHeld(0);
+            killer.ask(List.of(0), false);
+            rig.process().waitFor();
+            Files.delete(bystander.fault(0, "HOLD"));
+
+            rig.start();
+            killer.open();
+            bystander.open();
+            Attempt first = killer.run(0, false);
+            killer.run(List.of(1, 2));
+            bystander.run(bystander.all());
+
+            assertThat(failureOf(first)).isEqualTo(FailureKind.FAILURE_KIND_DEAD_JVM);
+            assertThat(first.getInput()).startsWith("000000");
+            assertThat(first.getDetail()).contains("exited with 7");
+            assertThat(failureOf(killer.latest.get(1))).isEqualTo(FailureKind.FAILURE_KIND_NONE);
+            assertThat(failureOf(killer.latest.get(2))).isEqualTo(FailureKind.FAILURE_KIND_DEAD_JVM);
+            bystander.assertRightAndNeverFailed();
+        }
+    }
+
+    @Test
+    void takesNeitherAKilledEngineNorAKilledChildForAFailure() throws Exception {
+        try (Rig rig = start("cores=2")) {
+            TestJob job = new TestJob(rig, "interrupted", 2, TestJob.ordinaryFiles(4));
+            job.arm(4, "HOLD");
+            job.ask(job.all(), false);
+            job.awaitHeld(4);
+            rig.process().destroyForcibly().waitFor();
+            List<Path> stale = rig.files(".data");
+            Files.delete(job.fault(4, "HELD"));
+
+            rig.start();
+            assertThat(stale).isNotEmpty().noneMatch(Files::exists);
+            job.open();
+            job.ask(job.all(), false);
+            job.awaitHeld(4);
+            List<ProcessHandle> children = rig.process().children().toList();
+            assertThat(children).isNotEmpty();
+            children.forEach(ProcessHandle::destroyForcibly);
+            Files.delete(job.fault(4, "HOLD"));
+            job.await(job.all());
+
+            job.assertRightAndNeverFailed();
+        }
+    }
+
+    @Test
+    void reportsLackOfMemoryAndHangsThenShedsTheThreadThatWillNotStop() throws Exception {
+        try (Rig rig = start("cores=1", "task.limit.seconds=4")) {
+            TestJob hoarder = new TestJob(rig, "hoarder", 1, List.of("!hoard\n"));
+            TestJob spinner = new TestJob(rig, "spinner", 1, List.of("!spin\n"));
+            TestJob bystander = new TestJob(rig, "bystander", 2, TestJob.ordinaryFiles(2));
+
+            assertThat(failureOf(hoarder.run(0, false))).isEqualTo(FailureKind.FAILURE_KIND_OUT_OF_MEMORY);
+            Attempt hang = spinner.run(0, false);
+            bystander.run(bystander.all());
+
+            assertThat(failureOf(hang)).isEqualTo(FailureKind.FAILURE_KIND_HANG);
+            assertThat(hang.getDetail()).contains("ScriptedJob.misbehave");
+            bystander.assertRightAndNeverFailed();
+            List.of(hoarder, spinner, bystander).forEach(TestJob::close);
+            Rig.eventually(() -> !rig.process().isAlive());
+        }
+    }
+}

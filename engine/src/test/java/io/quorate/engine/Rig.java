@@ -1,0 +1,213 @@
+package io.quorate.engine;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import io.quorate.engine.machine.MachineSettings;
+import io.quorate.protocol.wire.EngineCommand;
+import io.quorate.protocol.wire.EngineEvent;
+import io.quorate.protocol.wire.SurveyFiles;
+import io.quorate.protocol.wire.Surveyed;
+import io.quorate.store.Store;
+import java.io.BufferedInputStream;
+import java.io.Closeable;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.Reader;
+import java.io.UncheckedIOException;
+import java.net.Socket;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Properties;
+import java.util.concurrent.Callable;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+
+/** A real engine process with a store of its own, and a stand-in for its coordinator's end of the socket. */
+final class Rig implements Closeable {
+    // Only ever reached by a test that fails.
+    private static final Duration PATIENCE = Duration.ofMinutes(2);
+
+    final Path folder;
+    final Store store;
+    /** All that the engine has said since {@link #forgetEvents}. */
+    final List<EngineEvent> events = new ArrayList<>();
+
+    private final List<String> jvmOptions;
+    private Process process;
+    private Socket socket;
+    private InputStream in;
+
+    Rig(Path folder, List<String> jvmOptions, String... properties) throws IOException {
+        this.folder = folder;
+        this.jvmOptions = jvmOptions;
+        this.store = Store.open(folder.resolve("store").toString(), Map.of());
+        Files.createDirectories(folder.resolve("faults"));
+        Files.writeString(
+                folder.resolve("engine.properties"),
+                "store=" + folder.resolve("store") + "\nwork=" + folder.resolve("work") + "\nexecutor.java.options="
+                        + faultsOption() + "\n" + String.join("\n", properties));
+    }
+
+    private String faultsOption() {
+        return "-D" + FaultFiles.FOLDER_PROPERTY + "=" + folder.resolve("faults");
+    }
+
+    static ProcessBuilder java(List<String> options, Path log, String... mainAndArguments) {
+        List<String> command = new ArrayList<>();
+        command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+        command.add("-XX:+UseParallelGC");
+        Stream.of("java.lang", "java.lang.invoke", "java.nio", "java.util", "sun.nio.ch")
+                .forEach(opened -> command.add("--add-opens=java.base/" + opened + "=ALL-UNNAMED"));
+        command.addAll(MachineSettings.PINNED_JVM_OPTIONS);
+        command.addAll(options);
+        command.addAll(List.of("-cp", System.getProperty("java.class.path")));
+        command.addAll(List.of(mainAndArguments));
+        return new ProcessBuilder(command)
+                .redirectErrorStream(true)
+                .redirectOutput(ProcessBuilder.Redirect.appendTo(log.toFile()));
+    }
+
+    Process launch() throws IOException {
+        List<String> options = new ArrayList<>(jvmOptions);
+        options.add(faultsOption());
+        String properties = folder.resolve("engine.properties").toString();
+        return java(options, folder.resolve("engine.log"), Main.class.getName(), properties)
+                .start();
+    }
+
+    Rig start() throws Exception {
+        Files.deleteIfExists(folder.resolve("work/control"));
+        process = launch();
+        eventually(() -> !process.isAlive() || Files.exists(folder.resolve("work/control")));
+        assertThat(process.isAlive())
+                .as(Files.readString(folder.resolve("engine.log")))
+                .isTrue();
+        connect();
+        return this;
+    }
+
+    Process process() {
+        return process;
+    }
+
+    Properties control() throws IOException {
+        Properties control = new Properties();
+        try (Reader reader = Files.newBufferedReader(folder.resolve("work/control"))) {
+            control.load(reader);
+        }
+        return control;
+    }
+
+    Socket dial(String token) throws IOException {
+        Socket dialled = new Socket("127.0.0.1", Integer.parseInt(control().getProperty("port")));
+        dialled.setSoTimeout((int) PATIENCE.toMillis());
+        dialled.setTcpNoDelay(true);
+        dialled.getOutputStream().write((token + "\n").getBytes(StandardCharsets.US_ASCII));
+        return dialled;
+    }
+
+    /** Leaves an earlier connection for the engine to close. */
+    void connect() throws IOException {
+        socket = dial(control().getProperty("token"));
+        in = new BufferedInputStream(socket.getInputStream());
+        forgetEvents();
+        assertThat(next().hasMachines()).isTrue();
+    }
+
+    void send(EngineCommand.Builder command) {
+        try {
+            command.build().writeDelimitedTo(socket.getOutputStream());
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    EngineEvent next() {
+        try {
+            EngineEvent event = EngineEvent.parseDelimitedFrom(in);
+            if (event == null) {
+                throw new IOException("the engine hung up:\n" + Files.readString(folder.resolve("engine.log")));
+            }
+            events.add(event);
+            return event;
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    EngineEvent await(Predicate<EngineEvent> wanted) {
+        EngineEvent event = next();
+        while (!wanted.test(event)) {
+            event = next();
+        }
+        return event;
+    }
+
+    void awaitMachines(String... names) {
+        Predicate<EngineEvent> matches = event ->
+                event.hasMachines() && event.getMachines().getNamesList().equals(List.of(names));
+        if (!events.stream()
+                .filter(EngineEvent::hasMachines)
+                .reduce((first, last) -> last)
+                .filter(matches)
+                .isPresent()) {
+            await(matches);
+        }
+    }
+
+    void forgetEvents() {
+        events.removeIf(event -> !event.hasMachines());
+    }
+
+    Surveyed survey(String root) {
+        send(EngineCommand.newBuilder().setSurvey(SurveyFiles.newBuilder().setRoot(root)));
+        return await(EngineEvent::hasSurveyed).getSurveyed();
+    }
+
+    ByteString blob(ByteString bytes) throws IOException {
+        return store.blobs().put(bytes);
+    }
+
+    List<Path> files(String suffix) throws IOException {
+        while (true) {
+            try (Stream<Path> all = Files.walk(folder)) {
+                return all.filter(file -> file.toString().endsWith(suffix))
+                        .sorted()
+                        .toList();
+            } catch (UncheckedIOException deletedMeanwhile) {
+                // The engine is cleaning up; look again.
+            }
+        }
+    }
+
+    static void eventually(Callable<Boolean> condition) throws Exception {
+        long deadline = System.nanoTime() + PATIENCE.toNanos();
+        while (!condition.call()) {
+            assertThat(System.nanoTime() - deadline)
+                    .as("time beyond all patience")
+                    .isNegative();
+            Thread.sleep(20);
+        }
+    }
+
+    static void kill(ProcessHandle victim) {
+        List<ProcessHandle> descendants = victim.descendants().toList();
+        victim.destroyForcibly();
+        descendants.forEach(ProcessHandle::destroyForcibly);
+    }
+
+    @Override
+    public void close() throws IOException {
+        if (process != null) {
+            kill(process.toHandle());
+            process.onExit().join();
+        }
+        store.close();
+    }
+}

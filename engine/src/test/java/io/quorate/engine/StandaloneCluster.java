@@ -1,0 +1,99 @@
+package io.quorate.engine;
+
+import com.google.common.base.Splitter;
+import java.io.Closeable;
+import java.io.File;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/** A Spark master and its workers, on loopback, from the test's own classpath. */
+final class StandaloneCluster implements Closeable {
+    private static final Pattern MASTER_URL = Pattern.compile("Starting Spark master at (spark://\\S+)\\s");
+
+    private final Path home;
+    private final List<Process> processes = new ArrayList<>();
+    private final Map<String, Process> workers = new TreeMap<>();
+    private String url;
+
+    StandaloneCluster(Path home) {
+        this.home = home;
+    }
+
+    void start(int coresEach, String... machines) throws Exception {
+        Path jars = Files.createDirectories(home.resolve("jars"));
+        Files.createFile(home.resolve("RELEASE"));
+        for (String entry : Splitter.on(File.pathSeparator).split(System.getProperty("java.class.path"))) {
+            if (entry.endsWith(".jar")
+                    && !Files.exists(jars.resolve(Path.of(entry).getFileName()))) {
+                Files.createSymbolicLink(
+                        jars.resolve(Path.of(entry).getFileName()),
+                        Path.of(entry).toAbsolutePath());
+            }
+        }
+        launch("master", "master.Master", "--port", "0");
+        Rig.eventually(() -> {
+            Matcher announced = MASTER_URL.matcher(Files.readString(home.resolve("master.log")));
+            url = announced.find() ? announced.group(1) : null;
+            return url != null;
+        });
+        for (String machine : machines) {
+            String work = home.resolve(machine).toString();
+            workers.put(
+                    machine,
+                    launch(
+                            machine,
+                            "worker.Worker",
+                            "--cores",
+                            "" + coresEach,
+                            "--memory",
+                            "8g",
+                            "--work-dir",
+                            work,
+                            url));
+        }
+    }
+
+    private Process launch(String name, String role, String... arguments) throws IOException {
+        List<String> command =
+                new ArrayList<>(List.of("org.apache.spark.deploy." + role, "--host", "127.0.0.1", "--webui-port", "0"));
+        command.addAll(List.of(arguments));
+        List<String> options = List.of("-Xmx256m", "-XX:TieredStopAtLevel=1", "-Dspark.master.rest.enabled=false");
+        ProcessBuilder builder = Rig.java(options, home.resolve(name + ".log"), command.toArray(String[]::new));
+        builder.environment()
+                .putAll(Map.of(
+                        "SPARK_HOME",
+                        home.toString(),
+                        "SPARK_SCALA_VERSION",
+                        "2.13",
+                        "SPARK_LOCAL_IP",
+                        "127.0.0.1",
+                        "SPARK_LOCAL_DIRS",
+                        home.resolve(name + "-scratch").toString(),
+                        "QUORATE_MACHINE",
+                        name));
+        Process process = builder.start();
+        processes.add(process);
+        return process;
+    }
+
+    String url() {
+        return url;
+    }
+
+    ProcessHandle executorOf(String machine) {
+        return workers.get(machine).children().findFirst().orElseThrow();
+    }
+
+    @Override
+    public void close() {
+        processes.forEach(process -> Rig.kill(process.toHandle()));
+        processes.forEach(process -> process.onExit().join());
+    }
+}

@@ -1,0 +1,207 @@
+package io.quorate.engine;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import io.quorate.engine.scripted.ScriptedJob;
+import io.quorate.protocol.model.Digests;
+import io.quorate.protocol.model.TaskLayout;
+import io.quorate.protocol.wire.Attempt;
+import io.quorate.protocol.wire.EngineCommand;
+import io.quorate.protocol.wire.EngineEvent;
+import io.quorate.protocol.wire.FailureKind;
+import io.quorate.protocol.wire.OpenJob;
+import io.quorate.protocol.wire.RunTasks;
+import io.quorate.protocol.wire.Specification;
+import io.quorate.store.Outputs;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.zip.ZipEntry;
+import java.util.zip.ZipOutputStream;
+
+/** A {@link ScriptedJob} in a rig, with one map for each file. */
+final class TestJob {
+    final String id;
+    final TaskLayout layout;
+    /** The latest attempt of each task. */
+    final Map<Integer, Attempt> latest = new HashMap<>();
+
+    private final Rig rig;
+    private final List<String> files;
+    private final OpenJob opening;
+
+    TestJob(Rig rig, String id, int partitions, List<String> files) throws IOException {
+        this.rig = rig;
+        this.id = id;
+        this.files = files;
+        Files.createDirectories(input(0).getParent());
+        for (int file = 0; file < files.size(); file++) {
+            Files.writeString(input(file), files.get(file));
+        }
+        Specification specification = Specification.newBuilder()
+                .setDataset(id)
+                .setManifestDigest(rig.survey("in/" + id).getManifestDigest())
+                .setCodeDigest(rig.blob(jar()))
+                .setClassName(ScriptedJob.class.getName())
+                .setSplitBytes(1L << 40)
+                .setMaps(files.size())
+                .addPartitions(partitions)
+                .addPartitions(1)
+                .build();
+        this.layout = new TaskLayout(specification);
+        this.opening = OpenJob.newBuilder()
+                .setJobId(id)
+                .setSpecification(specification)
+                .setDatasetRoot("in/" + id)
+                .build();
+        open();
+        rig.forgetEvents();
+    }
+
+    /** Files that share some of their lines, and reach every partition. */
+    static List<String> ordinaryFiles(int count) {
+        return IntStream.range(0, count)
+                .mapToObj(file -> IntStream.range(file, file + 200)
+                        .mapToObj(line -> "line " + line + "\n")
+                        .collect(Collectors.joining()))
+                .toList();
+    }
+
+    private static ByteString jar() throws IOException {
+        String entry = ScriptedJob.class.getName().replace('.', '/') + ".class";
+        ByteString.Output bytes = ByteString.newOutput();
+        try (ZipOutputStream zip = new ZipOutputStream(bytes);
+                InputStream code = ScriptedJob.class.getClassLoader().getResourceAsStream(entry)) {
+            ZipEntry timeless = new ZipEntry(entry);
+            timeless.setTime(0);
+            zip.putNextEntry(timeless);
+            code.transferTo(zip);
+        }
+        return bytes.toByteString();
+    }
+
+    Path input(int file) {
+        return rig.folder.resolve("store/in/" + id).resolve("%06d".formatted(file));
+    }
+
+    void open() {
+        rig.send(EngineCommand.newBuilder().setOpenJob(opening));
+    }
+
+    void close() {
+        rig.send(EngineCommand.newBuilder().setCloseJob(id));
+    }
+
+    Path fault(int task, String fault) {
+        return rig.folder.resolve("faults").resolve(id + "-" + task + "-" + fault);
+    }
+
+    void arm(int task, String fault) throws IOException {
+        Files.createFile(fault(task, fault));
+    }
+
+    /** Returns the machine on which the task waits. */
+    String awaitHeld(int task) throws Exception {
+        Rig.eventually(() -> Files.exists(fault(task, "HELD")) && Files.size(fault(task, "HELD")) > 0);
+        return Files.readString(fault(task, "HELD"));
+    }
+
+    List<Integer> round(int round) {
+        return IntStream.range(layout.first(round), layout.end(round)).boxed().toList();
+    }
+
+    List<Integer> all() {
+        return IntStream.range(0, layout.tasks()).boxed().toList();
+    }
+
+    void ask(List<Integer> tasks, boolean again, String... avoid) {
+        rig.send(EngineCommand.newBuilder()
+                .setRunTasks(RunTasks.newBuilder()
+                        .setJobId(id)
+                        .addAllTasks(tasks)
+                        .setAgain(again)
+                        .addAllAvoidMachines(List.of(avoid))));
+    }
+
+    void await(List<Integer> tasks) {
+        Set<Integer> unanswered = new HashSet<>(tasks);
+        while (!unanswered.isEmpty()) {
+            EngineEvent event = rig.next();
+            if (event.hasAttempt() && event.getAttempt().getJobId().equals(id)) {
+                latest.put(event.getAttempt().getTask(), event.getAttempt());
+                unanswered.remove(event.getAttempt().getTask());
+            }
+        }
+    }
+
+    void run(List<Integer> tasks) {
+        ask(tasks, false);
+        await(tasks);
+    }
+
+    Attempt run(int task, boolean again, String... avoid) {
+        ask(List.of(task), again, avoid);
+        await(List.of(task));
+        return latest.get(task);
+    }
+
+    /** Since the rig last forgot its events. */
+    List<Attempt> attempts() {
+        return rig.events.stream()
+                .map(EngineEvent::getAttempt)
+                .filter(attempt -> attempt.getJobId().equals(id))
+                .toList();
+    }
+
+    List<Integer> computed() {
+        return attempts().stream()
+                .filter(attempt -> !attempt.getRepeated())
+                .map(Attempt::getTask)
+                .toList();
+    }
+
+    ByteString lineage(int round) {
+        return Digests.lineage(round(round).stream()
+                .map(task -> latest.get(task).getResult().getDigest())
+                .toList());
+    }
+
+    String result() throws IOException {
+        ByteString sha256 = latest.get(layout.tasks() - 1).getResult().getPartSha256();
+        Outputs.Copy copy = rig.store.outputs().list(id).stream()
+                .filter(each -> each.sha256().equals(sha256))
+                .findFirst()
+                .orElseThrow();
+        try (InputStream part = rig.store.outputs().open(copy)) {
+            return new String(part.readAllBytes(), StandardCharsets.UTF_8);
+        }
+    }
+
+    void assertRightAndNeverFailed() throws IOException {
+        assertThat(attempts())
+                .allMatch(attempt ->
+                        attempt.hasResult() && attempt.getResult().getFailure() == FailureKind.FAILURE_KIND_NONE);
+        for (int round = 1; round <= layout.lastRound(); round++) {
+            ByteString lineage = lineage(round - 1);
+            assertThat(round(round))
+                    .allMatch(task -> latest.get(task).getConsumed().equals(lineage));
+        }
+        Map<String, Integer> counts = new TreeMap<>();
+        files.forEach(file -> file.lines().forEach(line -> counts.merge(line, 1, Integer::sum)));
+        StringBuilder expected = new StringBuilder();
+        counts.forEach((line, count) ->
+                expected.append(line).append('\t').append(count).append('\n'));
+        assertThat(result()).isEqualTo(expected.toString());
+    }
+}

@@ -1,0 +1,81 @@
+package io.quorate.engine.scripted;
+
+import io.quorate.api.Bytes;
+import io.quorate.api.Context;
+import io.quorate.api.Job;
+import io.quorate.api.Parameters;
+import io.quorate.api.Plan;
+import io.quorate.api.Round;
+import io.quorate.api.Values;
+import java.nio.charset.Charset;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.TimeZone;
+
+/**
+ * Counts equal lines, and gathers the counts in one part in a second round. A line that starts with '!'
+ * makes its map misbehave. The jar holds this one class.
+ */
+public final class ScriptedJob implements Job {
+    private static volatile boolean spinning = true;
+
+    @Override
+    public Plan plan(Parameters parameters) {
+        return Plan.map(() -> ScriptedJob::map)
+                .reduce(Round.of(() -> ScriptedJob::count))
+                .reduce(Round.of(() -> ScriptedJob::copy).inPartitions(1));
+    }
+
+    private static void map(Bytes line, Context context) throws Exception {
+        Bytes key = line.length() > 0 && line.byteAt(0) == '!' ? Bytes.of(misbehave(line.toString())) : line;
+        context.emit(key, Bytes.of("1"));
+        context.counter("lines").add(1);
+    }
+
+    private static String misbehave(String command) throws Exception {
+        switch (command) {
+            case "!throw" -> throw new IllegalStateException("as scripted");
+            case "!exit" -> System.exit(7);
+            case "!halt" -> Runtime.getRuntime().halt(0);
+            case "!spin" -> {
+                while (spinning) {
+                    Thread.interrupted();
+                    Thread.yield();
+                }
+            }
+            case "!hoard" -> {
+                List<byte[]> hoard = new ArrayList<>();
+                while (hoard.size() < Integer.MAX_VALUE) {
+                    hoard.add(new byte[64 << 20]);
+                }
+            }
+            case "!surroundings" -> {
+                return Charset.defaultCharset() + " " + Locale.getDefault() + " "
+                        + TimeZone.getDefault().getID() + " " + sees("org.apache.spark.SparkConf") + " "
+                        + sees("io.quorate.kernel.Piece");
+            }
+            default -> throw new IllegalArgumentException(command);
+        }
+        return command;
+    }
+
+    private static boolean sees(String className) {
+        return Thread.currentThread().getContextClassLoader().getResource(className.replace('.', '/') + ".class")
+                != null;
+    }
+
+    private static void count(Bytes key, Values values, Context context) {
+        long sum = 0;
+        while (values.next()) {
+            sum += values.value().byteAt(0) - '0';
+        }
+        context.emit(key, Bytes.of(Long.toString(sum)));
+    }
+
+    private static void copy(Bytes key, Values values, Context context) {
+        while (values.next()) {
+            context.emit(key, values.value());
+        }
+    }
+}
