@@ -135,7 +135,8 @@ class CatchUpTest {
         deliver(prevotes, c, a);
         network.takeHeld();
 
-        d.restartWith(Register.firstJournal(network.federation, "d"));
+        // The liar denies the name, but keeps its serial so as to pass for sound.
+        d.restartWith(d.journal.subMap("register/disk", "register/disk0"));
         network.hold(packet -> packet.message().hasStanding()
                 || (packet.to().equals(d) && packet.message().hasOpenInstances()));
         a.wipe();
@@ -149,6 +150,8 @@ class CatchUpTest {
         network.hold(packet -> packet.from().equals(b));
         Stream.of(a, c, d).forEach(node -> node.offer(name, "w"));
         network.run(60_000);
+        assertThat(d.isCaughtUp()).isTrue();
+        assertThat(a.register().catchUpStatus()).contains("may have voted on " + name);
         network.hold(packet -> false);
         network.millisToDecide(name);
         assertThat(a.label(name)).contains("v");
