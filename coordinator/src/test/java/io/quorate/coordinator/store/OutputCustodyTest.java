@@ -165,6 +165,18 @@ class OutputCustodyTest {
     }
 
     @Test
+    void sitesThatStartOnOneLossTogetherLeaveItToOneOfThem() throws IOException {
+        int partBytes = 40_000_000;
+        commit(partBytes);
+        federation.remove("night");
+        a.wipe();
+        federation.run(20_000);
+
+        assertThat(federation.holdersOf("job")).containsExactly("a", "b");
+        assertThat(b.sentBytes).isLessThan(3L * partBytes);
+    }
+
+    @Test
     void aPeerThatClaimsToHaveLostEverythingCannotCallForARescue() throws IOException {
         commit(LARGE);
         a.lie = message -> Optional.empty();

@@ -129,6 +129,11 @@ final class Fetcher {
             this.untried = new ArrayList<>(want.sources());
         }
 
+        /** A peer has begun to send the item, and the store to take it. */
+        boolean isFlowing() {
+            return current.filter(Transfer::isFlowing).isPresent();
+        }
+
         void cancel() {
             current.ifPresent(Transfer::abandon);
             forgetTransfer();

@@ -30,7 +30,7 @@ final class Recomputer {
     // Twenty minutes by default: twice what the engine lets a task hang before it reports it.
     private static final int ALLOWANCES_WITHOUT_ATTEMPT = 150;
 
-    private static final int ALLOWANCES_WITHOUT_CODE = 4;
+    private static final int ALLOWANCES_TO_GET_READY = 4;
 
     private final Surroundings site;
     private final BlobKeeper blobs;
@@ -83,15 +83,20 @@ final class Recomputer {
             return;
         }
         Run next = queue.values().iterator().next();
-        if (inputs.of(next.job).isChecked() && blobs.require(next.job.blobs())) {
+        HeldInput input = inputs.of(next.job);
+        if (input.isChecked() && input.problem().isEmpty() && blobs.require(next.job.blobs())) {
             open = Optional.of(next);
+            site.incident(
+                    next.job,
+                    "recomputes %s of the output, since there are too few copies and none can be had within the traffic budget"
+                            .formatted(StoredOutput.describe(next.missing)));
             next.ask();
             return;
         }
         starting.after(site.timing().heartbeatMillis());
         next.waitedMillis += site.timing().heartbeatMillis();
-        if (next.waitedMillis >= site.allowances(ALLOWANCES_WITHOUT_CODE)) {
-            next.fail("neither it nor its peers have the job's code");
+        if (next.waitedMillis >= site.allowances(ALLOWANCES_TO_GET_READY)) {
+            next.fail("it lacks the job's input or code");
         }
     }
 

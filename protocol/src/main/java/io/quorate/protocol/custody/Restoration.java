@@ -5,6 +5,7 @@ import io.quorate.protocol.wire.JobResult;
 import io.quorate.protocol.wire.StoredItem;
 import io.quorate.protocol.wire.StoredPart;
 import java.util.BitSet;
+import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.SortedMap;
@@ -33,6 +34,7 @@ final class Restoration {
     private final Copies copies;
     private final StoredOutput output;
     private final Agenda.Timer resting;
+    private final Agenda.Timer lookingAgain;
     private final Backoff retries;
     private final SortedMap<Integer, Fetcher.Errand> copying = new TreeMap<>();
     private BitSet toCopy = new BitSet();
@@ -57,6 +59,8 @@ final class Restoration {
         this.copies = copies;
         this.output = output;
         this.resting = site.agenda().timer(output::review);
+        // A pass that follows a failed one is promised to the others only once it is seen to flow.
+        this.lookingAgain = site.agenda().timer(output::review);
         this.retries =
                 new Backoff(2 * site.timing().heartbeatMillis(), site.timing().scrubMillis());
     }
@@ -77,7 +81,10 @@ final class Restoration {
 
     /** Whether other sites may wait for this one. */
     boolean isPromising() {
-        return needed && (canRecompute() || failedPasses == 0);
+        return needed
+                && (canRecompute()
+                        || failedPasses == 0
+                        || copying.values().stream().anyMatch(Fetcher.Errand::isFlowing));
     }
 
     /** Something has changed, so what failed before is worth trying again. */
@@ -100,7 +107,7 @@ final class Restoration {
             recomputer.cancel(job.id());
             recomputing = false;
         }
-        toCopy.and(wanted);
+        dropAllBut(wanted);
         if (wanted.isEmpty()) {
             overBudget = false;
             failedPasses = 0;
@@ -114,6 +121,17 @@ final class Restoration {
                 copied = 0;
                 failures = 0;
                 copyMore();
+                lookingAgain.after(2 * site.timing().heartbeatMillis());
+            }
+        }
+    }
+
+    /** Several sites may start on a loss before they hear of each other. The later ones in the ranking give way. */
+    private void dropAllBut(BitSet wanted) {
+        toCopy.and(wanted);
+        for (int part : List.copyOf(copying.keySet())) {
+            if (!wanted.get(part)) {
+                copying.remove(part).cancel();
             }
         }
     }
@@ -180,10 +198,6 @@ final class Restoration {
 
     private void recompute(BitSet parts) {
         recomputing = true;
-        site.incident(
-                job,
-                "recomputes %s of the output, since there are too few copies and none can be had within the traffic budget"
-                        .formatted(StoredOutput.describe(parts)));
         recomputer.recompute(job, result, parts, failure -> {
             recomputing = false;
             failedRuns = failure.isPresent() ? failedRuns + 1 : 0;

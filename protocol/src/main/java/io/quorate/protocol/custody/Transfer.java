@@ -71,6 +71,10 @@ final class Transfer {
         return peer;
     }
 
+    boolean isFlowing() {
+        return written > 0;
+    }
+
     /** With one piece only, so that a refusal or a full disk wastes little of the sender's budget. */
     void start() {
         request(requested++);
