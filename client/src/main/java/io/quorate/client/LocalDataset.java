@@ -22,6 +22,8 @@ import java.util.stream.Stream;
 
 /** The files under a folder on the client's disk, hashed. */
 record LocalDataset(Path folder, Manifest manifest, ByteString manifestDigest) {
+    /** What Java makes of bytes in a name that it cannot decode. */
+    private static final int REPLACEMENT_CHARACTER = 0xFFFD;
 
     static LocalDataset read(Path folder) {
         if (!Files.isDirectory(folder)) {
@@ -69,6 +71,10 @@ record LocalDataset(Path folder, Manifest manifest, ByteString manifestDigest) {
     }
 
     private static ManifestFile describe(Path folder, Path file) {
+        if (folder.relativize(file).toString().indexOf(REPLACEMENT_CHARACTER) >= 0) {
+            throw QuorateException.refused(
+                    "the name of " + file + " is not text in this locale; rename it, or set LC_ALL");
+        }
         MessageDigest whole = Hasher.newSha256();
         MessageDigest chunk = Hasher.newSha256();
         byte[] buffer = new byte[Manifests.CHUNK_BYTES];

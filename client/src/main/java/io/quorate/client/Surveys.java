@@ -9,18 +9,21 @@ import io.grpc.StatusRuntimeException;
 import io.quorate.protocol.model.Digests;
 import io.quorate.protocol.wire.HoldingStatement;
 import io.quorate.protocol.wire.Signed;
+import io.quorate.protocol.wire.SiteView;
 import io.quorate.transport.wire.Nothing;
 import io.quorate.transport.wire.SurveyReply;
 import io.quorate.transport.wire.SurveyRequest;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
-import java.util.function.Predicate;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /** Collects the sites' statements on the files under one root, until 2f+1 of them agree. */
 final class Surveys {
@@ -38,12 +41,12 @@ final class Surveys {
     private final Sites sites;
     private final String root;
     private final int needed;
-    private final Set<String> alive = ConcurrentHashMap.newKeySet();
+    private final Map<String, Deadline> forgiven = new ConcurrentHashMap<>();
+    private final Set<String> hopeless = ConcurrentHashMap.newKeySet();
 
     Surveys(Sites sites, String root) {
         this.sites = sites;
         this.root = root;
-        // The register needs q live sites next, but a dataset needs only 2f+1 holders.
         this.needed = sites.federation().correctMajority();
     }
 
@@ -62,37 +65,53 @@ final class Surveys {
                         .asRuntimeException());
     }
 
-    /** Runs the errand, which ends in {@link #ask}, at every site. */
+    /** Runs the errand, which ends in {@link #ask}, at every site. It may take hours, while enough sites are at work. */
     Agreement collect(Function<Site, Survey> errand, String subject, Deadline deadline) {
-        try (Canvass<Survey> canvass = sites.canvass(site -> runWhileAlive(site, errand))) {
-            Predicate<Replies<Survey>> decided = so -> agreedIn(so).isPresent() || !canStillAgree(so);
-            Deadline heard;
-            // Hashing may take long, but only sites that are alive are worth waiting for.
-            do {
-                heard = Patience.after(sites.patience().answer()).minimum(deadline);
-            } while (!decided.test(canvass.await(decided, heard)) && alive.size() >= needed && !deadline.isExpired());
-            if (agreedIn(canvass.replies()).isPresent()) {
-                Duration again = Comparators.max(sites.patience().straggler(), canvass.elapsed());
-                canvass.await(
-                        so -> alive.stream().allMatch(so::isHeard),
-                        Patience.after(again).minimum(deadline));
+        try (Canvass<Survey> canvass = sites.canvass(site -> noteFailures(site, errand))) {
+            boolean over = false;
+            while (!over) {
+                over = watch(canvass, deadline) || deadline.isExpired();
             }
-            Replies<Survey> replies =
-                    canvass.await(Replies::allHeard, canvass.grace().minimum(deadline));
+            Replies<Survey> replies = canvass.replies();
             return agreement(replies, agreedIn(replies).orElseThrow(() -> failure(replies, subject)));
         }
     }
 
-    private Survey runWhileAlive(Site site, Function<Site, Survey> errand) {
-        try {
-            if (!site.ask().describeSite(Nothing.getDefaultInstance()).getCaughtUp()) {
-                throw Site.trouble("is catching up");
+    /** Waits for a while, and sees which sites are alive meanwhile. True if there is no more to wait for. */
+    private boolean watch(Canvass<Survey> canvass, Deadline deadline) {
+        try (Canvass<SiteView> pings = sites.canvass(site -> site.ask().describeSite(Nothing.getDefaultInstance()))) {
+            Supplier<Stream<String>> atWork =
+                    () -> pings.replies().answers().keySet().stream().filter(site -> !hopeless.contains(site));
+            Replies<Survey> replies = canvass.await(
+                    so -> agreedIn(so).isPresent() || !canStillAgree(so),
+                    Patience.after(sites.patience().answer()).minimum(deadline));
+            if (agreedIn(replies).isEmpty()) {
+                if (canStillAgree(replies)) {
+                    return atWork.get().count() < needed;
+                }
+                // The refusal is of more use if it tells of every site.
+                canvass.await(Replies::allHeard, canvass.grace().minimum(deadline));
+                return true;
             }
-            alive.add(site.name());
+            pings.await(Replies::allHeard, canvass.grace().minimum(deadline));
+            Duration asLongAgain = Comparators.max(sites.patience().straggler(), canvass.elapsed());
+            canvass.await(
+                    so -> atWork.get().allMatch(so::isHeard),
+                    Patience.after(asLongAgain).minimum(deadline));
+            return true;
+        }
+    }
+
+    /** A restart passes. A site that still fails long after its first failure has a full disk, or the like. */
+    private Survey noteFailures(Site site, Function<Site, Survey> errand) {
+        try {
             return errand.apply(site);
         } catch (StatusRuntimeException e) {
-            if (e.getCause() != null) {
-                alive.remove(site.name());
+            if (forgiven.computeIfAbsent(
+                            site.name(),
+                            unused -> Patience.after(sites.patience().answer()))
+                    .isExpired()) {
+                hopeless.add(site.name());
             }
             throw e;
         }

@@ -5,11 +5,13 @@ import static io.quorate.client.QuorateException.Kind.NO_ANSWER;
 import static io.quorate.client.QuorateException.Kind.REFUSED;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.grpc.Status;
 import io.quorate.protocol.model.Manifests;
 import io.quorate.protocol.wire.ManifestFile;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.util.List;
+import java.util.Optional;
 import org.junit.jupiter.api.Test;
 
 class DatasetsTest extends WithFakeSites {
@@ -25,6 +27,17 @@ class DatasetsTest extends WithFakeSites {
                 NO_ANSWER,
                 "sites a, b",
                 () -> federation.client(FakeFederation.HASTY).put("third", input, Client.FOREVER));
+    }
+
+    @Test
+    void putGivesUpOnSitesThatAnswerButKeepFailing() {
+        List.of("a", "b")
+                .forEach(site -> federation.site(site).surveyFailure =
+                        Optional.of(Status.INTERNAL.withDescription("disk full")));
+        assertFails(
+                NO_ANSWER,
+                "sites a, b: disk full",
+                () -> federation.client(FakeFederation.HASTY).put("second", input, Client.FOREVER));
     }
 
     @Test

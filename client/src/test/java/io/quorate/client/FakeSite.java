@@ -61,6 +61,7 @@ final class FakeSite {
     volatile BiConsumer<ByteString, StreamObserver<DownloadPiece>> download =
             (bytes, out) -> stream(List.of(piece(bytes)), out);
     volatile UnaryOperator<SurveyReply> survey = UnaryOperator.identity();
+    volatile Optional<Status> surveyFailure = Optional.empty();
     volatile JobView view = JobView.getDefaultInstance();
     volatile String javaVersion = "17.0.1";
 
@@ -204,8 +205,10 @@ final class FakeSite {
         @Override
         public void survey(SurveyRequest request, StreamObserver<SurveyReply> out) {
             Manifest manifest = roots.get(request.getRoot());
-            if (manifest == null) {
-                out.onError(Status.NOT_FOUND.withDescription("no such folder").asException());
+            if (manifest == null || surveyFailure.isPresent()) {
+                out.onError(surveyFailure
+                        .orElse(Status.NOT_FOUND.withDescription("no such folder"))
+                        .asException());
                 return;
             }
             HoldingStatement statement = HoldingStatement.newBuilder()

@@ -1,0 +1,100 @@
+package io.quorate.cli;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.gson.JsonParser;
+import io.quorate.client.JobState;
+import io.quorate.client.JobStatus;
+import java.io.ByteArrayOutputStream;
+import java.io.PrintStream;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** All that needs no site. The module acceptance has the rest. */
+class MainTest {
+    private final ByteArrayOutputStream out = new ByteArrayOutputStream();
+    private final ByteArrayOutputStream err = new ByteArrayOutputStream();
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {"--home /nowhere dataset list", "dataset --home /nowhere list", "dataset list --home=/nowhere"})
+    void theHomeMayStandAnywhere(String line) {
+        assertThat(run(line)).isEqualTo(2);
+        assertThat(err.toString(UTF_8)).hasLineCount(1).contains("no federation.toml in /nowhere");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "fly",
+                "dataset",
+                "submit id",
+                "wait id --timeout soon",
+                "submit id --input x --split-size 9999999999T"
+            })
+    void badUsageGetsOneLine(String line) {
+        assertThat(run(line)).isEqualTo(2);
+        assertThat(out.toString(UTF_8)).isEmpty();
+        assertThat(err.toString(UTF_8)).hasLineCount(1).contains("--help");
+    }
+
+    @Test
+    void anErrorIsOneDocumentTooIfJsonIsAskedFor() {
+        assertThat(run("status --json")).isEqualTo(2);
+        assertThat(JsonParser.parseString(out.toString(UTF_8))
+                        .getAsJsonObject()
+                        .get("exitCode")
+                        .getAsInt())
+                .isEqualTo(2);
+    }
+
+    @Test
+    void readsSizesAndTimes() {
+        assertThat(Stream.of("4096", "64M", "8G", "1.5k").map(new Units.Size()::convert))
+                .containsExactly(4096L, 64L << 20, 8L << 30, 1536L);
+        assertThat(Stream.of("80ms", "90s", "5m", "0")
+                        .map(new Units.Time()::convert)
+                        .map(Duration::toMillis))
+                .containsExactly(80L, 90_000L, 300_000L, 0L);
+    }
+
+    @Test
+    void progressIsABarOnATerminalAndSaysEachThingOnceInALog() {
+        JobStatus stalled = new JobStatus(
+                "id",
+                JobState.STALLED,
+                Optional.of("why"),
+                Optional.empty(),
+                List.of("a"),
+                new JobStatus.Progress(3, 2),
+                new JobStatus.Progress(1, 0),
+                new TreeMap<>(),
+                0,
+                0,
+                0,
+                new TreeMap<>(),
+                List.of("mind"));
+        try (ProgressDisplay log = new ProgressDisplay(new PrintStream(err, true, UTF_8), false);
+                ProgressDisplay terminal = new ProgressDisplay(new PrintStream(out, true, UTF_8), true)) {
+            log.show(stalled);
+            log.show(stalled);
+            terminal.show(stalled);
+        }
+        assertThat(err.toString(UTF_8))
+                .hasLineCount(3)
+                .contains("stalled: why", "warning: mind", "maps 2/3")
+                .doesNotContain("\r");
+        assertThat(out.toString(UTF_8)).contains("[############------------]");
+    }
+
+    private int run(String line) {
+        return new Main(new PrintStream(out, true, UTF_8), new PrintStream(err, true, UTF_8)).run(line.split(" ", -1));
+    }
+}
