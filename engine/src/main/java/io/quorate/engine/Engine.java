@@ -8,11 +8,13 @@ import io.quorate.engine.work.Machine;
 import io.quorate.engine.work.OpenedJob;
 import io.quorate.engine.work.Orders;
 import io.quorate.engine.work.Report;
+import io.quorate.engine.work.SurveyStep;
 import io.quorate.protocol.wire.EngineCommand;
 import io.quorate.protocol.wire.EngineEvent;
 import io.quorate.protocol.wire.RunTasks;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -38,6 +40,7 @@ final class Engine implements ControlServer.Listener, SparkHost.Listener {
     private final Markers markers;
     private final Locator locator;
     private final SparkHost spark;
+    private final Set<String> warmedUp = new HashSet<>();
     private Optional<Connection> coordinator = Optional.empty();
     private volatile Orders orders = Orders.NONE;
 
@@ -48,8 +51,8 @@ final class Engine implements ControlServer.Listener, SparkHost.Listener {
         this.spark = new SparkHost(settings, work.scratch(), this);
     }
 
-    /** Returns only when Spark has stopped. */
-    void run() throws InterruptedException {
+    /** Returns only when a new engine would do better, with the reason. */
+    String run() throws InterruptedException {
         long tickAt = System.nanoTime();
         long waveAt = tickAt;
         boolean waveIsDue = false;
@@ -61,7 +64,10 @@ final class Engine implements ControlServer.Listener, SparkHost.Listener {
             inbox.drainTo(batch);
             // What a stopping Spark reports is not worth passing on, and the markers must stay as they are.
             if (spark.isStopped()) {
-                return;
+                return "Spark has stopped";
+            }
+            if (planner.isDeserted()) {
+                return "Spark has long given the engine no machine";
             }
             batch.forEach(Runnable::run);
             batch.clear();
@@ -174,7 +180,17 @@ final class Engine implements ControlServer.Listener, SparkHost.Listener {
 
     @Override
     public void heardFrom(Machine machine) {
-        inbox.add(() -> planner.heardFrom(machine));
+        inbox.add(() -> {
+            if (warmedUp.add(machine.executor())) {
+                warmUp(machine);
+            }
+            planner.heardFrom(machine);
+        });
+    }
+
+    /** Loads Spark's task path and connects to the store. The planner's IDs are positive, so it ignores the report. */
+    private void warmUp(Machine machine) {
+        spark.launch(List.of(new Assignment(-warmedUp.size(), machine, new SurveyStep.ListFiles("warm-up"))));
     }
 
     @Override

@@ -37,8 +37,8 @@ public final class Main {
                 Engine engine = new Engine(settings, work);
                 ControlServer server = new ControlServer(engine);
                 work.announce(server.port(), server.token());
-                engine.run();
-                LoggerFactory.getLogger(Main.class).warn("Spark has stopped, and so does the engine");
+                String reason = engine.run();
+                LoggerFactory.getLogger(Main.class).warn("{}, so the engine ends", reason);
                 System.exit(BROKEN);
             }
         } catch (Throwable e) {

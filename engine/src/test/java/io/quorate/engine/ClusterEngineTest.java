@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.quorate.protocol.wire.Attempt;
 import io.quorate.protocol.wire.EngineCommand;
 import io.quorate.protocol.wire.EngineEvent;
+import io.quorate.protocol.wire.FailureKind;
 import io.quorate.protocol.wire.Machines;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -121,6 +122,10 @@ class ClusterEngineTest {
         job.ask(List.of(4), false, "a2");
         assertThat(job.awaitHeld(4)).isEqualTo("a1");
 
+        List<Path> orphans = rig.files(".data").stream()
+                .filter(file -> file.toString().contains("a1-scratch"))
+                .toList();
+
         cluster.executorOf("a1").destroyForcibly();
         rig.awaitMachines("a2");
         Files.delete(job.fault(4, "HOLD"));
@@ -131,6 +136,21 @@ class ClusterEngineTest {
         assertThat(job.run(2, true).getResult()).isEqualTo(sound.getResult());
         job.run(job.all());
         job.assertRightAndNeverFailed();
+        rig.awaitMachines("a1", "a2");
+        assertThat(orphans).isNotEmpty().noneMatch(Files::exists);
+    }
+
+    @Test
+    void losesOneExecutorToATaskThatKillsItsJvm() throws Exception {
+        TestJob job = new TestJob(rig, "killer", 1, List.of("!exit\n"));
+        ProcessHandle survivor = cluster.executorOf("a2");
+
+        Attempt first = job.run(0, false, "a2");
+        Attempt second = job.run(0, true, "a1");
+
+        assertThat(first.getResult().getFailure()).isEqualTo(FailureKind.FAILURE_KIND_DEAD_JVM);
+        assertThat(second.getResult()).isEqualTo(first.getResult());
+        assertThat(survivor.isAlive()).isTrue();
     }
 
     @Test

@@ -88,7 +88,7 @@ final class BundleRun {
                 new ShuffleFile(blocks, bundle.job().serial(), assignment.id(), partitions(), slots, shareBytes / 16)) {
             runTasks(Optional.of(file), startNanos);
             if (outcomes.stream().anyMatch(Outcome.Computed.class::isInstance)) {
-                progress.enterStore();
+                progress.waitForSite();
                 file.publish();
             }
         } catch (IOException e) {

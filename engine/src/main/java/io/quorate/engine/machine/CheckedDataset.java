@@ -35,14 +35,14 @@ final class CheckedDataset implements Dataset, Closeable {
 
     @Override
     public void read(int file, long positionBytes, byte[] target, int offset, int length) throws IOException {
-        progress.enterStore();
+        progress.waitForSite();
         if (open == null || file != lastFile) {
             close();
             lastFile = file;
             open = inputs.open(root, manifest.getFiles(file));
         }
         open.read(positionBytes, target, offset, length);
-        progress.leaveStore();
+        progress.returnToJob();
     }
 
     /** The file that was read last, or that could not be. It need not be the split's, if the job samples. */

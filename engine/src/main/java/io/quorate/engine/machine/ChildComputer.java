@@ -41,6 +41,7 @@ final class ChildComputer implements Computer, Closeable {
 
     @Override
     public Ending compute(TaskOrder order, PieceSource input, PieceSink output, Progress progress) throws IOException {
+        progress.waitForSite();
         if (order.round() == 0) {
             // So that a death can be reported with the name of the file.
             jobs.of(order.job()).input();
@@ -48,6 +49,8 @@ final class ChildComputer implements Computer, Closeable {
         if (child == null) {
             start();
         }
+        progress.returnToJob();
+        progress.tick();
         boolean reusable = false;
         try {
             pipe.send(order);

@@ -110,9 +110,9 @@ final class KernelComputer implements Computer {
         }
 
         Ending compute(PieceSource input, PieceSink output) throws IOException, JobFailure {
-            progress.enterStore();
+            progress.waitForSite();
             Thread.currentThread().setContextClassLoader(local.loader());
-            progress.leaveStore();
+            progress.returnToJob();
             LoadedJob job = local.load(progress);
             Resources resources = new Resources(order.memoryBytes(), local.spills(), false, session, progress::tick);
             if (order.round() == 0) {
@@ -128,9 +128,9 @@ final class KernelComputer implements Computer {
             if (order.afresh()) {
                 job.forgetSample();
             }
-            progress.enterStore();
+            progress.waitForSite();
             LocalJobs.Input input = local.input();
-            progress.leaveStore();
+            progress.returnToJob();
             Manifests.Split split = input.splits().get(order.task());
             CheckedDataset dataset =
                     new CheckedDataset(store.inputs(), order.job().datasetRoot(), input.manifest(), progress);
@@ -158,13 +158,13 @@ final class KernelComputer implements Computer {
 
         private Ending reduceLast(LoadedJob job, Resources resources, PieceSource input)
                 throws IOException, JobFailure {
-            progress.enterStore();
+            progress.waitForSite();
             try (Outputs.PartWriter part = store.outputs().create(order.job().id(), order.partition())) {
-                progress.leaveStore();
+                progress.returnToJob();
                 TaskOutcome outcome = job.reduceLast(order.partition(), input, watched(part), resources);
-                progress.enterStore();
+                progress.waitForSite();
                 part.finish(bytesOf(outcome.partSha256().orElseThrow()));
-                progress.leaveStore();
+                progress.returnToJob();
                 return success(outcome);
             } catch (WrongBytesException damage) {
                 return blameMachine(order, damage);
@@ -180,7 +180,7 @@ final class KernelComputer implements Computer {
 
                 @Override
                 public void write(byte[] bytes, int offset, int length) throws IOException {
-                    progress.enterStore();
+                    progress.waitForSite();
                     if (hook.isPresent()) {
                         byte[] copy = Arrays.copyOfRange(bytes, offset, offset + length);
                         session.partBytes(copy, 0, length);
@@ -188,7 +188,7 @@ final class KernelComputer implements Computer {
                     } else {
                         part.write(bytes, offset, length);
                     }
-                    progress.leaveStore();
+                    progress.returnToJob();
                 }
             };
         }

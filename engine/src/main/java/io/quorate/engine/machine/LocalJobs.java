@@ -141,14 +141,14 @@ final class LocalJobs {
                 Map<String, String> parameters = new TreeMap<>();
                 specification.getParametersList().forEach(each -> parameters.put(each.getName(), each.getValue()));
                 Map<String, Path> files = new TreeMap<>();
-                progress.enterStore();
+                progress.waitForSite();
                 for (ShippedFile file : specification.getFilesList()) {
                     // Its name is the client's choice, so it stays out of the path.
                     Path target = folder.resolve("files").resolve(Integer.toString(files.size()));
                     files.put(file.getName(), download(file.getDigest(), target));
                 }
                 ClassLoader loader = loader();
-                progress.leaveStore();
+                progress.returnToJob();
                 loaded = LoadedJob.load(
                         loader, specification.getClassName(), parameters, specification.getPartitionsList(), files);
             }

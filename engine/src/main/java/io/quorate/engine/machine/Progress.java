@@ -5,13 +5,13 @@ import java.util.concurrent.CancellationException;
 /** Shared by the thread that runs a bundle, which writes it, and the thread that watches. */
 final class Progress {
     private volatile boolean moved;
-    private volatile boolean inStore;
+    private volatile boolean waitingForSite;
     private volatile int task;
     private volatile boolean cancelled;
 
     void start(int nextTask) {
         task = nextTask;
-        inStore = false;
+        waitingForSite = false;
         tick();
     }
 
@@ -26,18 +26,18 @@ final class Progress {
         }
     }
 
-    /** A task that is stuck between this and {@link #leaveStore} is held up by the site, not by the job. */
-    void enterStore() {
+    /** A task that is stuck between this and {@link #returnToJob} is held up by the site, not by the job. */
+    void waitForSite() {
         tick();
-        inStore = true;
+        waitingForSite = true;
     }
 
-    void leaveStore() {
-        inStore = false;
+    void returnToJob() {
+        waitingForSite = false;
     }
 
-    boolean isInStore() {
-        return inStore;
+    boolean isWaitingForSite() {
+        return waitingForSite;
     }
 
     int task() {

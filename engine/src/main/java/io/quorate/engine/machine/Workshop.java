@@ -19,6 +19,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
@@ -44,6 +45,9 @@ public final class Workshop {
     // Ten seconds for cancelled work to notice. After that its thread counts as a runaway.
     private static final int GRACE_PULSES = 20;
 
+    // However strict an operator is with jobs, a busy machine may need this long to start a JVM or sync a file.
+    private static final long LEAST_SITE_LIMIT_SECONDS = 60;
+
     private final MachineSettings settings;
     private final BlockStore blocks;
     private final Path scratch;
@@ -60,6 +64,7 @@ public final class Workshop {
     private final Set<Long> running = ConcurrentHashMap.newKeySet();
     private volatile Orders orders = Orders.NONE;
     private volatile int cores = 1;
+    private Future<?> sweep = CompletableFuture.completedFuture(null);
 
     public Workshop(MachineSettings settings, BlockStore blocks, Path scratch) throws IOException {
         MachineSettings.pinLocaleAndTimeZone();
@@ -87,9 +92,17 @@ public final class Workshop {
         return isCancelled.getAsBoolean() ? new Report.Skipped() : new Watch(assignment, bundle).run(isCancelled);
     }
 
-    /** Called after each pulse. Frees the disk space of closed jobs. */
+    /** Called by one thread, after each pulse. Never waits for a disk, lest the machine seem silent. */
     public void obey(Orders latest) {
         orders = latest;
+        abandoned.keySet().removeIf(Future::isDone);
+        abandoned.replaceAll((work, pulses) -> Math.min(GRACE_PULSES, pulses + 1));
+        if (sweep.isDone()) {
+            sweep = threads.submit(() -> deleteFilesOfClosedJobs(latest));
+        }
+    }
+
+    private void deleteFilesOfClosedJobs(Orders latest) {
         shuffleFiles.forEach((bundle, serial) -> {
             if (latest.isClosed(serial)) {
                 blocks.delete(serial, bundle);
@@ -101,8 +114,6 @@ public final class Workshop {
         } catch (IOException e) {
             LOG.debug("A closed job's scratch folder is still in use, and will be deleted later", e);
         }
-        abandoned.keySet().removeIf(Future::isDone);
-        abandoned.replaceAll((work, pulses) -> Math.min(GRACE_PULSES, pulses + 1));
     }
 
     /**
@@ -176,7 +187,7 @@ public final class Workshop {
         /** Time is counted in waits, not read from a clock, so that a paused machine finds no task hanging. */
         private Report await(Future<Report> work, BooleanSupplier isCancelled)
                 throws InterruptedException, ExecutionException {
-            for (long stillMillis = 0; stillMillis < TimeUnit.SECONDS.toMillis(settings.taskLimitSeconds()); ) {
+            for (long stillMillis = 0; stillMillis < TimeUnit.SECONDS.toMillis(limitSeconds()); ) {
                 try {
                     return work.get(WATCH_MILLIS, TimeUnit.MILLISECONDS);
                 } catch (TimeoutException stillRunning) {
@@ -189,11 +200,15 @@ public final class Workshop {
             return only(new Outcome.Fruitless(hang()));
         }
 
+        private long limitSeconds() {
+            return Math.max(settings.taskLimitSeconds(), progress.isWaitingForSite() ? LEAST_SITE_LIMIT_SECONDS : 0);
+        }
+
         private Attempt hang() {
             TaskOrder order = tasks.orderFor(progress.task());
-            String what = "no progress for " + settings.taskLimitSeconds() + " s";
-            if (progress.isInStore()) {
-                return order.trouble("the store or the machine's disk made " + what);
+            String what = "no progress for " + limitSeconds() + " s";
+            if (progress.isWaitingForSite()) {
+                return order.trouble("the store or the machine itself made " + what);
             }
             Thread stuck = worker.get();
             String trace = stuck == null || bundle.probation()

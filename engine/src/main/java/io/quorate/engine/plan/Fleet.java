@@ -16,12 +16,17 @@ final class Fleet {
     // A mistake costs only repeated work: nothing is killed, and a machine that speaks again keeps its outputs.
     static final int SILENT_AFTER_TICKS = 12;
 
+    // Half a minute for a dead executor to be replaced; five for a cluster to provide the first.
+    static final int DESERTED_AFTER_TICKS = 60;
+    private static final int FIRST_MACHINE_TICKS = 600;
+
     private final Map<String, Machine> alive = new TreeMap<>();
     private final Map<String, Integer> quietTicks = new TreeMap<>();
     private final Set<String> silent = new TreeSet<>();
     private final Set<String> removed = new HashSet<>();
     private Set<String> quarantined = Set.of();
     private List<Machine> usable = List.of();
+    private int patienceTicks = FIRST_MACHINE_TICKS;
 
     /** Returns whether the machine is newly alive. */
     boolean heardFrom(Machine machine) {
@@ -48,6 +53,7 @@ final class Fleet {
 
     /** Returns the executors that have just fallen silent. The last one never does: nobody could take its work. */
     List<String> tick() {
+        patienceTicks = alive.isEmpty() ? patienceTicks - 1 : DESERTED_AFTER_TICKS;
         quietTicks.replaceAll((executor, ticks) -> Math.min(ticks + 1, SILENT_AFTER_TICKS));
         List<String> quiet = new ArrayList<>(alive.keySet());
         quiet.removeIf(executor -> quietTicks.get(executor) < SILENT_AFTER_TICKS);
@@ -58,6 +64,10 @@ final class Fleet {
         silent.addAll(quiet);
         chooseUsable();
         return quiet;
+    }
+
+    boolean isDeserted() {
+        return patienceTicks <= 0;
     }
 
     void quarantine(Collection<String> names) {

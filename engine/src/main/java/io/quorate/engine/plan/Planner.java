@@ -255,6 +255,14 @@ public final class Planner {
         assignments.add(assignment);
     }
 
+    /**
+     * Whether there has been no machine for so long that the cluster may have forgotten this engine, as a
+     * restarted master does. Without machines there are no outputs, so starting again loses nothing.
+     */
+    public boolean isDeserted() {
+        return fleet.isDeserted();
+    }
+
     public int usableCores() {
         return fleet.usableCores();
     }

@@ -4,6 +4,7 @@ import io.quorate.engine.machine.MachineSettings;
 import io.quorate.engine.machine.Workshop;
 import io.quorate.engine.work.Orders;
 import java.io.Serializable;
+import java.nio.file.Path;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -31,6 +32,7 @@ final class MachineAgent implements ExecutorPlugin {
     /** Answered with {@link Orders}. */
     record Pulse(String executor, String name, String host, int blockPort) implements Serializable {}
 
+    private final ExecutorFolders folders = new ExecutorFolders();
     private volatile boolean stopped;
 
     static Workshop workshop() {
@@ -47,7 +49,13 @@ final class MachineAgent implements ExecutorPlugin {
     private void live(PluginContext context) {
         try {
             SparkBlocks blocks = awaitBlocks();
-            Workshop workshop = new Workshop((MachineSettings) context.ask(new Hello()), blocks, blocks.scratch());
+            // Before anything is written: what a killed executor left may be what fills the disk.
+            ExecutorFolders.deleteOrphans(blocks.folders());
+            for (Path folder : blocks.folders()) {
+                folders.claim(folder);
+            }
+            Path scratch = blocks.folders().get(0).resolve("quorate");
+            Workshop workshop = new Workshop((MachineSettings) context.ask(new Hello()), blocks, scratch);
             WORKSHOP.complete(workshop);
             String name = Optional.ofNullable(System.getenv(NAME_VARIABLE)).orElse(blocks.host());
             Pulse pulse = new Pulse(context.executorID(), name, blocks.host(), blocks.port());

@@ -4,8 +4,10 @@ import io.quorate.engine.shuffle.BlockName;
 import io.quorate.engine.shuffle.BlockStore;
 import io.quorate.engine.work.Machine;
 import java.io.BufferedInputStream;
+import java.io.File;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -52,9 +54,11 @@ final class SparkBlocks implements BlockStore {
         return manager.blockManagerId().port();
     }
 
-    /** Inside Spark's own, so that it goes when the executor does. */
-    Path scratch() {
-        return manager.diskBlockManager().localDirs()[0].toPath().resolve("quorate");
+    /** This executor's, one on each of its disks. */
+    List<Path> folders() {
+        return Arrays.stream(manager.diskBlockManager().localDirs())
+                .map(File::toPath)
+                .toList();
     }
 
     @Override

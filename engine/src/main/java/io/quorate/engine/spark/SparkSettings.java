@@ -40,6 +40,8 @@ final class SparkSettings {
         if (settings.isEmbedded()) {
             conf.set("spark.driver.host", "127.0.0.1");
             conf.set("spark.driver.bindAddress", "127.0.0.1");
+            // Spark makes up a secret. Without one, its ports would be a way around the control socket's token.
+            conf.set("spark.authenticate", "true");
         }
         // The planner notices silence in seconds, and harmlessly. Spark's verdict kills, so it may be slow.
         conf.set("spark.network.timeout", "120s");

@@ -159,6 +159,19 @@ class PlannerTest {
     }
 
     @Test
+    void givesUpOnAClusterThatDoesNotReplaceItsLastMachine() {
+        site.tick(Fleet.DESERTED_AFTER_TICKS);
+        assertThat(site.planner.isDeserted()).isFalse();
+        site.join("a1", 1);
+        site.tick(1, "a1");
+        site.kill("a1");
+
+        site.tick(Fleet.DESERTED_AFTER_TICKS);
+
+        assertThat(site.planner.isDeserted()).isTrue();
+    }
+
+    @Test
     void avoidsAMachineOnlyWhileAnotherIsAlive() {
         site.join("a1", 1);
         site.join("a2", 1);
