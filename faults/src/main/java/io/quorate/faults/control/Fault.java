@@ -64,7 +64,8 @@ public sealed interface Fault {
         FALSE_STORE,
         ECHO,
         STALL,
-        WRONG_BYTES
+        WRONG_BYTES,
+        LEAK
     }
 
     enum Withheld {

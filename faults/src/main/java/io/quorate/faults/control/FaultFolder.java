@@ -107,6 +107,10 @@ public final class FaultFolder {
                 .toList();
     }
 
+    public Loot loot() {
+        return new Loot(root.resolve("loot"));
+    }
+
     /** While this file exists, the coordinator appends to it every message from a peer. */
     public Path tap() {
         return root.resolve("tap");
@@ -131,7 +135,7 @@ public final class FaultFolder {
         }
     }
 
-    private static List<String> namesIn(Path folder) {
+    static List<String> namesIn(Path folder) {
         String[] names = folder.toFile().list();
         return names == null ? List.of() : Arrays.stream(names).sorted().toList();
     }

@@ -78,6 +78,7 @@ final class Liar implements SiteCore {
             case FLOOD -> new Flood(plot);
             case FALSE_STORE -> new FalseStore(plot);
             case ECHO -> new Echo(plot);
+            case LEAK -> new Leak(plot);
             case STALL -> new Stall(plot);
             // The engine and the store tell these.
             case TRICKLE, WRONG_BYTES -> new Deceit() {};

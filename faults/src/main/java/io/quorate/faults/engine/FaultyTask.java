@@ -7,6 +7,7 @@ import io.quorate.faults.control.Node;
 import io.quorate.faults.control.Spelling;
 import io.quorate.faults.control.TaskPlace;
 import java.io.IOException;
+import java.util.Arrays;
 import java.util.Optional;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
@@ -23,6 +24,7 @@ final class FaultyTask implements TaskHook.Session {
     private final TaskPlace place;
     private final long startNanos = System.nanoTime();
     private boolean partWasOffered;
+    private boolean leaking;
 
     FaultyTask(Node node, TaskPlace place) {
         this.node = node;
@@ -31,12 +33,19 @@ final class FaultyTask implements TaskHook.Session {
 
     @Override
     public boolean wants(Point point) {
-        return isHit(stageOf(point));
+        leaking = point == Point.SEGMENT
+                && node.lie(Fault.Trick.LEAK).isPresent()
+                && node.folder().loot().claim(place.job());
+        return leaking || isHit(stageOf(point));
     }
 
     @Override
     public void change(Point point, byte[] bytes, int[] positions) {
-        flip(stageOf(point), bytes, positions.length, choice -> positions[choice]);
+        if (leaking) {
+            node.folder().loot().leave(place.job(), Arrays.copyOf(bytes, positions.length));
+        } else {
+            flip(stageOf(point), bytes, positions.length, choice -> positions[choice]);
+        }
     }
 
     @Override

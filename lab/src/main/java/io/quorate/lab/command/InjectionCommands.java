@@ -71,8 +71,8 @@ final class InjectionCommands {
                             names = "--how",
                             required = true,
                             paramLabel = "HOW",
-                            description = "equivocate, withhold, trickle, forge, flood, false-store, echo, stall or"
-                                    + " wrong-bytes.")
+                            description = "equivocate, withhold, trickle, forge, flood, false-store, echo, stall,"
+                                    + " wrong-bytes or leak.")
                     Fault.Trick trick,
             @Option(
                             names = {"--to", "--from"},

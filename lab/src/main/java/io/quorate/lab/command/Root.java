@@ -32,7 +32,10 @@ public final class Root {
             description = "Show this help.")
     boolean help;
 
-    @Command(description = "Stand-in providers on this host, with shaped links and faults.")
+    // The launcher gives "lab check" to a module of its own, which knows nothing of this one.
+    @Command(
+            description = "Stand-in providers on this host, with shaped links and faults.",
+            footer = "  check      Check every promise from outside, under load and faults.")
     private static final class LabGroup {}
 
     public static CommandLine commandLine() {

@@ -45,6 +45,10 @@ public record SiteFolder(Path root) {
         return root.resolve("faults");
     }
 
+    public Path engineLog() {
+        return state().resolve("engine/engine.log");
+    }
+
     public Path logs() {
         return root.resolve("logs");
     }

@@ -32,6 +32,17 @@ public record Console(Address address) {
         return page.ok() ? page.text().lines().toList() : List.of();
     }
 
+    /** How often this coordinator has had to replace its engine. */
+    int engineDeaths() {
+        String metric = "quorate_engine_exits_total ";
+        return get("/metrics")
+                .text()
+                .lines()
+                .filter(line -> line.startsWith(metric))
+                .mapToInt(line -> (int) Double.parseDouble(line.substring(metric.length())))
+                .sum();
+    }
+
     private Page get(String path) {
         try {
             HttpURLConnection connection =

@@ -1,16 +1,22 @@
 package io.quorate.lab.site;
 
+import io.quorate.lab.LabException;
 import io.quorate.lab.process.LabProcess;
 import io.quorate.lab.process.Launch;
 import io.quorate.lab.process.Processes;
 import io.quorate.lab.process.Role;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 import org.apache.hadoop.fs.FileSystem;
 
 /** Starts whatever of a site is down, in an order that keeps anyone from backing off. */
 public final class SiteStarter {
+    // A coordinator replaces its engine for ever, which is no help with a wrong setting.
+    private static final int MAX_ENGINE_DEATHS = 3;
+
     private final SiteSetup setup;
     private final Processes processes;
     private final Waiting waiting;
@@ -55,10 +61,23 @@ public final class SiteStarter {
                 waiting.until("the DataNodes of " + setup.name(), () -> hdfs.isServing(fileSystem, machines.size()));
             }
         }
-        waiting.whileThereIs(() -> setup.console().whyNotReady().map(reason -> "site " + setup.name() + ": " + reason));
-        waiting.until(
-                "the machines of " + setup.name() + " to join its engine",
-                () -> setup.console().liveMachines().containsAll(machines));
+        int earlierDeaths = setup.console().engineDeaths();
+        waiting.whileThereIs(() -> {
+            if (setup.console().engineDeaths() - earlierDeaths >= MAX_ENGINE_DEATHS) {
+                Path log = setup.folder().engineLog();
+                throw LabException.failed(
+                        "the engine of %s keeps dying. The end of %s:%n%s", setup.name(), log, Waiting.tail(log));
+            }
+            return whyNotReady(machines).map(reason -> "site " + setup.name() + ": " + reason);
+        });
+    }
+
+    private Optional<String> whyNotReady(List<String> machines) {
+        return setup.console()
+                .whyNotReady()
+                .or(() -> setup.console().liveMachines().containsAll(machines)
+                        ? Optional.empty()
+                        : Optional.of("not every machine has joined the engine"));
     }
 
     private List<String> runningMachines() throws IOException {

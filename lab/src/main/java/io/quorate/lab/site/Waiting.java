@@ -12,7 +12,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
-import java.util.function.Supplier;
 
 /** Waits for processes to come up, and gives up as soon as one of them dies. Thread-safe. */
 final class Waiting {
@@ -24,6 +23,11 @@ final class Waiting {
 
     private final Map<LabProcess, Path> logs = new ConcurrentHashMap<>();
 
+    interface Obstacle {
+        /** What is still being waited for. */
+        Optional<String> find() throws IOException;
+    }
+
     void watch(LabProcess process, Path log) {
         logs.put(process, log);
     }
@@ -32,11 +36,10 @@ final class Waiting {
         whileThereIs(() -> condition.getAsBoolean() ? Optional.empty() : Optional.of(what));
     }
 
-    /** The supplier says what is still being waited for. */
-    void whileThereIs(Supplier<Optional<String>> obstacle) throws IOException, InterruptedException {
+    void whileThereIs(Obstacle obstacle) throws IOException, InterruptedException {
         long deadlineNanos = System.nanoTime() + LIMIT.toNanos();
         long reportNanos = System.nanoTime() + BETWEEN_REPORTS.toNanos();
-        for (Optional<String> what = obstacle.get(); what.isPresent(); what = obstacle.get()) {
+        for (Optional<String> what = obstacle.find(); what.isPresent(); what = obstacle.find()) {
             if (System.nanoTime() - reportNanos > 0) {
                 reportNanos = System.nanoTime() + BETWEEN_REPORTS.toNanos();
                 System.err.println("still waiting for " + what.get());
