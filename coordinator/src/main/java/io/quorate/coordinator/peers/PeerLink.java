@@ -208,7 +208,7 @@ final class PeerLink {
     }
 
     private static String rootOf(Status status) {
-        return String.valueOf(Throwables.getRootCause(status.getCause()).getMessage());
+        return Throwables.getRootCause(status.getCause()).toString();
     }
 
     private static long nowMillis() {
