@@ -49,3 +49,40 @@ In the supervisor's test a SIGSTOP was reported after 2.4 s, and the same engine
 A restarted coordinator finds its engine by a marker on the command line. A file with the process ID was the first
 idea, but it is missing if the coordinator dies just after the launch, and stale on an old disk, where it may name a
 stranger that the supervisor would then kill.
+
+## What restarts cost
+
+The settlement job in the lab: four sites of 2 cores, 80 ms links, one fault at the active site `a` about 3 s after the
+command starts. Seconds from command to verified receipt, one run each, with the machine's load average near 30.
+Every result equalled the generator's answer.
+
+| Fault | Embedded, 2 GB | Two workers, 1 GB | Takeover |
+|---|---|---|---|
+| None | 7.1 | 5.2 | no |
+| Coordinator killed and restarted at once | 9.5 | 9.4 | no |
+| Engine killed | 12.2 | 9.4 | yes |
+| Engine paused | 13.8 | 10.0 | yes |
+| Coordinator paused | 13.3 | | yes |
+| Journal's disk full | | 12.8 | yes |
+| Site killed | 12.4 | | yes |
+| Site cut | 11.6 | | yes |
+| One of two machines killed | | 8.3 | no |
+| One of two machines paused | | 14.5 | yes |
+
+In 220 s of three clients submitting 128 MB jobs through 25 such faults (with old disks, and four times all
+coordinators killed at once), all 103 jobs committed the right bytes: median 3.5 s, slowest 9.5 s. An idle link carried
+146 bytes a second each way, TLS included.
+
+Starting a coordinator is mostly loading and compiling classes. From launch to caught up, on two cores that other
+work shared, three runs each:
+
+| JVM | Wall s | CPU s |
+|---|---|---|
+| As it is | 3.0 to 4.4 | 3.5 to 4.6 |
+| Later compilation (`CompileThresholdScaling=5`) | 3.2 to 4.8 | 3.6 to 3.8 |
+| First compiler only (`TieredStopAtLevel=1`) | 2.8 to 3.1 | 2.6 to 2.9 |
+| A class-data archive of an earlier run | 2.1 to 3.2 | 2.3 to 2.8 |
+
+None was adopted. The first compiler alone gives up the processor's SHA instructions, and a coordinator hashes uploads
+and output; an archive must be remade for every build, for about a second. With all four sites squeezed on to the
+same two cores and a job running, a restart took 8.9 and 10.5 s (the lab's own command included), and a standby took over.
