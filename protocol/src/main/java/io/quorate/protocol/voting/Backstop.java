@@ -13,6 +13,9 @@ final class Backstop {
     /** No vote has shown yet how long a task takes, so silence about all of them is given longer. */
     private static final int ALLOWANCES_WITHOUT_ANY_VOTE = 8;
 
+    /** And the time that a split takes at 2 MB/s, an eighth of the least that a core is planned to do. */
+    private static final long SLOW_MAP_BYTES_PER_MILLI = 2_000;
+
     /**
      * @param rank k, counted from 1
      * @param shiftMillis when the last standby ahead took over; its run is timed from then
@@ -25,9 +28,12 @@ final class Backstop {
     private final Tally tally;
     private final Deque<Watch> watches = new ArrayDeque<>();
     private final BitSet disputed = new BitSet();
+    private final long firstVoteMillis;
     private long progressAtMillis;
 
-    Backstop(JobClock clock, Tally tally) {
+    Backstop(JobClock clock, Tally tally, long splitBytes) {
+        firstVoteMillis =
+                ALLOWANCES_WITHOUT_ANY_VOTE * clock.allowanceMillisAt(0) + splitBytes / SLOW_MAP_BYTES_PER_MILLI;
         this.clock = clock;
         this.tally = tally;
     }
@@ -81,10 +87,7 @@ final class Backstop {
     }
 
     boolean isIdle(Patience patience) {
-        return hasPassed(
-                patience,
-                progressAtMillis,
-                Math.max(ALLOWANCES_WITHOUT_ANY_VOTE * clock.allowanceMillisAt(0), progressAtMillis));
+        return hasPassed(patience, progressAtMillis, Math.max(firstVoteMillis, progressAtMillis));
     }
 
     /** Whether so many sites could each have waited its turn, and then redone all that was done so far. */

@@ -75,7 +75,7 @@ final class Job {
         intake = new VoteIntake(context, job, tally, log);
         lineup = new Lineup(job, site.presence());
         exchange = new Exchange(context, job, clock, tally, lineup, announcer);
-        backstop = new Backstop(clock, tally);
+        backstop = new Backstop(clock, tally, job.specification().getSplitBytes());
         forecast = new Forecast(job, clock);
         standby = new Standby(context, job, tally, lineup, backstop, forecast);
         diagnosis = new Diagnosis(context, job, clock, tally, site.presence(), lineup, backstop);

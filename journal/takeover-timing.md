@@ -1,0 +1,56 @@
+# When a standby takes over
+
+## The problem
+
+The number that matters most is the time to a certified result when a provider fails at the worst moment. A reducer needs
+every map's output, which may not cross sites, so a standby must redo the whole job. The worst moment is therefore the last
+one, and the cost is one run, the time to notice, and a second run. Only the middle term is ours to choose.
+
+Noticing too late costs time. Noticing too early costs a third run on every night on which one provider is merely slower.
+A site that is dark is easy. The hard case answers every heartbeat and never finishes its last task.
+
+## The options
+
+All figures are simulated time, with the real state machines, at commit baedbdd: 16 maps and rounds of 4 and 2 reduces, 20 s
+a task, four tasks at once, 120.3 s without faults. "Trickle" is the worst of five liars: 1% speed, or never finishing the
+first map, the last map, the first reduce or the last one. "Slower" is the slowest honest site, in steps of 5%, that caused
+no takeover. Each variant is a change of one line in `JobClock` or `Standby`.
+
+| Rule | Dark before its last vote | Trickle | Slower site tolerated |
+|---|---|---|---|
+| A fixed allowance of 8 s | 2.03 runs | 2.06 runs | 5% |
+| 8 s, or 20% of the time so far | 2.03 | 2.20 | 20% |
+| **8 s, or 40% of the time so far** | **2.03** | **2.40** | **40%** |
+| 8 s, or 100% of the time so far | 2.03 | 3.00 | 100% |
+| 40%, and heartbeats ignored | 2.40 | 2.40 | 40% |
+| 40%, and an overdue map run alone, without a takeover | 2.03 | 2.54 | 40% |
+
+## The choice
+
+**Two detectors.** Silence (4 s) and a site's own word that it has stepped aside start a standby at once. They are fast, and a
+liar evades them. The backstop looks only at votes, which cannot be faked, and is slower. With the backstop alone a dark site
+would cost 2.40 runs instead of 2.03.
+
+**40%.** The share is exactly both the slowness tolerated and the trickler's surcharge, so this is a choice of where to stand on
+one line. We need 20% tolerated and at most 2.5 runs. 20% has no slack at all on real machines, and 50% none against the 2.5.
+
+**An overdue task means a takeover, not just that task.** The first plan was the cheapest step: run the one map. But a site that
+withholds a map also withholds every reduce, so the standby then waits a second, longer allowance before it starts them: 2.54
+runs, over the bar. Only a *disputed* map is run alone, because its site has shown that it is working.
+
+**A later standby times the takeover ahead of it from that takeover's start.** Otherwise the votes that the dark site never
+matched are already old when the first standby begins, and the second one starts too.
+
+**A deadlocked reduce is announced.** A site that returns garbage only in the last reduce is never silent and never late. It is
+found by running the reduce again: a site whose own two results differ, and that still disagrees with its peer, says so at once.
+That costs one reduce instead of one allowance.
+
+**A site's clock stops while the site does.** A coordinator that wakes from a pause would otherwise find every peer silent before
+it had read their messages, take over, and blame them all.
+
+## What failed, and wrong guesses
+
+- The first run of this experiment used tasks of 100 s, and every variant gave the same figures: 1.11 runs, and no slowness
+  tolerated at all. The timer for "no site votes at all" was a flat 64 s, so a standby had started in *every* run, the fault-free
+  one too. A 667 MB split at the target's least pace takes 39 s, which was too close. The timer now adds the time of one split at
+  2 MB/s. A job whose tasks are slower still gets a needless third run; nothing in its specification says how slow it is.
