@@ -3,12 +3,15 @@ package io.quorate.client;
 import io.grpc.ManagedChannel;
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
+import io.quorate.protocol.evidence.Limits;
 import io.quorate.transport.wire.ClientServiceGrpc;
 import io.quorate.transport.wire.FileServiceGrpc;
 import java.time.Duration;
 
 /** The connection to one site. */
 record Site(String name, ManagedChannel channel, Patience patience) {
+    /** Room for any decision. A liar's reply of tiny entries takes tens of times its size in memory. */
+    private static final int MAX_REPLY_BYTES = 2 * Limits.MAX_PROPOSAL_BYTES;
 
     /** For a call that the site should answer at once. */
     ClientServiceGrpc.ClientServiceBlockingStub ask() {
@@ -17,7 +20,9 @@ record Site(String name, ManagedChannel channel, Patience patience) {
 
     /** For a call that the site may hold for so long. */
     ClientServiceGrpc.ClientServiceBlockingStub ask(Duration wait) {
-        return ClientServiceGrpc.newBlockingStub(channel).withDeadline(Patience.after(wait.plus(patience.answer())));
+        return ClientServiceGrpc.newBlockingStub(channel)
+                .withMaxInboundMessageSize(MAX_REPLY_BYTES)
+                .withDeadline(Patience.after(wait.plus(patience.answer())));
     }
 
     /** Transfers take as long as their size demands, so the caller must cancel one that stalls. */

@@ -53,11 +53,12 @@ final class Submission {
         List<String> through = request.via
                 .map(site -> List.of(sites.get(site).name()))
                 .orElse(sites.federation().sites());
+        // Time must be left for the offer, which is what finds out which sites are missing.
+        Deadline soon = Patience.after(sites.patience().report()).minimum(deadline);
         // These share one round trip, which also hides the loading of the jar.
-        Future<Optional<Register.Proof>> earlier =
-                sites.meanwhile(() -> register.peek(Names.JOB + request.id, deadline));
+        Future<Optional<Register.Proof>> earlier = sites.meanwhile(() -> register.peek(Names.JOB + request.id, soon));
         Future<Optional<Register.Proof>> removal =
-                sites.meanwhile(() -> register.peek(Names.REMOVAL + request.dataset, deadline));
+                sites.meanwhile(() -> register.peek(Names.REMOVAL + request.dataset, soon));
         Future<Proposal> datasetBinding = sites.meanwhile(() -> datasets.find(request.dataset, deadline));
         try (Canvass<SiteView> views = sites.canvass(site -> site.ask().describeSite(Nothing.getDefaultInstance()))) {
             Plan plan = request.code.plan(request.parameters);

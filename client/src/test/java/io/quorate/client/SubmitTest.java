@@ -8,6 +8,7 @@ import io.quorate.protocol.wire.Proposal;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -29,6 +30,17 @@ class SubmitTest extends WithFakeSites {
         liar.dark = true;
         assertThat(federation.client().submit(request("third"), AMPLE).repeated())
                 .isFalse();
+    }
+
+    @Test
+    void withTooFewSitesOnlyTheMissingOnesAreBlamedAndARepeatStillSucceeds() {
+        List.of("c", "d").forEach(site -> federation.site(site).dark = true);
+        Client client = federation.client(FakeFederation.HASTY);
+        assertFails(
+                QuorateException.Kind.NO_ANSWER,
+                "(sites c, d: does not answer)",
+                () -> client.submit(request("second"), Duration.ofSeconds(6)));
+        assertThat(federation.client().submit(request("job"), AMPLE).repeated()).isTrue();
     }
 
     @Test
