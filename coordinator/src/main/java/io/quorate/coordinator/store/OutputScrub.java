@@ -8,10 +8,14 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** One pass over an ended job's stored parts. */
 final class OutputScrub {
-    private OutputScrub() {}
+    private static final Logger LOG = LoggerFactory.getLogger(OutputScrub.class);
+
+ private OutputScrub() {}
 
     /** Returns the parts that have a good copy. */
     static BitSet run(Outputs outputs, Scrub scrub) throws IOException {
@@ -48,9 +52,16 @@ final class OutputScrub {
                 useless.addAll(damaged);
             }
         }
-        for (Outputs.Copy copy : useless) {
-            outputs.delete(copy);
-        }
+        useless.forEach(copy -> deleteIfPossible(outputs, copy));
         return intact;
+    }
+
+    /** A disk that has turned read-only still holds its good copies. */
+    private static void deleteIfPossible(Outputs outputs, Outputs.Copy copy) {
+        try {
+            outputs.delete(copy);
+        } catch (IOException failure) {
+            LOG.warn("could not delete {}: {}", copy.path(), failure.toString());
+        }
     }
 }

@@ -208,12 +208,21 @@ class InputCustodyTest {
     }
 
     @Test
-    void filesThatArePutAgainRightAfterTheirRemovalAreKept() throws IOException {
+    void filesThatASiteHasSignedForAgainOutliveTheirOldNameWhileTheNewOneMayBeBound() throws IOException {
         String root = federation.put("first", "night");
-        federation.remove("first");
+        TestSite b = federation.site("b");
         a.survey(root);
+        federation.remove("first");
+        b.survey(root);
+        federation.run(60_000);
+        b.restart();
         federation.run(60_000);
         assertThat(a.files(root)).hasSize(2);
+        assertThat(b.files(root)).hasSize(2);
+        assertThat(federation.site("c").files(root)).isEmpty();
+
+        federation.run(3 * TestFederation.TIMING.scrubMillis());
+        assertThat(a.files(root)).isEmpty();
     }
 
     private void startJob(long intermediateBytes, int mapsAgreed) throws IOException {

@@ -215,7 +215,7 @@ public final class Custody {
         switch (proposal.getValueCase()) {
             case DATASET ->
                 inputs.bound(new Dataset(proposal.getDataset(), () -> outputs.inputChanged(subject)), !started);
-            case REMOVAL -> inputs.removed(subject);
+            case REMOVAL -> inputs.removed(subject, !started);
             case JOB -> open(subject, proposal.getJob());
             case COMMITTED, FAILED, CANCELLED -> end(subject, proposal);
             case VALUE_NOT_SET -> throw new IllegalStateException(proposal.getName() + " was decided without a value");

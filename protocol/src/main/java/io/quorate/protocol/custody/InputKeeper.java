@@ -26,6 +26,7 @@ final class InputKeeper {
     private final SortedMap<String, HeldInput> inputs = new TreeMap<>();
     private final SortedMap<String, HeldInput> unpurged = new TreeMap<>();
     private final Map<String, Removal> removals = new HashMap<>();
+ private final Map<String, Long> promisedUntilMillis = new HashMap<>();
 
     InputKeeper(Services services, Recovered journal) {
         this.services = services;
@@ -46,6 +47,7 @@ final class InputKeeper {
         KnownDamage damage = recoveredDamage.getOrDefault(dataset.name() + "/", KnownDamage.getDefaultInstance());
         HeldInput input = new HeldInput(services, dataset, damage, atStart);
         inputs.put(dataset.name(), input);
+ promisedUntilMillis.remove(dataset.root());
         if (purged.contains(dataset.name())) {
             dataset.remove();
             dataset.setHeld(site.self(), false);
@@ -54,8 +56,12 @@ final class InputKeeper {
         }
     }
 
-    void removed(String name) {
+    void removed(String name, boolean atStart) {
         find(name).ifPresent(input -> {
+            if (atStart && unpurged.containsKey(name)) {
+                // The site does not remember whether it had promised the files again before it stopped.
+                promise(input.dataset());
+            }
             input.dataset().remove();
             maybePurge(input.dataset());
         });
@@ -80,10 +86,7 @@ final class InputKeeper {
             } else {
                 input.check();
             }
-            if (dataset.isRemoved()) {
-                // The site has just promised these files again, for a name that is not bound yet.
-                removalOf(dataset).postpone(site.timing().scrubMillis());
-            }
+            promise(dataset);
         }
     }
 
@@ -98,15 +101,18 @@ final class InputKeeper {
         }
     }
 
-    private void maybePurge(Dataset dataset) {
-        if (!dataset.isNeeded() && !purged.contains(dataset.name())) {
-            // A job or another name for the same files, which raced with the removal, may be bound any moment.
-            removalOf(dataset).postpone(site.allowances(2));
+    /** A site that signs for an upload again may be signing for a new name, which takes a while to be bound. */
+    private void promise(Dataset dataset) {
+        if (dataset.isUploaded()) {
+            promisedUntilMillis.put(dataset.root(), site.nowMillis() + site.timing().scrubMillis());
         }
     }
 
-    private Removal removalOf(Dataset dataset) {
-        return removals.computeIfAbsent(dataset.name(), name -> new Removal(inputs.get(name)));
+    private void maybePurge(Dataset dataset) {
+        if (!dataset.isNeeded() && !purged.contains(dataset.name())) {
+            // A job or another name for the same files, which raced with the removal, may be bound any moment.
+            removals.computeIfAbsent(dataset.name(), name -> new Removal(inputs.get(name))).timer.after(site.allowances(2));
+        }
     }
 
     private final class Removal {
@@ -114,20 +120,17 @@ final class InputKeeper {
         private final Agenda.Timer timer = site.agenda().timer(this::purge);
         private final Backoff retries =
                 new Backoff(site.allowances(2), site.timing().scrubMillis());
-        private long notBeforeMillis = Long.MIN_VALUE;
-
         Removal(HeldInput input) {
             this.input = input;
-        }
-
-        void postpone(long delayMillis) {
-            notBeforeMillis = Math.max(notBeforeMillis, site.nowMillis() + delayMillis);
-            timer.after(notBeforeMillis - site.nowMillis());
         }
 
         private void purge() {
             Dataset dataset = input.dataset();
             if (dataset.isNeeded()) {
+                return;
+            }
+            if (site.nowMillis() < promisedUntilMillis.getOrDefault(dataset.root(), Long.MIN_VALUE)) {
+                timer.after(retries.nextMillis());
                 return;
             }
             unpurged.remove(dataset.name());
@@ -155,7 +158,7 @@ final class InputKeeper {
                                     purge.toBuilder().clearKeptManifests().build());
                 } else {
                     unpurged.put(dataset.name(), input);
-                    postpone(retries.nextMillis());
+                    timer.after(retries.nextMillis());
                 }
             });
         }
