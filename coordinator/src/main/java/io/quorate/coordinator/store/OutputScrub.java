@@ -15,7 +15,7 @@ import org.slf4j.LoggerFactory;
 final class OutputScrub {
     private static final Logger LOG = LoggerFactory.getLogger(OutputScrub.class);
 
- private OutputScrub() {}
+    private OutputScrub() {}
 
     /** Returns the parts that have a good copy. */
     static BitSet run(Outputs outputs, Scrub scrub) throws IOException {

@@ -26,7 +26,7 @@ final class InputKeeper {
     private final SortedMap<String, HeldInput> inputs = new TreeMap<>();
     private final SortedMap<String, HeldInput> unpurged = new TreeMap<>();
     private final Map<String, Removal> removals = new HashMap<>();
- private final Map<String, Long> promisedUntilMillis = new HashMap<>();
+    private final Map<String, Long> promisedUntilMillis = new HashMap<>();
 
     InputKeeper(Services services, Recovered journal) {
         this.services = services;
@@ -47,7 +47,7 @@ final class InputKeeper {
         KnownDamage damage = recoveredDamage.getOrDefault(dataset.name() + "/", KnownDamage.getDefaultInstance());
         HeldInput input = new HeldInput(services, dataset, damage, atStart);
         inputs.put(dataset.name(), input);
- promisedUntilMillis.remove(dataset.root());
+        promisedUntilMillis.remove(dataset.root());
         if (purged.contains(dataset.name())) {
             dataset.remove();
             dataset.setHeld(site.self(), false);
@@ -104,14 +104,17 @@ final class InputKeeper {
     /** A site that signs for an upload again may be signing for a new name, which takes a while to be bound. */
     private void promise(Dataset dataset) {
         if (dataset.isUploaded()) {
-            promisedUntilMillis.put(dataset.root(), site.nowMillis() + site.timing().scrubMillis());
+            promisedUntilMillis.put(
+                    dataset.root(), site.nowMillis() + site.timing().scrubMillis());
         }
     }
 
     private void maybePurge(Dataset dataset) {
         if (!dataset.isNeeded() && !purged.contains(dataset.name())) {
             // A job or another name for the same files, which raced with the removal, may be bound any moment.
-            removals.computeIfAbsent(dataset.name(), name -> new Removal(inputs.get(name))).timer.after(site.allowances(2));
+            removals.computeIfAbsent(dataset.name(), name -> new Removal(inputs.get(name)))
+                    .timer
+                    .after(site.allowances(2));
         }
     }
 
@@ -120,6 +123,7 @@ final class InputKeeper {
         private final Agenda.Timer timer = site.agenda().timer(this::purge);
         private final Backoff retries =
                 new Backoff(site.allowances(2), site.timing().scrubMillis());
+
         Removal(HeldInput input) {
             this.input = input;
         }
