@@ -17,6 +17,7 @@ import io.quorate.protocol.wire.RunTasks;
 import io.quorate.protocol.wire.TaskResult;
 import io.quorate.protocol.wire.Trouble;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -138,39 +139,53 @@ final class FakeEngine {
 
     private void startTasks() {
         for (OpenedJob open : jobs.values()) {
-            boolean more = !open.waiting.isEmpty();
-            while (more) {
-                more = startOrRepeat(open);
+            boolean changed = !open.waiting.isEmpty();
+            while (changed) {
+                open.replaceWhatIsLost();
+                changed = repeatOutputs(open) || startOne(open);
             }
         }
     }
 
-    /** Whether that may have let further tasks start. */
-    private boolean startOrRepeat(OpenedJob open) {
-        boolean changed = false;
-        for (int task : open.startable()) {
-            if (!open.isStartable(task)) {
-                continue;
-            }
+    private boolean repeatOutputs(OpenedJob open) {
+        int[] tasks = open.repeatable().stream()
+                .filter(task -> open.outputs[task].inputError() == open.inputError(task))
+                .toArray();
+        for (int task : tasks) {
             Output held = open.outputs[task];
-            if (held != null && !open.again.get(task) && held.inputError() == open.inputError(task)) {
-                open.waiting.clear(task);
-                report(attempt(open, task, held.machine())
-                        .setResult(held.result())
-                        .setRepeated(true));
-                changed = true;
-                continue;
-            }
-            Machine machine = freeMachine(open.avoided(task));
-            int rotten = open.rottenInputOf(task);
-            if (machine != null && rotten >= 0) {
-                mend(open, rotten);
-                return true;
-            } else if (machine != null) {
-                start(open, task, machine);
+            open.waiting.clear(task);
+            report(attempt(open, task, held.machine()).setResult(held.result()).setRepeated(true).build());
+        }
+        return tasks.length > 0;
+    }
+
+    private boolean startOne(OpenedJob open) {
+        if (freeMachine(List.of()) == null) {
+            return false;
+        }
+        BitSet rest = open.startable();
+        BitSet first = (BitSet) rest.clone();
+        first.and(open.again);
+        rest.andNot(first);
+        for (BitSet tasks : List.of(first, rest)) {
+            for (int task = tasks.nextSetBit(0); task >= 0; task = tasks.nextSetBit(task + 1)) {
+                Machine machine = freeMachine(open.avoided(task));
+                if (machine != null) {
+                    startOrMend(open, task, machine);
+                    return true;
+                }
             }
         }
-        return changed;
+        return false;
+    }
+
+    private void startOrMend(OpenedJob open, int task, Machine machine) {
+        int rotten = open.rottenInputOf(task);
+        if (rotten >= 0) {
+            mend(open, rotten);
+        } else {
+            start(open, task, machine);
+        }
     }
 
     private void mend(OpenedJob open, int task) {
@@ -246,7 +261,7 @@ final class FakeEngine {
         machine.spoiledATask |= defect != null && defect != Defect.FULL_DISK && defect != Defect.LACKS_MEMORY;
         Attempt finished = attempt.build();
         computed.add(finished);
-        report(attempt);
+        report(finished);
     }
 
     private Trouble troubleOf(FakeJob job, int task, Defect defect) {
@@ -324,8 +339,7 @@ final class FakeEngine {
                 .setConsumed(consumed);
     }
 
-    private void report(Attempt.Builder builder) {
-        Attempt attempt = builder.build();
+    private void report(Attempt attempt) {
         world.oracle().attempted(node, attempt);
         node.fromEngine(EngineEvent.newBuilder().setAttempt(attempt).build());
     }

@@ -24,6 +24,7 @@ final class OpenedJob {
     final BitSet rotten = new BitSet();
 
     private final TaskLayout layout;
+    private final BitSet held = new BitSet();
     private final Map<Integer, List<String>> avoided = new HashMap<>();
 
     OpenedJob(String id, FakeJob job) {
@@ -47,42 +48,44 @@ final class OpenedJob {
         return avoided.getOrDefault(task, List.of());
     }
 
-    /** The waiting tasks that may start now, in the order in which they do. */
-    List<Integer> startable() {
+    /** Asks for the lost outputs that a waiting reduce needs. */
+    void replaceWhatIsLost() {
         for (int round = layout.lastRound(); round > 0; round--) {
             if (anyIn(waiting, round)) {
                 replaceLost(round - 1);
             }
         }
-        List<Integer> first = new ArrayList<>();
-        List<Integer> rest = new ArrayList<>();
-        for (int round = 0; round <= layout.lastRound(); round++) {
-            if (anyIn(waiting, round) && (round == 0 || isSettled(round - 1))) {
-                for (int task = layout.first(round); task < layout.end(round); task++) {
-                    if (waiting.get(task)) {
-                        (again.get(task) ? first : rest).add(task);
-                    }
-                }
-            }
-        }
-        first.addAll(rest);
-        return first;
     }
 
-    /** Starting one task of {@link #startable} can hold back those of the next round. */
-    boolean isStartable(int task) {
-        int round = layout.roundOf(task);
-        return round == 0 || isSettled(round - 1);
+    /** The waiting tasks whose input is ready. */
+    BitSet startable() {
+        BitSet startable = (BitSet) waiting.clone();
+        for (int round = 1; round <= layout.lastRound(); round++) {
+            if (anyIn(waiting, round) && !isSettled(round - 1)) {
+                startable.clear(layout.first(round), layout.end(round));
+            }
+        }
+        return startable;
+    }
+
+    /** The tasks that may be answered with an output that is already here. */
+    BitSet repeatable() {
+        BitSet repeatable = startable();
+        repeatable.and(held);
+        repeatable.andNot(again);
+        return repeatable;
     }
 
     void lose(int task) {
         outputs[task] = null;
+        held.clear(task);
         rotten.clear(task);
         lost.set(task);
     }
 
     void keep(int task, Output output) {
         outputs[task] = output;
+        held.set(task);
         rotten.clear(task);
         lost.clear(task);
     }
@@ -129,12 +132,7 @@ final class OpenedJob {
     }
 
     private boolean isSettled(int round) {
-        for (int task = layout.first(round); task < layout.end(round); task++) {
-            if (outputs[task] == null || waiting.get(task) || running.get(task)) {
-                return false;
-            }
-        }
-        return true;
+        return held.nextClearBit(layout.first(round)) >= layout.end(round) && !anyIn(waiting, round) && !anyIn(running, round);
     }
 
     private boolean anyIn(BitSet tasks, int round) {

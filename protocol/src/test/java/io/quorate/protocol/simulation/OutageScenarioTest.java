@@ -120,6 +120,20 @@ class OutageScenarioTest {
     }
 
     @Test
+    void votesOnThousandsOfTasksAreMadeUpForAfterLossAndAnEmptyDisk() {
+        Scenario large = new Scenario(World.Shape.of(1, 16), 6_000);
+        large.world.network().weather = new Network.Weather(0.05, 0, 50, 0, 0);
+        FakeJob job = large.submit(large.job("night").taking(100));
+        large.awaitAttempts("a", 5_500);
+        large.site("a").crash();
+        large.site("a").replaceJournal(new TreeMap<>());
+        large.site("a").start();
+        large.awaitCommit(job);
+
+        assertThat(large.tasksRunAt("a")).doesNotHaveDuplicates();
+    }
+
+    @Test
     void aDeadMachineCostsOnlyItsOwnTasks() {
         FakeJob job = scenario.submit(scenario.job("night"));
         scenario.awaitAttempts("a", 8);

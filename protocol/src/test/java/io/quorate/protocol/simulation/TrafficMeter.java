@@ -1,6 +1,7 @@
 package io.quorate.protocol.simulation;
 
 import static io.quorate.protocol.simulation.Violation.Promise.TRAFFIC_BOUND;
+import static io.quorate.protocol.simulation.Violation.require;
 
 import io.quorate.protocol.model.Federation;
 import io.quorate.protocol.model.Names;
@@ -8,6 +9,7 @@ import io.quorate.protocol.wire.CustodyMessage;
 import io.quorate.protocol.wire.Fetch;
 import io.quorate.protocol.wire.JobProgress;
 import io.quorate.protocol.wire.PeerMessage;
+import io.quorate.protocol.wire.RegisterMessage.Standing;
 import java.util.HashMap;
 import java.util.Map;
 
@@ -19,12 +21,18 @@ final class TrafficMeter {
     private static final long FLOOR_BYTES = 256_000;
     private static final long FLOOR_BYTES_PER_TASK = 1_000;
 
-    private record Claimant(Node from, String to, String jobId) {}
+    private static final long MILLIS_PER_REPEAT = 500;
+    /** A restart, or a peer that speaks again, calls for one at once. */
+    private static final int REPEATS_IN_A_BURST = 16;
+
+    private record Claimant(Node from, String to, String subject) {}
 
     private final World world;
     private final Map<String, Long> bytesByJob = new HashMap<>();
     private final Map<Long, Fetch> fetches = new HashMap<>();
     private final Map<Claimant, JobProgress> lastClaims = new HashMap<>();
+    private final Map<Claimant, Standing> lastStandings = new HashMap<>();
+    private final Map<Claimant, Long> repeatsPaidUntilMillis = new HashMap<>();
     private long totalBytes;
 
     /** Once input is gone, a copy of a part may be a rescue. */
@@ -55,15 +63,30 @@ final class TrafficMeter {
                     }
                 }
             }
-            case REGISTER -> {
-                String name = message.getRegister().getStanding().getName();
-                if (name.startsWith(Names.JOB) || name.startsWith(Names.OUTCOME)) {
-                    charge(Names.subjectOf(name), bytes);
-                }
-            }
+            case REGISTER -> sent(from, to, message.getRegister().getStanding(), bytes);
             case CUSTODY -> sent(message.getCustody(), bytes);
             case KIND_NOT_SET -> throw new IllegalStateException(from + " sent an empty message");
         }
+    }
+
+    /**
+     * A register that cannot decide repeats itself for as long as that lasts, so no sum can bound its repeats. They
+     * are its idle heartbeats, and are held to a rate. Whatever says something new is charged to the job.
+     */
+    private void sent(Node from, String to, Standing standing, int bytes) {
+        String name = standing.getName();
+        if (!name.startsWith(Names.JOB) && !name.startsWith(Names.OUTCOME)) {
+            return;
+        }
+        Claimant link = new Claimant(from, to, name);
+        if (!standing.equals(lastStandings.put(link, standing)) || !standing.getValue().isEmpty()) {
+            charge(Names.subjectOf(name), bytes);
+            return;
+        }
+        long nowMillis = world.timeline().nowMillis();
+        long paidUntilMillis = Math.max(nowMillis, repeatsPaidUntilMillis.getOrDefault(link, 0L)) + MILLIS_PER_REPEAT;
+        repeatsPaidUntilMillis.put(link, paidUntilMillis);
+        require(paidUntilMillis <= nowMillis + REPEATS_IN_A_BURST * MILLIS_PER_REPEAT, TRAFFIC_BOUND, "%s repeats itself too often", link);
     }
 
     private void sent(CustodyMessage message, int bytes) {
