@@ -26,6 +26,7 @@ import java.util.OptionalLong;
 /** An engine that does what engine.proto says and no more. It outlives its coordinator. */
 final class FakeEngine {
     private static final long COLLUDED_ERROR = 666;
+    private static final long WAVERED_ERROR = 7;
 
     private final World world;
     private final Node node;
@@ -154,7 +155,10 @@ final class FakeEngine {
         for (int task : tasks) {
             Output held = open.outputs[task];
             open.waiting.clear(task);
-            report(attempt(open, task, held.machine()).setResult(held.result()).setRepeated(true).build());
+            report(attempt(open, task, held.machine())
+                    .setResult(held.result())
+                    .setRepeated(true)
+                    .build());
         }
         return tasks.length > 0;
     }
@@ -266,8 +270,8 @@ final class FakeEngine {
 
     private Trouble troubleOf(FakeJob job, int task, Defect defect) {
         FakeStore store = node.store();
-        if (!store.hasBlobsOf(job)) {
-            return Trouble.newBuilder().setDescription("a blob is missing").build();
+        if (store.failing || !store.hasBlobsOf(job)) {
+            return Trouble.newBuilder().setDescription("a blob cannot be read").build();
         }
         OptionalLong chunk = task < job.layout().maps()
                 ? store.input().damagedChunk(job.specification().getManifestDigest(), task)
@@ -301,7 +305,7 @@ final class FakeEngine {
         }
         if (inputError != 0) {
             // Garbage often makes a reducer throw, and alike at every site, whatever the garbage was.
-            return world.garbageThrows && inputError % 3 == 0
+            return world.garbageThrows && !job.wavers() && inputError % 3 == 0
                     ? FakeJob.failure(FailureKind.FAILURE_KIND_EXCEPTION, "")
                     : null;
         }
@@ -316,6 +320,9 @@ final class FakeEngine {
     }
 
     private long errorOf(FakeJob job, int task, Machine machine, Defect defect) {
+        if (defect == null && job.wavers() && job.isNondeterministicAt(task)) {
+            return world.dice().chance(0.5) ? 0 : WAVERED_ERROR;
+        }
         if (defect == Defect.FLIPS_BITS || job.isNondeterministicAt(task)) {
             return world.dice().anyLong();
         }
@@ -327,7 +334,7 @@ final class FakeEngine {
 
     /** Most flips spoil one partition's segment. Some spoil several, or only a counter. */
     private long spoiledBy(long error) {
-        return error == 0 || error == COLLUDED_ERROR ? -1 : world.spoiledPartitions.applyAsLong(error);
+        return error == COLLUDED_ERROR || error == WAVERED_ERROR ? -1 : world.spoiledPartitions.applyAsLong(error);
     }
 
     private static Attempt.Builder attempt(OpenedJob open, int task, Machine machine) {

@@ -27,6 +27,7 @@ final class FakeJob {
     private int failingTask = -1;
     private FailureKind failure = FailureKind.FAILURE_KIND_NONE;
     private int nondeterministicTask = -1;
+    private boolean wavers;
 
     /** Jobs with one ID and different {@code code} race for the ID. */
     FakeJob(String id, String code, FakeDataset dataset, List<Integer> partitions) {
@@ -65,6 +66,12 @@ final class FakeJob {
     FakeJob nondeterministicAt(int task) {
         nondeterministicTask = task;
         return this;
+    }
+
+    /** The task gives one of two results at random, so that each of them can be agreed somewhere. */
+    FakeJob waveringAt(int task) {
+        wavers = true;
+        return nondeterministicAt(task);
     }
 
     FakeJob preferring(List<String> sites) {
@@ -124,6 +131,10 @@ final class FakeJob {
 
     boolean isNondeterministicAt(int task) {
         return task == nondeterministicTask;
+    }
+
+    boolean wavers() {
+        return wavers;
     }
 
     boolean isLast(int task) {
@@ -188,6 +199,9 @@ final class FakeJob {
                 + " partitions of "
                 + taskMillis + " ms, " + segmentBytes + " and " + partBytes + " bytes"
                 + (fails() ? ", " + failure + " at " + failingTask : "")
-                + (isNondeterministic() ? ", nondeterministic at " + nondeterministicTask : "") + ")";
+                + (isNondeterministic()
+                        ? (wavers ? ", wavering at " : ", nondeterministic at ") + nondeterministicTask
+                        : "")
+                + ")";
     }
 }

@@ -41,6 +41,8 @@ final class FakeStore {
 
     /** Every write fails. */
     boolean full;
+    /** Every read fails too. */
+    boolean failing;
     /** It keeps no part, and says that it has them all. */
     boolean pretends;
     /** The most that a command takes. */
@@ -70,7 +72,7 @@ final class FakeStore {
 
     /** False if it was there already, or could not be written. */
     boolean addBlob(ByteString digest) {
-        return !full && blobs.add(digest);
+        return !full && !failing && blobs.add(digest);
     }
 
     boolean hasBlobsOf(FakeJob job) {
@@ -124,6 +126,10 @@ final class FakeStore {
 
     private StoreEvent.Builder answer(StoreCommand command) {
         StoreEvent.Builder event = StoreEvent.newBuilder();
+        if (failing) {
+            transfers.remove(command.getWrite().getTransfer());
+            return event.setError("input/output error");
+        }
         return switch (command.getKindCase()) {
             case CHECK_BLOB -> event.setIntact(blobs.contains(command.getCheckBlob()));
             case CHECK_INPUT ->

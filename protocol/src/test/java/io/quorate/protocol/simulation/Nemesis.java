@@ -39,6 +39,7 @@ final class Nemesis {
         ROTTEN_SEGMENT,
         SLOW_SITE,
         FULL_STORE,
+        FAILING_STORE,
         DAMAGED_INPUT,
         ROTTEN_PARTS
     }
@@ -204,6 +205,12 @@ final class Nemesis {
             case FULL_STORE -> {
                 node.store().full = true;
                 later(() -> node.store().full = false);
+            }
+            case FAILING_STORE -> {
+                // Its peers cannot tell this from lost input, and may rightly rescue output.
+                world.oracle().traffic().inputWasLost = true;
+                node.store().failing = true;
+                later(() -> node.store().failing = false);
             }
             case DAMAGED_INPUT -> damageInput(node);
             case ROTTEN_PARTS -> {

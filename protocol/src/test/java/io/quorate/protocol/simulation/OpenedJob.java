@@ -132,7 +132,9 @@ final class OpenedJob {
     }
 
     private boolean isSettled(int round) {
-        return held.nextClearBit(layout.first(round)) >= layout.end(round) && !anyIn(waiting, round) && !anyIn(running, round);
+        return held.nextClearBit(layout.first(round)) >= layout.end(round)
+                && !anyIn(waiting, round)
+                && !anyIn(running, round);
     }
 
     private boolean anyIn(BitSet tasks, int round) {

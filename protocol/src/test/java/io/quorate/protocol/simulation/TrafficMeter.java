@@ -79,14 +79,19 @@ final class TrafficMeter {
             return;
         }
         Claimant link = new Claimant(from, to, name);
-        if (!standing.equals(lastStandings.put(link, standing)) || !standing.getValue().isEmpty()) {
+        if (!standing.equals(lastStandings.put(link, standing))
+                || !standing.getValue().isEmpty()) {
             charge(Names.subjectOf(name), bytes);
             return;
         }
         long nowMillis = world.timeline().nowMillis();
         long paidUntilMillis = Math.max(nowMillis, repeatsPaidUntilMillis.getOrDefault(link, 0L)) + MILLIS_PER_REPEAT;
         repeatsPaidUntilMillis.put(link, paidUntilMillis);
-        require(paidUntilMillis <= nowMillis + REPEATS_IN_A_BURST * MILLIS_PER_REPEAT, TRAFFIC_BOUND, "%s repeats itself too often", link);
+        require(
+                paidUntilMillis <= nowMillis + REPEATS_IN_A_BURST * MILLIS_PER_REPEAT,
+                TRAFFIC_BOUND,
+                "%s repeats itself too often",
+                link);
     }
 
     private void sent(CustodyMessage message, int bytes) {

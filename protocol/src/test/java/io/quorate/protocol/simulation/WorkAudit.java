@@ -33,7 +33,9 @@ final class WorkAudit {
     private final FakeJob job;
     private final TaskLayout layout;
     private final ByteString key;
-    private final JobResult truth;
+    /** For a job that wavers, whichever result was committed. */
+    private JobResult truth;
+
     private final Map<Work, List<Attempt>> attempts = new HashMap<>();
 
     WorkAudit(World world, FakeJob job) {
@@ -92,6 +94,9 @@ final class WorkAudit {
 
     /** A reveal says that a task is agreed, and gives an echoing site something to vote for. */
     void revealed(Node node, Reveal reveal) {
+        if (job.wavers() && reveal.getResult().getFailureValue() == 0) {
+            return;
+        }
         int task = reveal.getTask();
         require(
                 reveal.getResult().equals(job.truth(task)),
@@ -104,6 +109,9 @@ final class WorkAudit {
     }
 
     void stated(Node node, ResultStatement statement) {
+        if (job.wavers()) {
+            return;
+        }
         require(
                 statement.getJobResultDigest().equals(Digests.of(truth)),
                 NO_WRONG_RESULT,
@@ -134,8 +142,8 @@ final class WorkAudit {
 
     private void requireRepeatedFailure(Node node, int task, ByteString digest) {
         long alike = attemptsOf(node, task).stream()
-                .filter(each ->
-                        readRightInput(each) && each.getResult().getDigest().equals(digest))
+                .filter(each -> job.wavers() || readRightInput(each))
+                .filter(each -> each.getResult().getDigest().equals(digest))
                 .count();
         require(
                 alike >= 3,
@@ -149,9 +157,14 @@ final class WorkAudit {
 
     /** Byzantine sites count as if they had computed and stored everything, since they may say so. */
     void committed(JobResult result) {
-        require(result.equals(truth) && !job.fails(), NO_WRONG_RESULT, "%s committed a wrong result", job.id());
-        for (int task = layout.maps(); task < layout.tasks(); task++) {
-            requireWitnesses(task, "the register committed");
+        if (job.wavers()) {
+            truth = result;
+            require(isOneRunsResult(), NO_WRONG_RESULT, "%s committed a mixture of two runs", job.id());
+        } else {
+            require(result.equals(truth) && !job.fails(), NO_WRONG_RESULT, "%s committed a wrong result", job.id());
+            for (int task = layout.maps(); task < layout.tasks(); task++) {
+                requireWitnesses(task, "the register committed");
+            }
         }
         for (StoredPart part : parts()) {
             long copies = world.correctNodes().stream()
@@ -185,8 +198,23 @@ final class WorkAudit {
     }
 
     private StoredPart part(int index) {
-        int task = layout.first(layout.lastRound()) + index;
-        return FakeStore.partOf(job, task, job.truth(task));
+        return StoredPart.newBuilder()
+                .setJobId(job.id())
+                .setIndex(index)
+                .setPart(truth.getParts(index))
+                .build();
+    }
+
+    /** Whether correct sites made every part from the very round that the result names. */
+    private boolean isOneRunsResult() {
+        int firstPart = layout.first(layout.lastRound());
+        return parts().stream()
+                .allMatch(part -> world.correctNodes().stream()
+                        .flatMap(node -> attemptsOf(node, firstPart + part.getIndex()).stream())
+                        .anyMatch(attempt -> readRightInput(attempt)
+                                && attempt.getResult()
+                                        .getPartSha256()
+                                        .equals(part.getPart().getSha256())));
     }
 
     private void requireWitnesses(int task, String event) {

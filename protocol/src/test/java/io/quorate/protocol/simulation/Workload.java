@@ -102,6 +102,8 @@ final class Workload {
             job.failingAt(task, hangs ? FailureKind.FAILURE_KIND_HANG : FailureKind.FAILURE_KIND_EXCEPTION);
         } else if (federation.faults() > 0 && dice.chance(0.04)) {
             job.nondeterministicAt(task);
+        } else if (federation.faults() > 0 && dice.chance(0.05)) {
+            job.waveringAt(task);
         }
         if (dice.chance(0.3)) {
             job.preferring(dice.some(federation.sites()));
