@@ -194,6 +194,11 @@ final class Engine implements ControlServer.Listener, SparkHost.Listener {
     }
 
     @Override
+    public void overran(long assignmentId, int task) {
+        inbox.add(() -> planner.overran(assignmentId, task));
+    }
+
+    @Override
     public void executorRemoved(String executor) {
         inbox.add(() -> planner.executorRemoved(executor));
     }

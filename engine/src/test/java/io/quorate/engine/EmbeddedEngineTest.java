@@ -100,6 +100,20 @@ class EmbeddedEngineTest {
     }
 
     @Test
+    void letsNoTaskWaitForASlowOneThatSharesItsBundle() throws Exception {
+        TestJob job = new TestJob(rig, "slow", 2, TestJob.ordinaryFiles(60));
+        job.arm(30, "HOLD");
+        job.ask(job.all(), false);
+
+        job.await(job.round(0).stream().filter(task -> task != 30).toList());
+        Files.delete(job.fault(30, "HOLD"));
+        job.await(job.round(2));
+
+        job.assertRightAndNeverFailed();
+        assertThat(job.computed()).containsExactlyInAnyOrderElementsOf(job.all());
+    }
+
+    @Test
     void mendsADamagedSegmentOfEitherRoundAndBlamesItsHolder() throws Exception {
         TestJob job = new TestJob(rig, "mended", 4, TestJob.ordinaryFiles(4));
         job.arm(1, "SEGMENT");

@@ -16,9 +16,9 @@ import io.quorate.store.Store;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
@@ -48,6 +48,9 @@ public final class Workshop {
     // However strict an operator is with jobs, a busy machine may need this long to start a JVM or sync a file.
     private static final long LEAST_SITE_LIMIT_SECONDS = 60;
 
+    // Longer than an ordinary stutter, and shorter than other sites wait for a vote.
+    private static final long OVERRUN_MILLIS = 1_000;
+
     private final MachineSettings settings;
     private final BlockStore blocks;
     private final Path scratch;
@@ -61,7 +64,7 @@ public final class Workshop {
     /** For how many pulses each abandoned bundle has run on. */
     private final Map<Future<?>, Integer> abandoned = new ConcurrentHashMap<>();
 
-    private final Set<Long> running = ConcurrentHashMap.newKeySet();
+    private final Map<Long, Watch> running = new ConcurrentHashMap<>();
     private volatile Orders orders = Orders.NONE;
     private volatile int cores = 1;
     private Future<?> sweep = CompletableFuture.completedFuture(null);
@@ -127,6 +130,17 @@ public final class Workshop {
         return runaways > 2L * cores || (runaways > 0 && shuffleFiles.isEmpty() && running.isEmpty());
     }
 
+    /** By assignment, each task that has run so far past its bundle's time box that the rest should not wait for it. */
+    public Map<Long, Integer> overrunningTasks() {
+        Map<Long, Integer> tasks = new HashMap<>();
+        running.forEach((id, watch) -> {
+            if (watch.isOverrunning()) {
+                tasks.put(id, watch.progress.task());
+            }
+        });
+        return tasks;
+    }
+
     private boolean isSilent(Machine holder) {
         return orders.silentExecutors().contains(holder.executor());
     }
@@ -135,6 +149,7 @@ public final class Workshop {
         private final Assignment assignment;
         private final Bundle bundle;
         private final Progress progress = new Progress();
+        private final long startNanos = System.nanoTime();
         private final ChildComputer child;
         private final BundleRun tasks;
         private final AtomicReference<Thread> worker = new AtomicReference<>();
@@ -149,7 +164,7 @@ public final class Workshop {
         }
 
         Report run(BooleanSupplier isCancelled) throws InterruptedException {
-            running.add(assignment.id());
+            running.put(assignment.id(), this);
             Future<Report> work = threads.submit(this::work);
             try {
                 return await(work, isCancelled);
@@ -164,6 +179,11 @@ public final class Workshop {
                 }
                 running.remove(assignment.id());
             }
+        }
+
+        boolean isOverrunning() {
+            long elapsedMillis = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos);
+            return bundle.tasks().size() > 1 && elapsedMillis > bundle.timeBoxMillis() + OVERRUN_MILLIS;
         }
 
         private Report work() throws IOException {

@@ -53,6 +53,9 @@ final class JobPlan implements Backlog {
     private final Map<Integer, String> complainers = new HashMap<>();
     private final Map<Long, Integer> vainAudits = new HashMap<>();
     private final Map<Integer, Pause> pauses = new HashMap<>();
+    /** By assignment, the one task that a bundle is left with after it overran. */
+    private final Map<Long, Integer> overruns = new HashMap<>();
+
     private long tick;
     private long mapsStartAtTick;
 
@@ -222,6 +225,13 @@ final class JobPlan implements Backlog {
         return taken;
     }
 
+    void overran(Assignment assignment, int task) {
+        if (overruns.putIfAbsent(assignment.id(), task) == null) {
+            ((Bundle) assignment.work())
+                    .tasks().stream().filter(other -> other != task).forEach(queueOf(task)::putBack);
+        }
+    }
+
     @Override
     public void ended(Assignment assignment, Report report) {
         if (assignment.work() instanceof Audit audit) {
@@ -236,23 +246,33 @@ final class JobPlan implements Backlog {
                 rounds.get(bundle.round()).pace().measured(outcomes.size(), ran.elapsedMillis());
             }
         }
-        for (int slot = 0; slot < bundle.tasks().size(); slot++) {
-            int task = bundle.tasks().get(slot);
-            Outcome outcome = outcomes.get(task);
-            if (outcome instanceof Outcome.Computed computed) {
-                computed(computed, new Place(assignment.machine(), assignment.id(), slot), bundle.upstream());
-            } else if (outcome instanceof Outcome.Fruitless fruitless) {
-                fruitless(fruitless.attempt(), bundle);
-            } else if (outcome instanceof Outcome.Killed killed && probation.isKilledAgain(task)) {
-                fruitless(killed.ifRepeated(), bundle);
-            } else if (outcome instanceof Outcome.Unreadable complaint) {
-                complained(complaint, bundle, assignment.machine());
-            } else {
-                if (outcome instanceof Outcome.Suspect || report instanceof Report.Lost) {
-                    probation.suspect(task);
-                }
-                queueOf(task).putBack(task);
+        Integer overrun = overruns.remove(assignment.id());
+        for (int task : overrun == null ? bundle.tasks() : List.of(overrun)) {
+            if (report instanceof Report.Lost) {
+                probation.suspect(task);
             }
+            taskEnded(task, outcomes.get(task), assignment);
+        }
+    }
+
+    /** @param outcome null if the task did not get its turn */
+    private void taskEnded(int task, Outcome outcome, Assignment assignment) {
+        Bundle bundle = (Bundle) assignment.work();
+        if (outcome instanceof Outcome.Computed computed) {
+            Place place = new Place(
+                    assignment.machine(), assignment.id(), bundle.tasks().indexOf(task));
+            computed(computed, place, bundle.upstream());
+        } else if (outcome instanceof Outcome.Fruitless fruitless) {
+            fruitless(fruitless.attempt(), bundle);
+        } else if (outcome instanceof Outcome.Killed killed && probation.isKilledAgain(task)) {
+            fruitless(killed.ifRepeated(), bundle);
+        } else if (outcome instanceof Outcome.Unreadable complaint) {
+            complained(complaint, bundle, assignment.machine());
+        } else {
+            if (outcome instanceof Outcome.Suspect) {
+                probation.suspect(task);
+            }
+            queueOf(task).putBack(task);
         }
     }
 

@@ -162,6 +162,14 @@ public final class Planner {
                 .build());
     }
 
+    /** One task of a bundle is taking long. The others are run elsewhere, so that their votes need not wait. */
+    public void overran(long assignmentId, int task) {
+        Flight flight = flights.get(assignmentId);
+        if (flight != null && flight.owner() instanceof JobPlan plan) {
+            plan.overran(flight.assignment(), task);
+        }
+    }
+
     /** A report on an abandoned assignment is ignored. */
     public void ended(long assignmentId, Report report) {
         Flight flight = flights.remove(assignmentId);

@@ -30,7 +30,8 @@ final class MachineAgent implements ExecutorPlugin {
     record Hello() implements Serializable {}
 
     /** Answered with {@link Orders}. */
-    record Pulse(String executor, String name, String host, int blockPort) implements Serializable {}
+    record Pulse(String executor, String name, String host, int blockPort, Map<Long, Integer> overrunningTasks)
+            implements Serializable {}
 
     private final ExecutorFolders folders = new ExecutorFolders();
     private volatile boolean stopped;
@@ -58,9 +59,8 @@ final class MachineAgent implements ExecutorPlugin {
             Workshop workshop = new Workshop((MachineSettings) context.ask(new Hello()), blocks, scratch);
             WORKSHOP.complete(workshop);
             String name = Optional.ofNullable(System.getenv(NAME_VARIABLE)).orElse(blocks.host());
-            Pulse pulse = new Pulse(context.executorID(), name, blocks.host(), blocks.port());
             while (!stopped && !workshop.needsRestart()) {
-                beat(context, pulse, workshop);
+                beat(context, name, blocks, workshop);
                 Thread.sleep(Orders.PULSE_MILLIS);
             }
             if (stopped) {
@@ -73,8 +73,10 @@ final class MachineAgent implements ExecutorPlugin {
         Runtime.getRuntime().halt(EXIT_CODE);
     }
 
-    private void beat(PluginContext context, Pulse pulse, Workshop workshop) {
+    private void beat(PluginContext context, String name, SparkBlocks blocks, Workshop workshop) {
         try {
+            Pulse pulse =
+                    new Pulse(context.executorID(), name, blocks.host(), blocks.port(), workshop.overrunningTasks());
             workshop.obey((Orders) context.ask(pulse));
         } catch (Exception | OutOfMemoryError e) {
             // Spark ends an executor whose driver is really gone, and a task that fills the heap will end too.

@@ -41,6 +41,8 @@ public final class SparkHost {
     public interface Listener {
         void heardFrom(Machine machine);
 
+        void overran(long assignmentId, int task);
+
         void executorRemoved(String executor);
 
         /** Called once at least for every assignment, unless it was released first. */
@@ -161,6 +163,7 @@ public final class SparkHost {
             if (offered != null) {
                 listener.heardFrom(machines.computeIfAbsent(pulse.executor(), executor -> introduce(pulse, offered)));
             }
+            pulse.overrunningTasks().forEach(listener::overran);
             return listener.orders();
         }
 

@@ -27,13 +27,14 @@ import java.util.TreeMap;
  * that was spoiled on purpose, or all of them if the task read a wrong segment.
  */
 final class FakeSite {
+    /** The detail of an attempt that was spoiled on purpose. */
+    static final String SPOILED = "spoiled";
+
     private record Stored(long bundle, int task) {}
 
     final Planner planner = new Planner();
     final List<Assignment> flying = new ArrayList<>();
     final List<EngineEvent> events = new ArrayList<>();
-    /** The tasks whose latest attempt was. */
-    final BitSet spoiledOnPurpose = new BitSet();
 
     long millisPerTask = 1_000;
 
@@ -158,8 +159,8 @@ final class FakeSite {
                 .flatMap(source -> source.tasks().stream().map(each -> outputs.get(new Stored(source.bundle(), each))))
                 .anyMatch(upstream -> upstream.get(layout.indexOf(task)));
         wrong.set(0, partitions, readWrong);
-        spoiledOnPurpose.set(task, spoiling.containsKey(task));
-        if (spoiling.containsKey(task)) {
+        boolean spoiled = spoiling.containsKey(task);
+        if (spoiled) {
             wrong.set(spoiling.remove(task) % partitions);
         }
         outputs.put(new Stored(assignment.id(), task), wrong);
@@ -173,6 +174,7 @@ final class FakeSite {
                 .setJobId(bundle.job().id())
                 .setTask(task)
                 .setMachine(assignment.machine().name())
+                .setDetail(spoiled ? SPOILED : "")
                 .setResult(TaskResult.newBuilder().setDigest(digestOf(task, wrong)))
                 .build();
         return new Outcome.Computed(attempt, changed);

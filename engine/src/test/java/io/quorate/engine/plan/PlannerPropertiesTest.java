@@ -52,9 +52,9 @@ class PlannerPropertiesTest {
                 Attempt attempt = latest(site).get(task);
                 assertThat(attempt.getConsumed()).isEqualTo(agreedInput);
                 if (!attempt.getResult().getDigest().equals(agreed(task))) {
-                    assertThat(site.spoiledOnPurpose.get(task))
-                            .as("task %s has a reason to be wrong on the agreed input", task)
-                            .isTrue();
+                    assertThat(attempt.getDetail())
+                            .as("why task %s is wrong on the agreed input", task)
+                            .isEqualTo(FakeSite.SPOILED);
                     site.rerun(JOB, task);
                 }
                 assertThat(latest(site).get(task).getResult().getDigest()).isEqualTo(agreed(task));
@@ -87,6 +87,11 @@ class PlannerPropertiesTest {
             site.end(assignment, new Report.Skipped());
         } else if (fate == 1 && assignment.work() instanceof Bundle bundle && bundle.round() > 0) {
             site.complain(assignment);
+        } else if (fate == 2 && assignment.work() instanceof Bundle bundle) {
+            site.planner.overran(
+                    assignment.id(),
+                    bundle.tasks().get(random.nextInt(bundle.tasks().size())));
+            site.step();
         } else if (fate < 6 && assignment.work() instanceof Audit audit) {
             site.end(assignment, new Report.Audited(audit.source().tasks(), true, ""));
         } else {
