@@ -1,0 +1,97 @@
+package io.quorate.acceptance;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.quorate.acceptance.harness.Finished;
+import io.quorate.acceptance.harness.Lab;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A flipped bit is mended by the cheapest step that works. */
+abstract class Outvoting {
+    /** These tests count attempts, so on a crowded host the backstop must not add its own. */
+    static final String PATIENT = " --set timing.allowance=3m --set timing.silence=1m";
+
+    abstract Lab lab();
+
+    @AfterEach
+    void restore() {
+        Drill.restore(lab());
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"0", "last"})
+    void aCorruptMapCostsOneTieBreakAndOneRerun(String task) {
+        lab().run("lab corrupt a --at map --round 0 --task %s", task).expect(0);
+        Drill drill = new Drill(lab()).start();
+
+        expectOneTieBreak(drill.expectRightResult());
+        assertThat(lab().run("explain %s", drill.id()).expect(0).out())
+                .contains("is disputed", "standby site c", "Site a voted otherwise", "is run again");
+    }
+
+    @Test
+    void aDisputeSettledAfterTheReducersFinishedRerunsOnlyThoseWhoseInputChanged() {
+        lab().run("lab corrupt a --at map").expect(0);
+        lab().run("lab pause c").expect(0);
+        Drill drill = new Drill(lab()).start();
+        Lab.awaitUntil("site a has run every task", () -> {
+            Finished.Status status = lab().status(drill.id());
+            return status.attempts().get("a") >= status.tasks();
+        });
+        lab().run("lab resume c").expect(0);
+
+        expectOneTieBreak(drill.expectRightResult());
+    }
+
+    /** One changed record reaches one partition of the first round, and through it the last reducer. */
+    private static void expectOneTieBreak(Finished.Status status) {
+        assertThat(status.disputes()).isEqualTo(1);
+        assertThat(status.activeSites()).containsExactly("a", "b");
+        assertThat(status.attempts()).containsEntry("b", status.tasks()).containsEntry("c", 1).containsEntry("d", 0);
+        assertThat(status.attempts().get("a")).isBetween(status.tasks() + 1, status.tasks() + 3);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"shuffle --round 0", "shuffle --round 1", "reduce --round 1", "reduce --round 2", "output"})
+    void aFlipAfterTheMapsIsMendedWithoutAStandby(String stage) {
+        lab().run("lab corrupt a --at " + stage).expect(0);
+        Drill drill = new Drill(lab()).start();
+
+        Finished.Status status = drill.expectRightResult();
+        assertThat(drill.struckMachines()).hasSize(1);
+        assertThat(status.activeSites()).containsExactly("a", "b");
+        assertThat(status.attempts()).containsEntry("c", 0).containsEntry("d", 0);
+    }
+
+    @Test
+    void aFlipInASpillIsMendedWithoutAStandby() {
+        lab().generate("spilling", "--size 256M");
+        String sort = "--input spilling --job sort --partitions 1 --prefer a,b";
+        String faultFree = lab().commit("unspoiled", sort).resultDigest();
+        lab().run("lab corrupt a --at spill").expect(0);
+
+        Finished.Status status = lab().commit("spoiled-spill", sort);
+        assertThat(lab().describe().toString()).contains("corrupt-spill");
+        assertThat(status.resultDigest()).isEqualTo(faultFree);
+        assertThat(status.attempts()).containsEntry("c", 0).containsEntry("d", 0);
+    }
+
+    @Test
+    void aThirdReplicaRunsFromTheStartOnlyWhenAskedFor() {
+        Finished.Status status = new Drill(lab()).start("--replicas 3").expectRightResult();
+        assertThat(status.activeSites()).containsExactly("a", "b", "c");
+        assertThat(status.attempts()).containsEntry("d", 0);
+    }
+
+    @Test
+    void aDeadlineStartsAStandbyOnlyWhenTimeIsShort() {
+        assertThat(new Drill(lab()).start("--deadline 2h").expectRightResult().attempts()).containsEntry("c", 0);
+
+        Drill hurried = new Drill(lab()).start("--deadline 10ms");
+        assertThat(hurried.expectRightResult().activeSites()).containsExactly("a", "b", "c");
+        assertThat(lab().run("status %s --json", hurried.id()).json().get("warnings").toString()).contains("cannot be met");
+    }
+}
