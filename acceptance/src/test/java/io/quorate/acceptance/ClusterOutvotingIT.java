@@ -19,7 +19,9 @@ class ClusterOutvotingIT extends Outvoting {
 
     @Test
     void withABadMachineAtEverySiteExactlyThoseThatSpoiledATaskAreQuarantined() {
-        List.of("a1", "b2", "c1", "d2").forEach(machine -> lab().run("lab corrupt %s --at map --rate 1", machine).expect(0));
+        List.of("a1", "b2", "c1", "d2")
+                .forEach(machine ->
+                        lab().run("lab corrupt %s --at map --rate 1", machine).expect(0));
         Drill drill = new Drill(lab()).start();
 
         drill.expectRightResult();

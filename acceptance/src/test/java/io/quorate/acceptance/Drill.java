@@ -55,7 +55,12 @@ final class Drill {
         Map<String, String> files = new TreeMap<>();
         for (int file = 0; file < FILES; file++) {
             int number = file;
-            files.put("file-" + file, letters().flatMap(letter -> IntStream.range(0, LINES_PER_LETTER).mapToObj(line -> letter + number + "x" + line + "\n")).collect(Collectors.joining()));
+            files.put(
+                    "file-" + file,
+                    letters()
+                            .flatMap(letter -> IntStream.range(0, LINES_PER_LETTER)
+                                    .mapToObj(line -> letter + number + "x" + line + "\n"))
+                            .collect(Collectors.joining()));
         }
         lab.put("letters", files);
         return lab.generate("drill", "--size 24M --seed 7");
@@ -71,7 +76,8 @@ final class Drill {
 
     /** Submits the settlement job, and does not wait for it. */
     Drill start(String options) {
-        lab.run("submit %s --input drill --job settlement --partitions 8 --detach --prefer a,b,c,d " + options, id).expect(0);
+        lab.run("submit %s --input drill --job settlement --partitions 8 --detach --prefer a,b,c,d " + options, id)
+                .expect(0);
         return this;
     }
 
@@ -81,7 +87,9 @@ final class Drill {
 
     /** Submits a job of two rounds, and returns when a site has reached the moment. */
     Drill startAndHold(Moment moment) {
-        expected = letters().map(letter -> letter + "\t" + FILES * LINES_PER_LETTER + "\n").collect(Collectors.joining());
+        expected = letters()
+                .map(letter -> letter + "\t" + FILES * LINES_PER_LETTER + "\n")
+                .collect(Collectors.joining());
         lab.run(
                         "submit %s --input letters --jar %s --class io.quorate.acceptance.jobs.Staged --partitions 8 --detach --prefer a,b,c,d -D %s -D %s -D %s",
                         id, JobJar.PATH, "gate=" + gate(), "round=" + moment.round, "key=" + moment.key)
@@ -105,7 +113,8 @@ final class Drill {
 
     /** Fails unless the job commits the fault-free bytes. */
     Finished.Status expectRightResult() {
-        Finished.Status status = lab.run("wait %s --json --timeout 4m", id).expect(0).status();
+        Finished.Status status =
+                lab.run("wait %s --json --timeout 4m", id).expect(0).status();
         assertThat(lab.result(id)).isEqualTo(expected);
         return status;
     }
@@ -149,12 +158,18 @@ final class Drill {
                 .map(site -> lab.start("lab restart %s --wait", site.get("name").getAsString()))
                 .toList()
                 .forEach(restart -> restart.await().expect(0));
-        Lab.awaitUntil("all sites hear each other", () -> objects(lab.run("sites --json").json(), "sites")
-                .allMatch(site -> site.get("state").getAsString().equals("ready") && objects(site, "peers").noneMatch(peer -> peer.get("silent").getAsBoolean())));
+        Lab.awaitUntil(
+                "all sites hear each other",
+                () -> objects(lab.run("sites --json").json(), "sites")
+                        .allMatch(site -> site.get("state").getAsString().equals("ready")
+                                && objects(site, "peers")
+                                        .noneMatch(peer -> peer.get("silent").getAsBoolean())));
         quarantined(lab).forEach(machine -> lab.run("sites release %s", machine).expect(0));
     }
 
     private static Stream<JsonObject> objects(JsonObject parent, String name) {
-        return parent.has(name) ? parent.getAsJsonArray(name).asList().stream().map(JsonElement::getAsJsonObject) : Stream.empty();
+        return parent.has(name)
+                ? parent.getAsJsonArray(name).asList().stream().map(JsonElement::getAsJsonObject)
+                : Stream.empty();
     }
 }

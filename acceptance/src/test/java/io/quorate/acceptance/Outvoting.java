@@ -50,7 +50,10 @@ abstract class Outvoting {
     private static void expectOneTieBreak(Finished.Status status) {
         assertThat(status.disputes()).isEqualTo(1);
         assertThat(status.activeSites()).containsExactly("a", "b");
-        assertThat(status.attempts()).containsEntry("b", status.tasks()).containsEntry("c", 1).containsEntry("d", 0);
+        assertThat(status.attempts())
+                .containsEntry("b", status.tasks())
+                .containsEntry("c", 1)
+                .containsEntry("d", 0);
         assertThat(status.attempts().get("a")).isBetween(status.tasks() + 1, status.tasks() + 3);
     }
 
@@ -88,10 +91,15 @@ abstract class Outvoting {
 
     @Test
     void aDeadlineStartsAStandbyOnlyWhenTimeIsShort() {
-        assertThat(new Drill(lab()).start("--deadline 2h").expectRightResult().attempts()).containsEntry("c", 0);
+        assertThat(new Drill(lab()).start("--deadline 2h").expectRightResult().attempts())
+                .containsEntry("c", 0);
 
         Drill hurried = new Drill(lab()).start("--deadline 10ms");
         assertThat(hurried.expectRightResult().activeSites()).containsExactly("a", "b", "c");
-        assertThat(lab().run("status %s --json", hurried.id()).json().get("warnings").toString()).contains("cannot be met");
+        assertThat(lab().run("status %s --json", hurried.id())
+                        .json()
+                        .get("warnings")
+                        .toString())
+                .contains("cannot be met");
     }
 }

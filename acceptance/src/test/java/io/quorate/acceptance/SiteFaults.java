@@ -58,7 +58,9 @@ abstract class SiteFaults {
 
         assertThat(drill.start().expectRightResult().activeSites()).contains("c");
         for (int next = 0; next < 2; next++) {
-            assertThat(lab().commit(drill.id() + "-next-" + next, "--input letters --job wordcount").activeSites()).doesNotContain("a");
+            assertThat(lab().commit(drill.id() + "-next-" + next, "--input letters --job wordcount")
+                            .activeSites())
+                    .doesNotContain("a");
         }
     }
 
@@ -116,7 +118,9 @@ abstract class SiteFaults {
 
     @Test
     void withThreeSitesWrongAJobStallsNamesTheTaskAndFinishesAfterRepair() {
-        List.of("a", "b", "c").forEach(site -> lab().run("lab corrupt %s --at map --task 3 --rate 1", site).expect(0));
+        List.of("a", "b", "c")
+                .forEach(site -> lab().run("lab corrupt %s --at map --task 3 --rate 1", site)
+                        .expect(0));
         Drill drill = new Drill(lab()).start();
 
         assertThat(drill.awaitStall()).contains("map 3");
@@ -127,7 +131,8 @@ abstract class SiteFaults {
     @Test
     void aNondeterministicJobIsReportedAndNobodyIsBlamed() {
         lab().put("dice", Map.of("one", "1\n2\n", "two", "3\n"));
-        lab().run("submit dice --input dice --jar %s --class io.quorate.acceptance.jobs.Dicing --detach", JobJar.PATH).expect(0);
+        lab().run("submit dice --input dice --jar %s --class io.quorate.acceptance.jobs.Dicing --detach", JobJar.PATH)
+                .expect(0);
 
         assertThat(Drill.awaitStall(lab(), "dice")).contains("nondeterministic");
         assertThat(lab().run("sites").expect(0).out()).doesNotContain("job dice");
@@ -138,11 +143,15 @@ abstract class SiteFaults {
     void aTaskThatKillsItsJvmEverywhereFailsItsOwnJobOnly() {
         lab().put("halt", Map.of("one", "1\n"));
         Drill bystander = new Drill(lab()).startAndHold(Drill.Moment.BETWEEN_ROUNDS);
-        lab().run("submit halt --input halt --jar %s --class io.quorate.acceptance.jobs.Halting --prefer a,b --detach", JobJar.PATH).expect(0);
+        lab().run(
+                        "submit halt --input halt --jar %s --class io.quorate.acceptance.jobs.Halting --prefer a,b --detach",
+                        JobJar.PATH)
+                .expect(0);
         Lab.awaitUntil("the job is tried", () -> lab().status("halt").attempts().get("a") > 0);
         bystander.release();
 
-        assertThat(lab().run("wait halt --json --timeout 4m").expect(1).status().state()).isEqualTo("failed");
+        assertThat(lab().run("wait halt --json --timeout 4m").expect(1).status().state())
+                .isEqualTo("failed");
         bystander.expectRightResult();
     }
 

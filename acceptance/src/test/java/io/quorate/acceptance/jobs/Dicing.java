@@ -11,7 +11,8 @@ import java.util.concurrent.ThreadLocalRandom;
 public final class Dicing implements Job {
     @Override
     public Plan plan(Parameters parameters) {
-        return Plan.map(() -> (line, context) -> context.emit(line, Codecs.LONG.encode(ThreadLocalRandom.current().nextLong())))
+        return Plan.map(() -> (line, context) -> context.emit(
+                        line, Codecs.LONG.encode(ThreadLocalRandom.current().nextLong())))
                 .reduce(Round.of(() -> (key, values, context) -> context.emit(key, key)));
     }
 }

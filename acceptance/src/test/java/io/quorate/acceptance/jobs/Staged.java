@@ -20,7 +20,10 @@ import java.nio.file.Path;
 public final class Staged implements Job {
     @Override
     public Plan plan(Parameters parameters) {
-        Gate gate = new Gate(parameters.require("gate"), Integer.parseInt(parameters.require("round")), Bytes.of(parameters.require("key")));
+        Gate gate = new Gate(
+                parameters.require("gate"),
+                Integer.parseInt(parameters.require("round")),
+                Bytes.of(parameters.require("key")));
         return Plan.map(() -> (line, context) -> {
                     gate.pass(0, line);
                     context.emit(line, line);

@@ -31,7 +31,7 @@ public final class Heartbeats {
 
     /** An impediment is announced once it has lasted half the time of a silence: a restart is no reason for a takeover. */
     public void advance(long nowMillis, Supplier<Optional<String>> currentImpediment, Jobs jobs) {
-        if (nowMillis < dueAtMillis) {
+        if (nowMillis < dueAtMillis && !jobs.hasUrgentProgress()) {
             return;
         }
         Optional<String> impediment = currentImpediment.get();

@@ -49,6 +49,7 @@ final class Job {
     private final Forecast forecast;
     private final Standby standby;
     private final Diagnosis diagnosis;
+    private JobProgress announcedProgress = JobProgress.getDefaultInstance();
     private boolean running;
     private boolean statementsChanged = true;
     private boolean offered;
@@ -120,8 +121,12 @@ final class Job {
     void onAttempt(Attempt attempt, long nowMillis) {
         clock.advanceTo(nowMillis);
         int task = attempt.getTask();
-        attempts += attempt.getRepeated() ? 0 : 1;
         TaskState state = results.state(task);
+        // What the engine finished while this site was restarting is a repeat to the engine, and new here.
+        boolean counted = attempt.getRepeated()
+                && (state.latest().isPresent()
+                        || !tally.ballot(task).votesOf(self).isEmpty());
+        attempts += counted ? 0 : 1;
         boolean hadTrouble = state.trouble().isPresent();
         state.record(attempt);
         if (attempt.hasTrouble()) {
@@ -353,18 +358,33 @@ final class Job {
     }
 
     /** This site's claims, which it also holds against itself when it explains a stall. */
-    JobProgress progress() {
+    private JobProgress progress() {
         JobProgress progress = announcer.announced().toBuilder()
                 .setAttempts(attempts)
                 .setRunning(running)
-                .setSteppedAside(Texts.fromPeer(site.surroundings()
-                        .cannotServe(job.id())
-                        .or(recovery::reasonToStepAside)
-                        .orElse("")))
+                .setSteppedAside(Texts.fromPeer(reasonToStepAside().orElse("")))
                 .setDeadlocked(recovery.isDeadlocked())
                 .build();
         lineup.claimed(self, progress, clock.millis());
         return progress;
+    }
+
+    /** The same, for a heartbeat. */
+    JobProgress announceProgress() {
+        announcedProgress = progress();
+        return announcedProgress;
+    }
+
+    /** Whether the standbys should hear now, not at the next heartbeat: this site has begun, or needs replacing. */
+    boolean hasUrgentProgress() {
+        return (running && !announcedProgress.getRunning() && !job.active().contains(self))
+                || (!announcedProgress.getDeadlocked() && recovery.isDeadlocked())
+                || (announcedProgress.getSteppedAside().isEmpty()
+                        && reasonToStepAside().isPresent());
+    }
+
+    private Optional<String> reasonToStepAside() {
+        return site.surroundings().cannotServe(job.id()).or(recovery::reasonToStepAside);
     }
 
     /** Holds it against the active sites that are dark as the job ends, which every site can see for itself. */

@@ -12,6 +12,7 @@ import io.quorate.protocol.wire.JobProgress;
 import io.quorate.protocol.wire.JobView;
 import io.quorate.protocol.wire.Mended;
 import io.quorate.protocol.wire.Proposal;
+import io.quorate.protocol.wire.Signed;
 import io.quorate.protocol.wire.Specification;
 import io.quorate.protocol.wire.VotingMessage;
 import java.util.ArrayList;
@@ -74,6 +75,11 @@ public final class Jobs {
             view.setMapsAgreed(bound.layout().maps())
                     .setReducesAgreed(bound.layout().reduces())
                     .setIntermediateBytes(outcome.getCommitted().getResult().getIntermediateBytes());
+            // Word of a takeover can be lost, but the receipt shows who computed.
+            outcome.getCommitted().getStatementsList().stream()
+                    .map(Signed::getSigner)
+                    .filter(signer -> !view.getActiveSitesList().contains(signer))
+                    .forEach(view::addActiveSites);
         }
         history.ended(view.build());
         job.ifPresent(Job::blameTheSilent);
@@ -141,8 +147,12 @@ public final class Jobs {
         open.values().forEach(job -> job.advance(nowMillis, engineAttached));
     }
 
+    boolean hasUrgentProgress() {
+        return open.values().stream().anyMatch(Job::hasUrgentProgress);
+    }
+
     List<JobProgress> progress() {
-        return open.values().stream().map(Job::progress).toList();
+        return open.values().stream().map(Job::announceProgress).toList();
     }
 
     public Optional<JobView> view(String jobId, boolean withIncidents) {
