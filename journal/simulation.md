@@ -32,6 +32,7 @@ simulation of its own first.
 | 5 of 20,000 seeds, such as 11141 | A job stalled for ever, though each site had a sound machine | A machine that had erred once sat in quarantine, and the only other one had since gone bad. Quarantine outranks a task's wish to avoid a machine | A task that stays stuck on all the machines that are left ends the quarantine; fc9933c |
 | seed 5369 | A nondeterministic job was shown as running for ever | Both diagnoses waited for votes that one liar could withhold while its heartbeats said that all was well | A last diagnosis that believes no claim; fc9933c |
 | seeds 13072 and 22515 | Binding one job cost 270 to 320 KB | Each retry of a client was a new offer, with another order of sites or the rival specification, and each new offer was broadcast at once, past the back-off | Only the first offer is; 862ce34 |
+| seed 34677 | A job with a task of two possible results was shown as running for ever | Two pairs of sites each agreed on one of them, and no site saw both. Rightly nothing was committed, but every diagnosis looked for an unagreed task | Missing statements are a reason too |
 | a scenario | Three minutes into a stall, the last standby ran the whole job for nothing | "No new votes" started it, though the only task that could be voted on had every site's vote | That timer needs a task with no vote; 46fb5e0 |
 | the same trace | One disputed map counted as a tie-break for each site that disputed it, towards the limit that starts a takeover | A counter where a set was needed | 46fb5e0 |
 | a scenario | A run of 60 s was forecast as 39 s, so a deadline of 40 s drew no warning | The first wave's progress was counted without its time | 46fb5e0 |

@@ -91,6 +91,12 @@ final class Diagnosis {
         if (!backstop.isBeyondEveryStandby(federation.size())) {
             return Optional.empty();
         }
+        if (tally.isAllAgreed()) {
+            return Optional.of(
+                    ("every task is agreed here, but after %s too few sites vouch for that result. Either they cannot store"
+                                    + " it, or the job is nondeterministic and they agreed on another; if all sites are well, cancel it and mend it")
+                            .formatted(Texts.seconds(backstop.millisWithoutProgress())));
+        }
         return tally.unagreed().stream()
                 .filter(task -> !tally.ballot(task).voters().isEmpty())
                 .mapToObj(task ->

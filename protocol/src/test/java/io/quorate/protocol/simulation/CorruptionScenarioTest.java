@@ -155,7 +155,7 @@ class CorruptionScenarioTest {
         scenario.run(job);
 
         assertThat(scenario.tasksRunAt("c")).isEqualTo(ALL_TASKS);
-        assertThat(scenario.explanation("a", job)).contains("site a does not hold dataset night");
+        assertThat(scenario.explanation("a", job)).contains("Site a does not hold dataset night");
     }
 
     @Test

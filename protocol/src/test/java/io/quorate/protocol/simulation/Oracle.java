@@ -45,7 +45,7 @@ final class Oracle {
     private final TrafficMeter traffic;
     private final SortedMap<String, Binding> bindings = new TreeMap<>();
     private final SortedMap<String, WorkAudit> audits = new TreeMap<>();
-    private final Map<Decision, String> checked = new IdentityHashMap<>();
+    private final IdentityHashMap<Decision, String> checked = new IdentityHashMap<>();
     /** What each site has told, or would tell, a client since it last lost its disk. */
     private final Map<Node, Set<String>> known = new HashMap<>();
     /** For a site that is catching up: what it has no excuse not to know when it is done. */

@@ -1,5 +1,7 @@
 package io.quorate.protocol.simulation;
 
+import com.google.errorprone.annotations.FormatMethod;
+
 /** A broken promise. */
 final class Violation extends AssertionError {
     private static final long serialVersionUID = 1L;
@@ -24,6 +26,7 @@ final class Violation extends AssertionError {
         super(promise + ": " + detail);
     }
 
+    @FormatMethod
     static void require(boolean holds, Promise promise, String format, Object... arguments) {
         if (!holds) {
             throw new Violation(promise, String.format(format, arguments));
