@@ -15,6 +15,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.Reader;
 import java.io.UncheckedIOException;
+import java.net.InetAddress;
 import java.net.Socket;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -105,7 +106,7 @@ final class Rig implements Closeable {
     }
 
     Socket dial(String token) throws IOException {
-        Socket dialled = new Socket("127.0.0.1", Integer.parseInt(control().getProperty("port")));
+        Socket dialled = new Socket(InetAddress.getLoopbackAddress(), Integer.parseInt(control().getProperty("port")));
         dialled.setSoTimeout((int) PATIENCE.toMillis());
         dialled.setTcpNoDelay(true);
         dialled.getOutputStream().write((token + "\n").getBytes(StandardCharsets.US_ASCII));

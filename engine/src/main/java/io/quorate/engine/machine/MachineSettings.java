@@ -6,7 +6,11 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.TimeZone;
 
-/** @param taskLimitSeconds how long a task may go without progress before it counts as hanging */
+/**
+ * What every JVM that runs tasks needs to know.
+ *
+ * @param taskLimitSeconds how long a task may go without progress before it counts as hanging
+ */
 public record MachineSettings(String store, Map<String, String> hadoop, long taskLimitSeconds) implements Serializable {
 
     /** What a JVM that runs tasks must be started with, so that a job behaves and fails alike everywhere. */

@@ -80,7 +80,11 @@ public final class Workshop {
         this.surveyor = new Surveyor(store);
     }
 
-    /** @param isUnwanted whether the driver has given up on the assignment */
+    /**
+     * Returns when the work is done, has hung, or is no longer wanted.
+     *
+     * @param isUnwanted whether the driver has given up on the assignment
+     */
     public Report perform(Assignment assignment, BooleanSupplier isUnwanted) throws InterruptedException {
         cores = assignment.machine().cores();
         if (assignment.work() instanceof SurveyStep step) {

@@ -32,7 +32,11 @@ import java.util.stream.Collectors;
  * <p>Tell it what happened, then call {@link #step}. Not thread-safe.
  */
 public final class Planner {
-    /** @param abandoned assignments whose reports are no longer wanted */
+    /**
+     * What the shell must do now.
+     *
+     * @param abandoned assignments whose reports are no longer wanted
+     */
     public record Step(List<Assignment> assignments, List<Long> abandoned, List<EngineEvent> events) {}
 
     private record Flight(Assignment assignment, Backlog owner) {}
@@ -52,7 +56,11 @@ public final class Planner {
     private int lastSerial;
     private long lastAssignment;
 
-    /** @param suspects the tasks that were running when an earlier engine died */
+    /**
+     * Opens a job, unless it is open.
+     *
+     * @param suspects the tasks that were running when an earlier engine died
+     */
     public void open(OpenJob request, Collection<Integer> suspects) {
         if (!jobs.containsKey(request.getJobId())) {
             OpenedJob job = new OpenedJob(
@@ -186,7 +194,11 @@ public final class Planner {
         }
     }
 
-    /** @param assign false to learn the events only, and leave free cores for a later step */
+    /**
+     * Returns all that has followed since the last step.
+     *
+     * @param assign false to learn the events only, and leave free cores for a later step
+     */
     public Step step(boolean assign) {
         if (assign) {
             for (JobPlan plan : jobs.values()) {

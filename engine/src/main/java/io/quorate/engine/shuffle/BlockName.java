@@ -1,4 +1,8 @@
 package io.quorate.engine.shuffle;
 
-/** @param job the serial of the opened job */
+/**
+ * One block of a bundle's file.
+ *
+ * @param job the serial of the opened job
+ */
 public record BlockName(int job, long bundle, int index) {}

@@ -121,7 +121,7 @@ public final class SparkHost {
         // Spark frees a broadcast once nothing refers to it.
         Shared shared = editions.compute(
                 new Round(bundle.job().serial(), bundle.round()),
-                (round, last) -> last != null && last.edition() == edition
+                (round, last) -> last != null && last.edition().equals(edition)
                         ? last
                         : new Shared(edition, context.broadcast(edition, ClassTag.apply(Edition.class))));
         Assignment bare = new Assignment(assignment.id(), assignment.machine(), bundle.withUpstream(Edition.EMPTY));

@@ -8,7 +8,11 @@ import java.util.BitSet;
 public sealed interface Outcome extends Serializable {
     int task();
 
-    /** @param changed the partitions whose segments differ, or may differ, from the output that this one replaces */
+    /**
+     * The task has an output.
+     *
+     * @param changed the partitions whose segments differ, or may differ, from the output that this one replaces
+     */
     record Computed(Attempt attempt, BitSet changed) implements Outcome {
         @Override
         public int task() {

@@ -20,6 +20,8 @@ public sealed interface Report extends Serializable {
     record Ran(List<Outcome> outcomes, long elapsedMillis) implements Report {}
 
     /**
+     * What the holder of a block found in it.
+     *
      * @param damaged the tasks whose segments cannot be read; empty if the block is sound
      * @param altered whether bytes failed their checksum, as opposed to being out of reach
      */

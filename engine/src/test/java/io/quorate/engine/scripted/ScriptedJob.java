@@ -41,7 +41,7 @@ public final class ScriptedJob implements Job {
             case "!spin" -> {
                 while (spinning) {
                     Thread.interrupted();
-                    Thread.yield();
+                    Thread.onSpinWait();
                 }
             }
             case "!hoard" -> {
