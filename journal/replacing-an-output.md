@@ -54,3 +54,9 @@ made again anyway, since something keeps it from its readers. A file that is mis
 The kernel's pieces check themselves, but cannot show that a whole segment is missing. Spark's index of offsets has no checksum,
 and one flipped bit there can make a block empty. So no block is empty: each ends with a checksum of all its framing. Tests flip
 every bit of a block's framing, and a bit in every byte of a live index.
+
+## Under load
+
+For 55 s, three clients submitted 256 MB jobs in the lab while a script flipped 124 random bits in the live shuffle and index files of
+both active sites, deleted 11 such files, killed three executors and paused three for 8 s. All 36 jobs committed the fault-free digest,
+with no dispute and no task at a standby. The engines replaced 79 outputs. The slowest job took 10.7 s, on a busy host.

@@ -106,7 +106,8 @@ final class Rig implements Closeable {
     }
 
     Socket dial(String token) throws IOException {
-        Socket dialled = new Socket(InetAddress.getLoopbackAddress(), Integer.parseInt(control().getProperty("port")));
+        Socket dialled = new Socket(
+                InetAddress.getLoopbackAddress(), Integer.parseInt(control().getProperty("port")));
         dialled.setSoTimeout((int) PATIENCE.toMillis());
         dialled.setTcpNoDelay(true);
         dialled.getOutputStream().write((token + "\n").getBytes(StandardCharsets.US_ASCII));
