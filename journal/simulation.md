@@ -48,6 +48,7 @@ Each of these failed a seed without a fault in the system. None of the other che
 | A site answered without a decision (16018) | With f = 0 it has to hear from no peer | Only its own decisions are demanded at f = 0 |
 | 23 KB broke the floor (22828) | The meter shrank the floor for two sites; the rule only lets it grow | Never below the floor of four sites |
 | 438 KB broke the floor (74291, one in 100,000) | For 36 s half of the register's messages were lost and sites lost their disks, and the register kept repeating itself, as it must. No fixed sum can hold for an outage of any length | An unchanged repeat is held to a rate, two a second on a link, as an idle heartbeat is left out. Anything new is still charged to the job |
+| A rescue of output broke the floor (111704) | The meter allowed rescues once a site had *lost* its input, and not when it never had any. (The rescue was needless: a one-way cut had made one holder accuse another of not storing its copy) | Both count |
 | A failure was said to be voted on garbage (1702) | The task upstream had two possible results, and the other one had been agreed | For such a job the three failures may be on any input |
 | A healthy job started a standby | The scenario of the slower site used tasks of 200 s, and a standby starts when no site has voted for 64 s. The slower site played no part | The scenario uses 60 s. The cost is real, and is listed below |
 

@@ -114,7 +114,7 @@ final class Nemesis {
             world.timeline().note("fault", () -> "the output rots at " + node);
             node.store().rotParts();
             if (dice.chance(0.4)) {
-                world.oracle().traffic().inputWasLost = true;
+                world.oracle().traffic().someInputIsMissing = true;
                 world.client().remove(workload.dataset());
             }
         }
@@ -208,7 +208,7 @@ final class Nemesis {
             }
             case FAILING_STORE -> {
                 // Its peers cannot tell this from lost input, and may rightly rescue output.
-                world.oracle().traffic().inputWasLost = true;
+                world.oracle().traffic().someInputIsMissing = true;
                 node.store().failing = true;
                 later(() -> node.store().failing = false);
             }
@@ -294,7 +294,7 @@ final class Nemesis {
 
     /** Half the time an operator delivers the files again. */
     private void inputLost(Node node) {
-        world.oracle().traffic().inputWasLost = true;
+        world.oracle().traffic().someInputIsMissing = true;
         if (workload.holders().contains(node.site()) && dice.chance(0.5)) {
             later(() -> node.refill(workload.dataset()));
         }

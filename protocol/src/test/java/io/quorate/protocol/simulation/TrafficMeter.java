@@ -35,8 +35,8 @@ final class TrafficMeter {
     private final Map<Claimant, Long> repeatsPaidUntilMillis = new HashMap<>();
     private long totalBytes;
 
-    /** Once input is gone, a copy of a part may be a rescue. */
-    boolean inputWasLost;
+    /** Once a site lacks its input, a copy of a part may be a rescue. */
+    boolean someInputIsMissing;
 
     TrafficMeter(World world) {
         this.world = world;
@@ -95,11 +95,18 @@ final class TrafficMeter {
     }
 
     private void sent(CustodyMessage message, int bytes) {
+        if (message.hasChallenge() || message.hasProof()) {
+            charge(
+                    message.hasProof()
+                            ? message.getProof().getJobId()
+                            : message.getChallenge().getJobId(),
+                    bytes);
+        }
         if (message.hasFetch()) {
             fetches.put(message.getFetch().getTransfer(), message.getFetch());
         }
         Fetch fetch = message.hasPiece() ? fetches.get(message.getPiece().getTransfer()) : message.getFetch();
-        if (fetch != null && !fetch.getJobId().isEmpty() && !(fetch.hasPart() && inputWasLost)) {
+        if (fetch != null && !fetch.getJobId().isEmpty() && !(fetch.hasPart() && someInputIsMissing)) {
             charge(fetch.getJobId(), bytes);
         }
     }

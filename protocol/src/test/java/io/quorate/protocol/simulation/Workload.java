@@ -25,6 +25,7 @@ final class Workload {
                 ? federation.sites()
                 : dice.shuffled(federation.sites()).subList(0, federation.correctMajority());
         world.client().adopt(dataset, holders);
+        world.oracle().traffic().someInputIsMissing = holders.size() < federation.size();
     }
 
     void start() {
