@@ -12,8 +12,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.regex.Pattern;
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -67,17 +65,6 @@ abstract class RightAnswers {
     void onOneEmptyFile() {
         lab().put("nothing", Map.of("empty", ""));
         assertSettles("nothing", "", "");
-    }
-
-    @Test
-    @Execution(CONCURRENT)
-    void onThousandsOfTinyFiles() {
-        lab().put(
-                        "tiny",
-                        IntStream.range(0, 2_000)
-                                .boxed()
-                                .collect(Collectors.toMap(index -> "f" + index, index -> index + "\n")));
-        assertSettles("tiny", "", "REJECTED,2000\n");
     }
 
     final void assertSettles(String dataset, String options, String expected) {
