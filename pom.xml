@@ -32,6 +32,7 @@
     <module>faults</module>
     <module>lab-hdfs</module>
     <module>lab</module>
+    <module>check</module>
     <module>acceptance</module>
   </modules>
 

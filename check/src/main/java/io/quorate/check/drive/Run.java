@@ -1,0 +1,187 @@
+package io.quorate.check.drive;
+
+import static com.google.common.util.concurrent.Uninterruptibles.awaitUninterruptibly;
+import static com.google.common.util.concurrent.Uninterruptibles.sleepUninterruptibly;
+
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
+import io.quorate.check.data.Specifications;
+import io.quorate.check.drive.Ledger.Job;
+import io.quorate.check.drive.Schedule.Episode;
+import io.quorate.check.record.Event.End;
+import io.quorate.check.record.Event.Ending;
+import io.quorate.check.record.Event.Setup;
+import io.quorate.check.record.Event.Traffic;
+import io.quorate.check.record.Federation;
+import io.quorate.check.record.Recorder;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.SplittableRandom;
+import java.util.concurrent.CountDownLatch;
+import java.util.function.Consumer;
+
+/** One run of the check, from an empty folder to a finished record. It judges nothing. */
+public final class Run {
+    /** What "eventually" means here. The slowest documented recovery starts after 64 s; jobs take a few more. */
+    private static final Duration PATIENCE = Duration.ofMinutes(3);
+
+    private static final Duration DATASET_INTERVAL = Duration.ofSeconds(30);
+    private static final Duration LAB_START_LIMIT = Duration.ofMinutes(11);
+
+    /** @param standingFault a lab command given before anything else, to show that the check notices; may be null */
+    public record Options(
+            long seed, Duration duration, int clients, int workers, int largeJobs, String standingFault) {}
+
+    private final Path launcher;
+    private final Path folder;
+    private final Options options;
+    private final Consumer<String> progress;
+    private final Random seeds;
+
+    public Run(Path launcher, Path folder, Options options, Consumer<String> progress) {
+        this.launcher = launcher;
+        this.folder = folder;
+        this.options = options;
+        this.progress = progress;
+        seeds = new Random(new SplittableRandom(options.seed()).nextLong());
+    }
+
+    /** Starts a lab of its own in the folder, and takes it down again. */
+    public void inLab() throws IOException {
+        CommandLine commandLine = commandLine(folder.resolve("lab"));
+        Runnable down = () -> commandLine.run(List.of("lab", "down"), PATIENCE, Ending.HUNG);
+        Thread onInterrupt = new Thread(down);
+        Runtime.getRuntime().addShutdownHook(onInterrupt);
+        try (Recorder recorder = new Recorder(folder)) {
+            List<String> up = List.of("lab", "up", "--tap", "--cores", "4", "--workers", "" + options.workers());
+            CommandLine.Result started = commandLine.run(up, LAB_START_LIMIT, Ending.HUNG);
+            if (started.exit() != 0) {
+                throw new IOException("the lab did not start: " + started.errors());
+            }
+            exercise(open(commandLine, recorder));
+        } finally {
+            down.run();
+            Runtime.getRuntime().removeShutdownHook(onInterrupt);
+            MoreFiles.deleteRecursively(commandLine.scratch(), RecursiveDeleteOption.ALLOW_INSECURE);
+        }
+    }
+
+    /** Only the clients' side, against a federation that is already running. Its faults are someone else's work. */
+    public void against(Path home) throws IOException {
+        CommandLine commandLine = commandLine(home);
+        try (Recorder recorder = new Recorder(folder)) {
+            Session session = open(commandLine, recorder);
+            Auditor auditor = new Auditor(session, fork());
+            underLoad(session, new Supplier(session, fork()), () -> sleepUninterruptibly(options.duration()));
+            auditor.demandResults();
+            auditor.fetch(session.ledger().jobs(Job::isCommitted));
+            recorder.add(new End(System.currentTimeMillis()));
+        } finally {
+            MoreFiles.deleteRecursively(commandLine.scratch(), RecursiveDeleteOption.ALLOW_INSECURE);
+        }
+    }
+
+    private void exercise(Session session) throws IOException {
+        Lab lab = new Lab(session);
+        Schedule schedule = new Schedule(fork(), session.sites(), options.workers());
+        Supplier supplier = new Supplier(session, fork());
+        Auditor auditor = new Auditor(session, fork());
+        Nemesis nemesis = new Nemesis(session, lab, auditor, supplier);
+        Meter meter = new Meter(session, lab, supplier, fork());
+        if (options.standingFault() != null && !lab.strike(options.standingFault())) {
+            throw new IOException("the lab refused: " + options.standingFault());
+        }
+        // Taken before any job, so that a rollback forgets as much as it can, until the schedule takes a newer one.
+        Parallel.forEach(session.sites(), 4, site -> lab.tend("snapshot " + site));
+        for (int number = 0; number < options.largeJobs(); number++) {
+            progress.accept("counting the traffic of large job " + (number + 1));
+            meter.measure(number);
+        }
+        if (!options.duration().isZero()) {
+            long bytesBefore = lab.linkBytes();
+            long startMillis = System.currentTimeMillis();
+            underLoad(session, supplier, () -> play(schedule, nemesis));
+            progress.accept("waiting for every job, then fetching each result without one of its holders");
+            auditor.demandResults();
+            long endMillis = System.currentTimeMillis();
+            session.recorder()
+                    .add(new Traffic(
+                            lab.linkBytes() - bytesBefore, startMillis, endMillis, meter.idleBytesPerSecond()));
+            lab.awaitCopies();
+            nemesis.sweep(fork());
+        }
+        lab.recordTapsAndInjections();
+        session.recorder().add(new End(System.currentTimeMillis()));
+    }
+
+    /** However slow the host, there is one episode within f and one beyond. */
+    private void play(Schedule schedule, Nemesis nemesis) {
+        long deadline = System.currentTimeMillis() + options.duration().toMillis();
+        for (int played = 0; played < 2 || System.currentTimeMillis() < deadline; played++) {
+            Episode episode = schedule.next();
+            progress.accept((episode.beyondF() ? "beyond f: " : "within f: ") + episode.description());
+            if (!nemesis.play(episode)) {
+                progress.accept("the sites were not restored; no more faults");
+                return;
+            }
+        }
+    }
+
+    private void underLoad(Session session, Supplier supplier, Runnable meanwhile) {
+        supplier.supply();
+        if (session.ledger().datasetsInUse().isEmpty()) {
+            throw new IllegalStateException("the first dataset was not accepted; see " + Recorder.FILE_NAME);
+        }
+        CountDownLatch over = new CountDownLatch(1);
+        List<Runnable> actors = new ArrayList<>();
+        actors.add(() -> {
+            try {
+                meanwhile.run();
+            } finally {
+                over.countDown();
+            }
+        });
+        actors.add(() -> {
+            while (!awaitUninterruptibly(over, DATASET_INTERVAL)) {
+                supplier.supply();
+            }
+        });
+        for (int number = 1; number <= options.clients(); number++) {
+            Load load = new Load(session, "client" + number, fork());
+            actors.add(() -> {
+                while (over.getCount() > 0) {
+                    load.step();
+                }
+            });
+        }
+        Parallel.forEach(actors, actors.size(), Runnable::run);
+    }
+
+    private Session open(CommandLine commandLine, Recorder recorder) throws IOException {
+        String text = Files.readString(commandLine.home().resolve("federation.toml"));
+        recorder.add(
+                new Setup(options.seed(), options.workers(), text, System.currentTimeMillis(), PATIENCE.toMillis()));
+        Federation federation = Federation.parse(text);
+        return new Session(
+                commandLine,
+                recorder,
+                new Ledger("s" + options.seed()),
+                new Specifications(recorder, commandLine.scratch()),
+                federation.siteNames(),
+                federation.faults(),
+                PATIENCE);
+    }
+
+    private CommandLine commandLine(Path home) throws IOException {
+        return new CommandLine(launcher, home, Files.createDirectories(folder.resolve("scratch")));
+    }
+
+    private Random fork() {
+        return new Random(seeds.nextLong());
+    }
+}

@@ -1,0 +1,103 @@
+package io.quorate.check.judge;
+
+import com.google.protobuf.ByteString;
+import io.quorate.check.record.Event;
+import io.quorate.check.record.Event.Call;
+import io.quorate.check.record.Event.Setup;
+import io.quorate.check.record.Event.Specification;
+import io.quorate.check.record.Event.Stretch;
+import io.quorate.check.record.Federation;
+import java.util.ArrayList;
+import java.util.Base64;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Predicate;
+
+/** A record, indexed for the questions that the rules ask of it. */
+final class History {
+    final Setup setup;
+    final Federation federation;
+    final List<Call> calls;
+    final List<Stretch> stretches;
+
+    /** Each job's calls, in the order in which they started. */
+    final Map<String, List<Call>> jobs = new LinkedHashMap<>();
+
+    private final List<Event> events;
+    private final Map<String, Specification> specifications = new HashMap<>();
+    private final Map<String, Receipt> verified = new HashMap<>();
+
+    History(List<Event> events) {
+        this.events = events;
+        setup = all(Setup.class).get(0);
+        federation = Federation.parse(setup.federation());
+        stretches = all(Stretch.class);
+        calls = all(Call.class).stream()
+                .sorted(Comparator.comparingLong(Call::startMillis))
+                .toList();
+        all(Specification.class).forEach(specification -> specifications.put(specification.key(), specification));
+        calls.stream()
+                .filter(call -> call.verb().concernsJob())
+                .forEach(call -> jobs.computeIfAbsent(call.name(), id -> new ArrayList<>())
+                        .add(call));
+    }
+
+    <E extends Event> List<E> all(Class<E> type) {
+        return events.stream().filter(type::isInstance).map(type::cast).toList();
+    }
+
+    Specification specification(Call submit) {
+        return specifications.get(submit.specification());
+    }
+
+    /** @throws Receipt.Rejected if it proves nothing */
+    Receipt verify(Call get) {
+        return verified.computeIfAbsent(
+                get.download().receiptBase64(),
+                base64 -> Receipt.verify(ByteString.copyFrom(Base64.getDecoder().decode(base64)), federation));
+    }
+
+    Optional<Receipt> validReceipt(Call call) {
+        try {
+            return call.download() == null ? Optional.empty() : Optional.of(verify(call));
+        } catch (Receipt.Rejected rejected) {
+            return Optional.empty();
+        }
+    }
+
+    Optional<Receipt> receiptOf(String id) {
+        return jobs.get(id).stream()
+                .flatMap(call -> validReceipt(call).stream())
+                .findFirst();
+    }
+
+    /** What some client submitted under the receipt's ID that the receipt is of. */
+    Optional<Specification> asked(Receipt receipt) {
+        return jobs.getOrDefault(receipt.id(), List.of()).stream()
+                .filter(call -> call.verb() == Event.Verb.SUBMIT)
+                .map(this::specification)
+                .filter(receipt::isOf)
+                .findFirst();
+    }
+
+    /** Whether a call on the same job, of this kind, had returned before this one started. */
+    boolean follows(Call call, Predicate<Call> kind) {
+        return jobs.get(call.name()).stream()
+                .anyMatch(earlier -> earlier.endMillis() < call.startMillis() && kind.test(earlier));
+    }
+
+    boolean isWithinF(Call call) {
+        return stretches.stream()
+                .noneMatch(stretch -> stretch.beyondF()
+                        && stretch.startMillis() <= call.endMillis()
+                        && call.startMillis() <= stretch.endMillis());
+    }
+
+    static boolean isCommit(Call call) {
+        return call.outcome().equals(Optional.of("committed"));
+    }
+}

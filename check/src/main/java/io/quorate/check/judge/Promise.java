@@ -1,0 +1,21 @@
+package io.quorate.check.judge;
+
+/** What is judged. docs/promises.md says where each is promised, and what exactly counts as breaking it. */
+public enum Promise {
+    VOTED("a complete job has f+1 sites' signatures for every partition"),
+    RIGHT_BYTES("its output is that of a fault-free run"),
+    COMPLETES("within f, every job completes and every request is answered"),
+    STALLS("beyond f, a job stalls or is refused with a reason"),
+    SAVED("acknowledged output outlives the loss of f sites"),
+    ONE_RESULT("one ID has one specification and one result"),
+    TRAFFIC("traffic between sites stays within its bound"),
+    NO_LEAK("intermediate data never reaches a peer"),
+    RECOVERS("a site that is healed catches up"),
+    COMMAND_LINE("commands end, and their exit codes mean what they say");
+
+    final String words;
+
+    Promise(String words) {
+        this.words = words;
+    }
+}

@@ -1,0 +1,178 @@
+package io.quorate.check.judge;
+
+import com.google.protobuf.ByteString;
+import io.quorate.check.record.Event.Part;
+import io.quorate.check.record.Event.Specification;
+import io.quorate.check.record.Federation;
+import java.security.GeneralSecurityException;
+import java.security.KeyFactory;
+import java.security.Signature;
+import java.security.spec.X509EncodedKeySpec;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** A receipt that has passed steps 1 to 6 of docs/receipts.md. Field numbers are those of that page. */
+record Receipt(
+        String id, Wire specification, List<Part> parts, String resultDigest, long intermediateBytes, long tasks) {
+    /** Turns a raw Ed25519 key into the X.509 form that the JDK reads (RFC 8410). */
+    private static final ByteString KEY_PREFIX = ByteString.fromHex("302a300506032b6570032100");
+
+    static final class Rejected extends RuntimeException {
+        private static final long serialVersionUID = 1;
+
+        Rejected(String why) {
+            super(why);
+        }
+    }
+
+    static Receipt verify(ByteString bytes, Federation federation) {
+        Wire receipt = Wire.parse(bytes);
+        require(receipt.number(1) == 1, "its version is not 1");
+        Wire binding = decided(receipt.message(2), federation);
+        Wire outcome = decided(receipt.message(3), federation);
+
+        Wire request = open(binding.message(4).message(1), "Request", federation.clients(), federation);
+        require(request.has(3), "the request is no submission");
+        String id = request.message(3).text(1);
+        Wire specification = request.message(3).message(2);
+        require(binding.text(1).equals("job/" + id), "the binding is of another name");
+        List<String> order = binding.message(4).repeated(2).stream()
+                .map(ByteString::toStringUtf8)
+                .sorted()
+                .toList();
+        require(order.equals(federation.siteNames()), "the order does not name every site once");
+
+        require(outcome.text(1).equals("outcome/" + id) && outcome.has(5), "the outcome is not this job's commit");
+        Wire result = outcome.message(5).message(1);
+        List<Long> partitions = specification.packed(9);
+        require(result.text(1).equals(id), "the result is another job's");
+        require(result.bytes(2).equals(specificationDigest(specification)), "the result is of another specification");
+        require(!partitions.isEmpty() && result.repeated(3).size() == partitions.size() + 1, "rounds are missing");
+        require(result.repeated(3).stream().allMatch(digest -> digest.size() == 32), "a digest is not 32 bytes");
+        require(result.repeated(4).size() == partitions.get(partitions.size() - 1), "parts are missing");
+
+        List<Part> parts = new ArrayList<>();
+        Digest ofParts = new Digest("quorate parts").add(result.repeated(4).size());
+        for (Wire part : result.messages(4)) {
+            ofParts.add(part.bytes(1)).add(part.number(2));
+            parts.add(new Part("part-r-%05d".formatted(parts.size()), part.number(2), Digest.hex(part.bytes(1))));
+        }
+        ByteString partsDigest = ofParts.finish();
+        Digest ofResult = new Digest("quorate job result")
+                .add(id)
+                .add(result.bytes(2))
+                .add(result.repeated(3).size());
+        result.repeated(3).forEach(ofResult::add);
+        ByteString resultDigest =
+                ofResult.add(partsDigest).add(result.number(5)).finish();
+
+        List<Wire> statements = openAll(outcome.message(5).messages(2), "ResultStatement", federation);
+        for (Wire statement : statements) {
+            require(statement.text(1).equals(id) && statement.bytes(2).equals(resultDigest), "a statement differs");
+        }
+        long reduces = partitions.stream().mapToLong(Long::longValue).sum();
+        requireWitnesses(statements, 3, reduces, federation, "computed reduce");
+        requireWitnesses(statements, 4, parts.size(), federation, "stored part");
+        return new Receipt(
+                id, specification, parts, Digest.hex(partsDigest), result.number(5), specification.number(8) + reduces);
+    }
+
+    /** Whether this is the job that was meant. */
+    boolean isOf(Specification asked) {
+        Map<String, String> parameters = new HashMap<>();
+        specification.messages(5).forEach(parameter -> parameters.put(parameter.text(1), parameter.text(2)));
+        return specification.text(1).equals(asked.dataset())
+                && Digest.hex(specification.bytes(2)).equals(asked.manifestSha256())
+                && (asked.codeSha256() == null
+                        || Digest.hex(specification.bytes(3)).equals(asked.codeSha256()))
+                && specification.text(4).equals(asked.className())
+                && parameters.equals(asked.parameters())
+                && !specification.has(6)
+                && specification.number(7) == asked.splitBytes()
+                && specification.packed(9).get(0) == asked.partitions();
+    }
+
+    private static ByteString specificationDigest(Wire specification) {
+        Digest digest = new Digest("quorate specification");
+        for (int field = 1; field <= 4; field++) {
+            digest.add(specification.bytes(field));
+        }
+        for (int field = 5; field <= 6; field++) {
+            digest.add(specification.repeated(field).size());
+            specification
+                    .messages(field)
+                    .forEach(pair -> digest.add(pair.bytes(1)).add(pair.bytes(2)));
+        }
+        digest.add(specification.number(7))
+                .add(specification.number(8))
+                .add(specification.packed(9).size());
+        specification.packed(9).forEach(digest::add);
+        return digest.finish();
+    }
+
+    private static Wire decided(Wire decision, Federation federation) {
+        Wire proposal = decision.message(1);
+        List<Wire> precommits = openAll(decision.messages(2), "Precommit", federation);
+        require(precommits.size() >= federation.quorum(), "a decision lacks a quorum");
+        for (Wire precommit : precommits) {
+            require(
+                    precommit.number(2) == precommits.get(0).number(2)
+                            && precommit.bytes(3).equals(Digest.plain(decision.bytes(1)))
+                            && precommit.text(1).equals(proposal.text(1)),
+                    "a precommit is for another round, value or name");
+        }
+        return proposal;
+    }
+
+    private static void requireWitnesses(
+            List<Wire> statements, int field, long count, Federation federation, String what) {
+        List<BitSet> sets = new ArrayList<>();
+        for (Wire statement : statements) {
+            BitSet set = BitSet.valueOf(statement.bytes(field).toByteArray());
+            require(set.length() <= count && statement.bytes(field).size() <= (count + 7) / 8, "a set is too long");
+            sets.add(set);
+        }
+        for (int index = 0; index < count; index++) {
+            int wanted = index;
+            long witnesses = sets.stream().filter(set -> set.get(wanted)).count();
+            require(witnesses > federation.faults(), "only " + witnesses + " sites " + what + " " + index);
+        }
+    }
+
+    private static List<Wire> openAll(List<Wire> signed, String type, Federation federation) {
+        require(signed.stream().map(one -> one.text(1)).distinct().count() == signed.size(), "a site signs twice");
+        return signed.stream()
+                .map(one -> open(one, type, federation.sites(), federation))
+                .toList();
+    }
+
+    private static Wire open(Wire signed, String type, Map<String, ByteString> keys, Federation federation) {
+        String signer = signed.text(1);
+        require(keys.containsKey(signer), "a stranger signs a " + type);
+        ByteString message = new Digest("quorate signature")
+                .add(federation.id())
+                .add(signer)
+                .add("quorate." + type)
+                .add(signed.bytes(2))
+                .finish();
+        try {
+            Signature verifier = Signature.getInstance("Ed25519");
+            byte[] key = KEY_PREFIX.concat(keys.get(signer)).toByteArray();
+            verifier.initVerify(KeyFactory.getInstance("Ed25519").generatePublic(new X509EncodedKeySpec(key)));
+            verifier.update(message.toByteArray());
+            require(verifier.verify(signed.bytes(3).toByteArray()), signer + "'s signature on a " + type + " is false");
+        } catch (GeneralSecurityException e) {
+            throw new Rejected(signer + "'s signature on a " + type + " is malformed: " + e.getMessage());
+        }
+        return signed.message(2);
+    }
+
+    private static void require(boolean holds, String otherwise) {
+        if (!holds) {
+            throw new Rejected(otherwise);
+        }
+    }
+}

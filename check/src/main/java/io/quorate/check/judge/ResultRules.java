@@ -1,0 +1,104 @@
+package io.quorate.check.judge;
+
+import io.quorate.check.record.Event.Call;
+import io.quorate.check.record.Event.Census;
+import io.quorate.check.record.Event.Download;
+import io.quorate.check.record.Event.Ending;
+import io.quorate.check.record.Event.Specification;
+import io.quorate.check.record.Event.Verb;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/** A result is voted, right and saved. */
+final class ResultRules {
+    private ResultRules() {}
+
+    static void voted(History history, Verdict verdict) {
+        history.jobs.forEach((id, calls) -> {
+            for (Call call : calls) {
+                if (call.download() != null) {
+                    Optional<String> flaw = flaw(history, call);
+                    verdict.expect(flaw.isEmpty(), () -> flaw.orElseThrow() + ": " + call.describe());
+                }
+            }
+            Optional<String> proven = history.receiptOf(id).map(Receipt::resultDigest);
+            calls.stream()
+                    .filter(call -> History.isCommit(call) && call.ending() == Ending.EXITED)
+                    .forEach(call -> verdict.expect(
+                            proven.isPresent() && proven.equals(call.text("resultDigest")),
+                            () -> "no receipt backs " + call.describe()));
+        });
+    }
+
+    private static Optional<String> flaw(History history, Call get) {
+        try {
+            Receipt receipt = history.verify(get);
+            if (!receipt.id().equals(get.name()) || history.asked(receipt).isEmpty()) {
+                return Optional.of("the receipt is of a job that nobody submitted under this ID");
+            }
+            return receipt.parts().equals(get.download().parts())
+                    ? Optional.empty()
+                    : Optional.of("the files are not those of the receipt");
+        } catch (Receipt.Rejected rejected) {
+            return Optional.of("the receipt is invalid, as " + rejected.getMessage());
+        }
+    }
+
+    static void rightBytes(History history, Verdict verdict) {
+        Map<String, Call> firstOfSpecification = new HashMap<>();
+        for (Call call : history.calls) {
+            history.validReceipt(call).flatMap(history::asked).ifPresent(asked -> {
+                Download download = call.download();
+                String got = asked.ordered() ? download.joinedSha256() : download.sortedSha256();
+                verdict.expect(
+                        got.equals(asked.answerSha256()),
+                        () -> "not the oracle's answer to " + asked.key() + ": " + call.describe());
+                Call first = firstOfSpecification.computeIfAbsent(asked.key(), key -> call);
+                if (!first.name().equals(call.name())) {
+                    verdict.expect(
+                            first.download().parts().equals(download.parts()),
+                            () -> first.name() + " and " + call.name() + " differ, though both are " + asked.key());
+                }
+            });
+        }
+    }
+
+    static void saved(History history, Verdict verdict) {
+        for (Call call : history.calls) {
+            if (call.verb() == Verb.GET
+                    && call.ending() != Ending.KILLED
+                    && history.isWithinF(call)
+                    && history.follows(call, History::isCommit)) {
+                verdict.expect(
+                        call.exited(0) && call.download() != null,
+                        () -> "acknowledged, but not served: " + call.describe());
+            }
+        }
+        for (Census census : history.all(Census.class)) {
+            census.holders().forEach((id, holders) -> {
+                Optional<Receipt> receipt = history.receiptOf(id);
+                boolean enough = receipt.isPresent();
+                for (int part = 0; enough && part < receipt.get().parts().size(); part++) {
+                    String name = part + "-" + receipt.get().parts().get(part).sha256();
+                    enough = holders.getOrDefault(name, List.of()).size() > history.federation.faults();
+                }
+                verdict.expect(
+                        enough,
+                        () -> "at %d, long after healing, %s lacks f+1 copies or a receipt: %s"
+                                .formatted(census.millis(), id, holders));
+            });
+        }
+    }
+
+    /** A job fails only if its own code throws. */
+    static boolean mayFail(History history, List<Call> calls) {
+        List<Specification> submitted = calls.stream()
+                .filter(call -> call.verb() == Verb.SUBMIT)
+                .filter(call -> !call.exited(3))
+                .map(history::specification)
+                .toList();
+        return submitted.stream().anyMatch(specification -> specification.answerSha256() == null);
+    }
+}

@@ -1,0 +1,170 @@
+package io.quorate.check.record;
+
+import com.google.gson.JsonObject;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/** One line of a run's record. Events say what was done and seen; none of them holds an opinion. Times are epoch millis. */
+public sealed interface Event {
+    /**
+     * @param federation the text of federation.toml, as it was before any fault
+     * @param patienceMillis how long "eventually" may take
+     */
+    record Setup(long seed, int workers, String federation, long startMillis, long patienceMillis) implements Event {}
+
+    /**
+     * Something to compute, with the oracle's answer.
+     *
+     * @param codeSha256 of the jar; null for a built-in job
+     * @param answerSha256 null if the job must fail
+     * @param ordered whether the answer is of the joined parts, or else of all their lines once sorted
+     * @param pairBytes the keys and values that the maps emit, or 0 if only the job's author can know
+     */
+    record Specification(
+            String key,
+            String dataset,
+            String manifestSha256,
+            String className,
+            String codeSha256,
+            Map<String, String> parameters,
+            int partitions,
+            long splitBytes,
+            String answerSha256,
+            boolean ordered,
+            long pairBytes)
+            implements Event {}
+
+    /**
+     * One run of the command line.
+     *
+     * @param name the job's ID, or the dataset's name
+     * @param specification the key of what a submit asked for, or the manifest digest of what a put sent
+     * @param download what a get left behind, if that included _SUCCESS
+     */
+    record Call(
+            String client,
+            Verb verb,
+            String name,
+            String specification,
+            List<String> arguments,
+            long startMillis,
+            long endMillis,
+            Ending ending,
+            int exit,
+            JsonObject reply,
+            String errors,
+            Download download)
+            implements Event {
+        public boolean exited(int code) {
+            return ending == Ending.EXITED && exit == code;
+        }
+
+        public Optional<String> text(String field) {
+            return reply != null && reply.has(field) && reply.get(field).isJsonPrimitive()
+                    ? Optional.of(reply.get(field).getAsString())
+                    : Optional.empty();
+        }
+
+        /** How this call says that its job has ended: committed, failed or cancelled. */
+        public Optional<String> outcome() {
+            if (verb == Verb.CANCEL && exited(0)) {
+                return Optional.of("cancelled");
+            }
+            if (download != null) {
+                return Optional.of("committed");
+            }
+            return text("state").filter(state -> !state.equals("running") && !state.equals("stalled"));
+        }
+
+        /** Whether this call was told that its job exists. */
+        public boolean showsBinding() {
+            return verb.concernsJob() && (outcome().isPresent() || text("state").isPresent() || exited(3));
+        }
+
+        public String describe() {
+            return "%s at %d for %.1f s: `%s` %s %s"
+                    .formatted(
+                            client,
+                            startMillis,
+                            (endMillis - startMillis) / 1000.0,
+                            String.join(" ", arguments),
+                            ending == Ending.EXITED ? "exit " + exit : ending,
+                            reply == null ? errors : reply);
+        }
+    }
+
+    enum Verb {
+        SUBMIT,
+        WAIT,
+        STATUS,
+        CANCEL,
+        GET,
+        JOBS,
+        VERIFY,
+        /** A verify of a download in which the checker has flipped a bit. */
+        VERIFY_SPOILT,
+        PUT,
+        REMOVE;
+
+        public boolean concernsJob() {
+            return this == SUBMIT || this == WAIT || this == STATUS || this == CANCEL || this == GET;
+        }
+    }
+
+    enum Ending {
+        EXITED,
+        /** Killed on purpose, in the middle of its request. */
+        KILLED,
+        /** Killed because it outlived every time limit. */
+        HUNG
+    }
+
+    record Download(List<Part> parts, String receiptBase64, String joinedSha256, String sortedSha256) {}
+
+    record Part(String name, long length, String sha256) {}
+
+    /** A command to the lab, which either starts a fault or mends one. */
+    record Order(String command, boolean isFault, long startMillis, long endMillis, int exit, String errors)
+            implements Event {
+        /** Stands for the checker's own polling of the lab's status after a healing. */
+        public static final String AWAIT_READY = "await every site's readiness";
+    }
+
+    /**
+     * Faults that stood together: all were in force from {@code inForceMillis} to {@code healedMillis}, and by
+     * {@code endMillis} the sites were restored.
+     *
+     * @param noQuorum whether too few sites were running and reachable to bind a name
+     * @param exemptBytes what the links carried, if a site lied or lost data, which the traffic bound leaves out
+     */
+    record Stretch(
+            String description,
+            List<String> sites,
+            boolean beyondF,
+            boolean noQuorum,
+            long startMillis,
+            long inForceMillis,
+            long healedMillis,
+            long endMillis,
+            long exemptBytes)
+            implements Event {}
+
+    /** What all links between sites carried while one job had the federation to itself. */
+    record Metered(String id, String fault, long linkBytes, long millis, double idleBytesPerSecond) implements Event {}
+
+    /** What all links between sites carried while the clients ran. */
+    record Traffic(long linkBytes, long startMillis, long endMillis, double idleBytesPerSecond) implements Event {}
+
+    /** The files found in the stores: for each acknowledged job, each "part-sha256", and the sites that have it. */
+    record Census(long millis, Map<String, Map<String, List<String>>> holders) implements Event {}
+
+    /** The search of all that one site received from its peers. */
+    record Tap(String site, long messages, long bytes, List<String> sightings) implements Event {}
+
+    /** How often each kind of fault from inside really struck, by the lab's own count. */
+    record Struck(Map<String, Integer> counts) implements Event {}
+
+    /** The last line of a run that was carried through. */
+    record End(long millis) implements Event {}
+}
