@@ -64,7 +64,7 @@ class InputCustodyTest {
         startJob(INTERMEDIATE_BYTES / 4, MAPS / 2);
         damage(2);
         report(2);
-        federation.run(10_000);
+        federation.run(120_000);
         assertThat(a.repairedJobs).isEmpty();
         assertThat(a.custody().cannotServe("job")).isEmpty();
         assertThat(federation.sentBytes()).isLessThan(CHUNK_BYTES);
@@ -72,6 +72,15 @@ class InputCustodyTest {
         federation.accrue("job", INTERMEDIATE_BYTES / 2, MAPS - 1);
         federation.run(3_000);
         assertRepaired();
+    }
+
+    @Test
+    void aSiteDoesNotWaitForBudgetThatOnlyTheBlockedMapWouldBring() throws IOException {
+        startJob(33_000_000, MAPS - 1);
+        damage(2);
+        report(2);
+        federation.run(2_500);
+        assertThat(a.custody().cannotServe("job")).get().asString().contains("no peer");
     }
 
     @Test

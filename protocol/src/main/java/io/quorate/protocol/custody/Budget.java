@@ -64,6 +64,11 @@ final class Budget {
         ended = true;
     }
 
+    /** Whether any map but so many blocked ones is still to be agreed. */
+    boolean canGrowWithout(int blockedMaps) {
+        return !ended && mapsAgreed + blockedMaps < layout.maps();
+    }
+
     long availableBytes() {
         long tasksToCome = ended ? 0 : layout.tasks() - mapsAgreed;
         return share(intermediateBytes) - setAside(tasksToCome) - controlBytes - custodyBytes;

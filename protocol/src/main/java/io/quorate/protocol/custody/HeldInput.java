@@ -9,6 +9,7 @@ import io.quorate.protocol.wire.DamagedInput;
 import io.quorate.protocol.wire.InputChecked;
 import io.quorate.protocol.wire.KnownDamage;
 import io.quorate.protocol.wire.StoreCommand;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
@@ -34,7 +35,10 @@ final class HeldInput {
     private final Surroundings site;
     private final Dataset dataset;
     private final Set<DamagedInput> suspects = new LinkedHashSet<>();
-    private final SortedMap<String, Job> waiting = new TreeMap<>();
+    /** About one for each map that waits for a repair. */
+ private final Set<DamagedInput> reported = new HashSet<>();
+
+ private final SortedMap<String, Job> waiting = new TreeMap<>();
     private final Agenda.Timer rechecking;
     private final Backoff retries;
     private Optional<InputRepair> repair = Optional.empty();
@@ -101,6 +105,7 @@ final class HeldInput {
 
     void damaged(Job job, DamagedInput damage) {
         waiting.put(job.id(), job);
+ reported.add(damage);
         if (suspects.size() < MAX_SUSPECTS) {
             suspects.add(damage);
         }
@@ -217,7 +222,7 @@ final class HeldInput {
             return;
         }
         site.incident(payer, "found that " + damage + ". It fetches them from its peers, checked against the manifest");
-        repair = Optional.of(new InputRepair(services, payer, found.getDamagedList(), repaired -> {
+        repair = Optional.of(new InputRepair(services, payer, found.getDamagedList(), reported::size, repaired -> {
             repair = Optional.empty();
             if (repaired) {
                 check();
@@ -261,6 +266,7 @@ final class HeldInput {
     private void release() {
         List<String> jobIds = List.copyOf(waiting.keySet());
         waiting.clear();
+ reported.clear();
         jobIds.forEach(site.host()::inputRepaired);
     }
 

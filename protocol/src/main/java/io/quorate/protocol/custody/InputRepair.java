@@ -18,22 +18,31 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
+import java.util.function.IntSupplier;
 
 /** Fetches the damaged chunks that one check found, at one job's expense, waiting for its budget to accrue. */
 final class InputRepair {
     private static final int ITEMS_AT_ONCE = 16;
 
-    private final Services services;
+    // Ten minutes by default, which is as long as a map may run without progress.
+ private static final int ALLOWANCES_FOR_A_MAP = 75;
+
+ private final Services services;
     private final Surroundings site;
     private final Job payer;
     private final Consumer<Boolean> then;
     private final Deque<Fetcher.Want> queue = new ArrayDeque<>();
     private final Map<Fetcher.Want, Fetcher.Errand> running = new LinkedHashMap<>();
     private final Agenda.Timer pause;
-    private long progressMillis;
+    private final IntSupplier blockedMaps;
+ private final Backoff pauses;
+ private long progressMillis;
+ private boolean probing;
 
-    /** Ends with true if every chunk was stored, and with false once nothing has moved for two allowances. */
-    InputRepair(Services services, Job payer, List<DamagedFile> damage, Consumer<Boolean> then) {
+    /** Ends with true if every chunk was stored, and with false once waiting longer would not help. */
+    InputRepair(Services services, Job payer, List<DamagedFile> damage, IntSupplier blockedMaps, Consumer<Boolean> then) {
+        this.blockedMaps = blockedMaps;
+        this.pauses = new Backoff(2 * services.site().timing().heartbeatMillis(), services.site().allowances(1));
         this.services = services;
         this.site = services.site();
         this.payer = payer;
@@ -70,6 +79,10 @@ final class InputRepair {
     /** A growing budget is progress too: a refusal now may be a piece later. */
     void progressed() {
         progressMillis = site.nowMillis();
+        pauses.reset();
+        if (pause.isSet()) {
+            pause.within(pauses.nextMillis());
+        }
     }
 
     void cancel() {
@@ -120,7 +133,7 @@ final class InputRepair {
     }
 
     private void proceed() {
-        while (!pause.isSet() && running.size() < ITEMS_AT_ONCE && !queue.isEmpty()) {
+        while (!pause.isSet() && running.size() < (probing ? 1 : ITEMS_AT_ONCE) && !queue.isEmpty()) {
             Fetcher.Want want = queue.remove();
             if (!running.containsKey(want)) {
                 running.put(want, services.fetcher().fetch(want, outcome -> fetched(want, outcome)));
@@ -133,15 +146,31 @@ final class InputRepair {
 
     private void fetched(Fetcher.Want want, Fetcher.Outcome outcome) {
         running.remove(want);
+ probing = outcome != Fetcher.Outcome.STORED;
         if (outcome == Fetcher.Outcome.STORED) {
             progressed();
             proceed();
-        } else if (site.nowMillis() - progressMillis >= site.allowances(2)) {
+        } else if (site.nowMillis() - progressMillis >= patienceMillis(outcome)) {
             cancel();
             then.accept(false);
         } else {
             queue.add(want);
-            pause.within(2 * site.timing().heartbeatMillis());
+            if (!pause.isSet()) {
+                pause.after(pauses.nextMillis());
+            }
         }
+    }
+
+    /**
+     * The maps that wait for this repair add nothing to the budget. Once all the others are agreed,
+     * the peers need only a moment to learn of it, and then a refusal is final.
+     */
+    private long patienceMillis(Fetcher.Outcome outcome) {
+        if (outcome != Fetcher.Outcome.OVER_BUDGET) {
+            return site.allowances(2);
+        }
+        return payer.budget().canGrowWithout(blockedMaps.getAsInt())
+                ? site.allowances(ALLOWANCES_FOR_A_MAP)
+                : site.timing().heartbeatMillis();
     }
 }
