@@ -36,9 +36,9 @@ final class HeldInput {
     private final Dataset dataset;
     private final Set<DamagedInput> suspects = new LinkedHashSet<>();
     /** About one for each map that waits for a repair. */
- private final Set<DamagedInput> reported = new HashSet<>();
+    private final Set<DamagedInput> reported = new HashSet<>();
 
- private final SortedMap<String, Job> waiting = new TreeMap<>();
+    private final SortedMap<String, Job> waiting = new TreeMap<>();
     private final Agenda.Timer rechecking;
     private final Backoff retries;
     private Optional<InputRepair> repair = Optional.empty();
@@ -105,7 +105,7 @@ final class HeldInput {
 
     void damaged(Job job, DamagedInput damage) {
         waiting.put(job.id(), job);
- reported.add(damage);
+        reported.add(damage);
         if (suspects.size() < MAX_SUSPECTS) {
             suspects.add(damage);
         }
@@ -266,7 +266,7 @@ final class HeldInput {
     private void release() {
         List<String> jobIds = List.copyOf(waiting.keySet());
         waiting.clear();
- reported.clear();
+        reported.clear();
         jobIds.forEach(site.host()::inputRepaired);
     }
 

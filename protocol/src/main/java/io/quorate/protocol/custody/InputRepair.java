@@ -25,9 +25,9 @@ final class InputRepair {
     private static final int ITEMS_AT_ONCE = 16;
 
     // Ten minutes by default, which is as long as a map may run without progress.
- private static final int ALLOWANCES_FOR_A_MAP = 75;
+    private static final int ALLOWANCES_FOR_A_MAP = 75;
 
- private final Services services;
+    private final Services services;
     private final Surroundings site;
     private final Job payer;
     private final Consumer<Boolean> then;
@@ -35,14 +35,16 @@ final class InputRepair {
     private final Map<Fetcher.Want, Fetcher.Errand> running = new LinkedHashMap<>();
     private final Agenda.Timer pause;
     private final IntSupplier blockedMaps;
- private final Backoff pauses;
- private long progressMillis;
- private boolean probing;
+    private final Backoff pauses;
+    private long progressMillis;
+    private boolean probing;
 
     /** Ends with true if every chunk was stored, and with false once waiting longer would not help. */
-    InputRepair(Services services, Job payer, List<DamagedFile> damage, IntSupplier blockedMaps, Consumer<Boolean> then) {
+    InputRepair(
+            Services services, Job payer, List<DamagedFile> damage, IntSupplier blockedMaps, Consumer<Boolean> then) {
         this.blockedMaps = blockedMaps;
-        this.pauses = new Backoff(2 * services.site().timing().heartbeatMillis(), services.site().allowances(1));
+        this.pauses = new Backoff(
+                2 * services.site().timing().heartbeatMillis(), services.site().allowances(1));
         this.services = services;
         this.site = services.site();
         this.payer = payer;
@@ -146,7 +148,7 @@ final class InputRepair {
 
     private void fetched(Fetcher.Want want, Fetcher.Outcome outcome) {
         running.remove(want);
- probing = outcome != Fetcher.Outcome.STORED;
+        probing = outcome != Fetcher.Outcome.STORED;
         if (outcome == Fetcher.Outcome.STORED) {
             progressed();
             proceed();
