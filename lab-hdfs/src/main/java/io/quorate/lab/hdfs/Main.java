@@ -7,6 +7,7 @@ import java.nio.file.Path;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.hdfs.DFSConfigKeys;
 import org.apache.hadoop.hdfs.HdfsConfiguration;
+import org.apache.hadoop.hdfs.server.common.HdfsServerConstants.StartupOption;
 import org.apache.hadoop.hdfs.server.datanode.DataNode;
 import org.apache.hadoop.hdfs.server.namenode.NameNode;
 import org.apache.hadoop.metrics2.lib.DefaultMetricsSystem;
@@ -38,6 +39,8 @@ public final class Main {
     private static void runNameNode(Configuration configuration) throws IOException {
         Path folder = Path.of(URI.create(configuration.get(DFSConfigKeys.DFS_NAMENODE_NAME_DIR_KEY)));
         if (!Files.exists(folder.resolve("current/VERSION"))) {
+            // DataNodes that outlive their NameNode's disk refuse a cluster of another name.
+            StartupOption.FORMAT.setClusterId("quorate");
             NameNode.format(configuration);
             // Formatting has registered metrics that the daemon would find taken.
             DefaultMetricsSystem.shutdown();

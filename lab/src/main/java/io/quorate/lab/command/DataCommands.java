@@ -53,15 +53,18 @@ final class DataCommands {
             if (expected.isPresent()) {
                 Files.write(expected.get(), generated.answer);
             }
-            Holding holding = generated.holding;
-            holding.others().forEach((site, reason) -> System.err.println("site " + site + ": " + reason));
-            System.out.printf(
-                    "%s: %d files, %s, held by %s%n",
-                    name,
-                    holding.dataset().files(),
-                    Units.describeBytes(holding.dataset().totalBytes()),
-                    String.join(", ", holding.holders()));
+            print(name, generated.holding);
         }
+    }
+
+    static void print(String name, Holding holding) {
+        holding.others().forEach((site, reason) -> System.err.println("site " + site + ": " + reason));
+        System.out.printf(
+                "%s: %d files, %s, held by %s%n",
+                name,
+                holding.dataset().files(),
+                Units.describeBytes(holding.dataset().totalBytes()),
+                String.join(", ", holding.holders()));
     }
 
     @Command(description = "Put the files under DIR under PATH in each site's store, for 'dataset adopt'.")

@@ -1,8 +1,10 @@
 package io.quorate.lab.command;
 
+import io.quorate.lab.hosts.Bundle;
 import io.quorate.lab.plan.LabHome;
 import io.quorate.lab.site.Checkout;
 import io.quorate.lab.site.Lab;
+import io.quorate.lab.site.Mishaps;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Optional;
@@ -27,6 +29,12 @@ public final class Home {
 
     public Lab lab() throws IOException {
         return labAt(chosen().orElse(Path.of(".quorate")));
+    }
+
+    /** A bundle's script has no lab, and gives its orders to the host that it runs on. */
+    Orders orders() throws IOException {
+        Optional<Bundle> bundle = Bundle.current();
+        return bundle.isPresent() ? new Orders.OnHost(bundle.get()) : new Orders.InLab(new Mishaps(lab()));
     }
 
     public static Lab labAt(Path home) throws IOException {

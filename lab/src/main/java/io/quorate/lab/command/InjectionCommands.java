@@ -3,13 +3,10 @@ package io.quorate.lab.command;
 import io.quorate.faults.control.Fault;
 import io.quorate.faults.control.TaskFilter;
 import io.quorate.lab.LabException;
-import io.quorate.lab.site.Mishaps;
-import io.quorate.lab.site.Target;
 import java.io.IOException;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.function.Function;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -17,7 +14,7 @@ import picocli.CommandLine.Parameters;
 
 /** The commands that order a site's own processes to misbehave. */
 final class InjectionCommands {
-    private static final String TARGET = "A site (a) or a machine (a1).";
+    private static final String TARGET = "A site (a) or a machine (a1); in a bundle, this host.";
 
     private InjectionCommands() {}
 
@@ -39,7 +36,7 @@ final class InjectionCommands {
         }
         long limit = count.orElse(rate.isPresent() ? Long.MAX_VALUE : 1);
         double chance = fraction("--rate", rate.orElse(1.0));
-        order(home, target, machine -> new Fault.Corrupt(machine, at, limit, chance, tasks.toFilter()));
+        home.orders().toMachines(target, machine -> new Fault.Corrupt(machine, at, limit, chance, tasks.toFilter()));
     }
 
     @Command(description = "Fail the target's writes as a full disk would, until heal.")
@@ -50,7 +47,7 @@ final class InjectionCommands {
                     List<Fault.Disk> only)
             throws IOException {
         List<Fault.Disk> disks = Objects.requireNonNullElse(only, List.of(Fault.Disk.values()));
-        order(home, target, machine -> new Fault.Fill(machine, disks));
+        home.orders().toMachines(target, machine -> new Fault.Fill(machine, disks));
     }
 
     @Command(description = "Run the target's tasks at a share of their speed, until heal.")
@@ -60,7 +57,7 @@ final class InjectionCommands {
             @Option(names = "--speed", paramLabel = "SHARE", defaultValue = "0.8", description = "Such as 0.8.")
                     double speed)
             throws IOException {
-        order(home, target, machine -> new Fault.Slow(machine, fraction("--speed", speed)));
+        home.orders().toMachines(target, machine -> new Fault.Slow(machine, fraction("--speed", speed)));
     }
 
     @Command(description = "Make a site attack the others with its own key, until heal.")
@@ -88,9 +85,7 @@ final class InjectionCommands {
                     List<Fault.Withheld> what,
             @Mixin TaskOptions tasks)
             throws IOException {
-        Mishaps mishaps = new Mishaps(home.lab());
         List<String> victims = Objects.requireNonNullElse(peers, List.of());
-        victims.forEach(mishaps::site);
         TaskFilter filter = tasks.toFilter();
         if (what != null && trick != Fault.Trick.WITHHOLD) {
             throw LabException.usage("--what goes with --how withhold only");
@@ -102,16 +97,7 @@ final class InjectionCommands {
                 ? List.of()
                 : Objects.requireNonNullElse(
                         what, List.of(Fault.Withheld.VOTES, Fault.Withheld.REVEALS, Fault.Withheld.STATEMENTS));
-        mishaps.site(site).faults().order(new Fault.Lie(trick, victims, withheld, filter));
-    }
-
-    private static void order(Home home, String text, Function<Optional<String>, Fault> faultAt) throws IOException {
-        Mishaps mishaps = new Mishaps(home.lab());
-        Target target = mishaps.target(text);
-        if (target.part() != Target.Part.SITE && target.part() != Target.Part.MACHINE) {
-            throw LabException.usage("this fault strikes a site or a machine, not '%s'", text);
-        }
-        mishaps.site(target.site().name()).faults().order(faultAt.apply(target.machine()));
+        home.orders().toSite(site, new Fault.Lie(trick, victims, withheld, filter));
     }
 
     private static double fraction(String option, double value) {

@@ -45,7 +45,20 @@ public final class Root {
         addMethodsOf(DataCommands.class, lab);
         addMethodsOf(OutageCommands.class, lab);
         addMethodsOf(InjectionCommands.class, lab);
+        addMethodsOf(PackCommand.class, lab);
         addMethodsOf(DemoCommand.class, all);
+        return withSharedRules(all);
+    }
+
+    /** The commands of a bundle's {@code host} script. */
+    public static CommandLine hostCommandLine() {
+        CommandLine all = new CommandLine(new Root()).setCommandName("host");
+        addMethodsOf(HostCommands.class, all);
+        addMethodsOf(InjectionCommands.class, all);
+        return withSharedRules(all);
+    }
+
+    private static CommandLine withSharedRules(CommandLine all) {
         spell(all, Fault.Stage.class);
         spell(all, Fault.Disk.class);
         spell(all, Fault.Trick.class);

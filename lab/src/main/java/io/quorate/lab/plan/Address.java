@@ -5,7 +5,7 @@ import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
 
-/** A loopback address and a port. */
+/** A host and a port. */
 public record Address(String host, int port) {
     private static final int CONNECT_TIMEOUT_MILLIS = 1_000;
 

@@ -26,14 +26,19 @@ public final class Processes {
     // SIGKILL cannot be refused, but a process must first finish the disk write that it is in.
     private static final Duration DEATH_LIMIT = Duration.ofMinutes(2);
 
-    private final Path home;
+    private final List<Path> homes;
     private final Path records;
     private boolean closed;
 
     private record Started(Role role, String name, long pid, long startTicks, String bootId) {}
 
     public Processes(Path home, Path records) {
-        this.home = home;
+        this(List.of(home), records);
+    }
+
+    /** @param homes every process works in a folder under one of these */
+    public Processes(List<Path> homes, Path records) {
+        this.homes = homes;
         this.records = records;
     }
 
@@ -144,7 +149,8 @@ public final class Processes {
         // Without its leader, the session may be a stranger's that got the same number long after ours ended.
         List<ProcessTable.Entry> members = table.stream()
                 .filter(entry -> entry.pid() == started.pid() || entry.session() == started.pid())
-                .filter(entry -> leader.isPresent() || ProcessTable.worksUnder(entry.pid(), home))
+                .filter(entry -> leader.isPresent()
+                        || homes.stream().anyMatch(home -> ProcessTable.worksUnder(entry.pid(), home)))
                 .toList();
         return members.stream()
                 .map(entry -> new LabProcess(
@@ -175,7 +181,8 @@ public final class Processes {
 
     private static Optional<Started> read(Path file) throws IOException {
         try {
-            return Optional.of(Json.parse(Files.readString(file), Started.class));
+            // A loss of power leaves a record empty.
+            return Optional.ofNullable(Json.parse(Files.readString(file), Started.class));
         } catch (NoSuchFileException takenDownMeanwhile) {
             return Optional.empty();
         }

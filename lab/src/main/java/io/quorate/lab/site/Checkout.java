@@ -25,25 +25,25 @@ public record Checkout(Path root) {
         return jar;
     }
 
-    Path libraries(String module) {
+    public Path libraries(String module) {
         return root.resolve(module + "/target/lib");
     }
 
     /** A module that is a process, its libraries, and the given entries. */
-    List<String> classpath(String module, List<String> more) {
+    public List<String> classpath(String module, List<String> more) {
         List<String> entries = new ArrayList<>(List.of(jar(module).toString(), libraries(module) + "/*"));
         entries.addAll(more);
         return entries;
     }
 
     /** The command for a JVM that mostly waits: it starts sooner with one compiler and one collector thread. */
-    static List<String> lightJava(String heap, List<String> classpath) {
+    public static List<String> lightJava(String heap, List<String> classpath) {
         List<String> command = java(heap, classpath);
         command.add("-XX:TieredStopAtLevel=1");
         return command;
     }
 
-    static List<String> java(String heap, List<String> classpath) {
+    public static List<String> java(String heap, List<String> classpath) {
         return new ArrayList<>(List.of(
                 Path.of(System.getProperty("java.home"), "bin", "java").toString(),
                 "-Xms32m",

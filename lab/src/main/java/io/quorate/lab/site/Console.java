@@ -22,12 +22,12 @@ public record Console(Address address) {
     }
 
     /** Empty if the site has caught up and can compute. */
-    Optional<String> whyNotReady() {
+    public Optional<String> whyNotReady() {
         Page page = get("/ready");
         return page.ok() ? Optional.empty() : Optional.of(page.text().strip());
     }
 
-    List<String> liveMachines() {
+    public List<String> liveMachines() {
         Page page = get("/machines");
         return page.ok() ? page.text().lines().toList() : List.of();
     }

@@ -157,7 +157,7 @@ public final class Lab {
         } else {
             founding.updateAddresses();
         }
-        SparkCluster.install(home.sparkHome(), checkout);
+        new SparkCommands(checkout).install(home.sparkHome());
         for (SiteSetup setup : setups(plan)) {
             setup.writeConfiguration();
             resetFaults(setup.faults(), plan.tap());

@@ -10,7 +10,7 @@ import java.util.Map;
 import java.util.TreeMap;
 
 /** A site.toml in the making. Keys are given in full, such as {@code timing.scrub}. */
-final class SiteFile {
+public final class SiteFile {
     // Longest first, since the rest of a key may itself hold dots.
     private static final List<String> TABLES =
             List.of("engine.environment", "engine.spark", "store.hadoop", "engine", "peers", "store", "timing");
@@ -18,7 +18,7 @@ final class SiteFile {
     private final Map<String, Map<String, String>> tables = new TreeMap<>();
 
     /** JSON's texts, numbers and lists are TOML's too. */
-    void put(String key, Object value) {
+    public void put(String key, Object value) {
         String table = TABLES.stream()
                 .filter(name -> key.startsWith(name + "."))
                 .findFirst()
@@ -28,12 +28,12 @@ final class SiteFile {
                 .put(table.isEmpty() ? key : key.substring(table.length() + 1), Json.line(plain));
     }
 
-    void putText(String key, String text) {
+    public void putText(String key, String text) {
         put(key, text.matches("0|[1-9]\\d{0,17}") ? Long.valueOf(text) : text);
     }
 
-    void write(Path file) throws IOException {
-        StringBuilder text = new StringBuilder("# Written anew by every 'quorate lab up'. Change it with --set.\n");
+    public void write(Path file) throws IOException {
+        StringBuilder text = new StringBuilder("# Written anew at every start. Change it with --set.\n");
         tables.forEach((table, values) -> {
             text.append(table.isEmpty() ? "" : "\n[" + table + "]\n");
             values.forEach((key, value) -> text.append(key.matches("\\w+") ? key : Json.line(key))

@@ -89,7 +89,7 @@ public record SiteSetup(LabHome home, LabPlan plan, SitePlan site, Checkout chec
         file.put("store.uri", storeUri());
         if (usesHdfs()) {
             new HdfsCluster(this).clientSettings().forEach((key, value) -> file.put("store.hadoop." + key, value));
-            HdfsCluster.MACHINE_SOCKETS.forEach((key, value) -> file.put("store.hadoop." + key, value));
+            HdfsCommands.MACHINE_SOCKETS.forEach((key, value) -> file.put("store.hadoop." + key, value));
         }
         configureEngine(file);
         site.settings().forEach(file::putText);
@@ -150,7 +150,7 @@ public record SiteSetup(LabHome home, LabPlan plan, SitePlan site, Checkout chec
     private List<String> labJars() {
         List<String> jars = new ArrayList<>(List.of(checkout.jar("faults").toString()));
         if (usesHdfs()) {
-            jars.add(checkout.jar(HdfsCluster.MODULE).toString());
+            jars.add(checkout.jar(HdfsCommands.MODULE).toString());
         }
         return jars;
     }

@@ -58,7 +58,8 @@ public final class SiteStarter {
             HdfsCluster hdfs = new HdfsCluster(setup);
             waiting.until("the NameNode of " + setup.name(), hdfs.address()::isListening);
             try (FileSystem fileSystem = hdfs.connect()) {
-                waiting.until("the DataNodes of " + setup.name(), () -> hdfs.isServing(fileSystem, machines.size()));
+                waiting.until(
+                        "the DataNodes of " + setup.name(), () -> HdfsCommands.isServing(fileSystem, machines.size()));
             }
         }
         int earlierDeaths = setup.console().engineDeaths();

@@ -14,7 +14,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
 
 /** Waits for processes to come up, and gives up as soon as one of them dies. Thread-safe. */
-final class Waiting {
+public final class Waiting {
     // Seven Spark clusters on two cores take some minutes.
     private static final Duration LIMIT = Duration.ofMinutes(10);
     private static final Duration BETWEEN_REPORTS = Duration.ofSeconds(30);
@@ -23,20 +23,20 @@ final class Waiting {
 
     private final Map<LabProcess, Path> logs = new ConcurrentHashMap<>();
 
-    interface Obstacle {
+    public interface Obstacle {
         /** What is still being waited for. */
         Optional<String> find() throws IOException;
     }
 
-    void watch(LabProcess process, Path log) {
+    public void watch(LabProcess process, Path log) {
         logs.put(process, log);
     }
 
-    void until(String what, BooleanSupplier condition) throws IOException, InterruptedException {
+    public void until(String what, BooleanSupplier condition) throws IOException, InterruptedException {
         whileThereIs(() -> condition.getAsBoolean() ? Optional.empty() : Optional.of(what));
     }
 
-    void whileThereIs(Obstacle obstacle) throws IOException, InterruptedException {
+    public void whileThereIs(Obstacle obstacle) throws IOException, InterruptedException {
         long deadlineNanos = System.nanoTime() + LIMIT.toNanos();
         long reportNanos = System.nanoTime() + BETWEEN_REPORTS.toNanos();
         for (Optional<String> what = obstacle.find(); what.isPresent(); what = obstacle.find()) {
@@ -61,7 +61,7 @@ final class Waiting {
         }
     }
 
-    static String tail(Path log) throws IOException {
+    public static String tail(Path log) throws IOException {
         List<String> lines = Files.readAllLines(log, StandardCharsets.ISO_8859_1).stream()
                 .filter(line -> !line.startsWith("\t"))
                 .toList();

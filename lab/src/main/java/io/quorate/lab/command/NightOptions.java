@@ -1,0 +1,30 @@
+package io.quorate.lab.command;
+
+import io.quorate.generator.Night;
+import io.quorate.generator.NightKind;
+import io.quorate.lab.plan.Units;
+import picocli.CommandLine.Option;
+
+/** The options that say which night is meant. Every host must be given the same. */
+final class NightOptions {
+    @Option(names = "--size", required = true, paramLabel = "SIZE")
+    private String size;
+
+    @Option(names = "--night", defaultValue = "ordinary", paramLabel = "ordinary|quarter-end|storm|dirty")
+    private NightKind kind;
+
+    @Option(names = "--seed", defaultValue = "1", paramLabel = "N")
+    private long seed;
+
+    @Option(names = "--file-size", defaultValue = "128M", paramLabel = "SIZE", description = "At most about (128M).")
+    private String fileSize;
+
+    Night night() {
+        return Night.of(kind, Units.bytes(size), seed, Units.bytes(fileSize));
+    }
+
+    /** Different nights never share a folder of the store. */
+    String root() {
+        return "generated/" + kind.label() + "-" + Units.bytes(size) + "-" + seed + "-" + Units.bytes(fileSize);
+    }
+}

@@ -1,0 +1,42 @@
+package io.quorate.lab.command;
+
+import io.quorate.lab.hosts.Bundle;
+import io.quorate.lab.hosts.BundlePlan;
+import io.quorate.lab.hosts.HostList;
+import io.quorate.lab.hosts.Packing;
+import io.quorate.lab.site.Checkout;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.Objects;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** {@code lab pack}. */
+final class PackCommand {
+    private PackCommand() {}
+
+    @Command(description = "Turn a list of separate machines into a folder that stands a federation up on them.")
+    static void pack(
+            @Parameters(paramLabel = "HOSTS", description = "Lines of: site host cores /data /scratch /logs")
+                    Path hosts,
+            @Parameters(paramLabel = "FOLDER") Path folder,
+            @Option(names = "--faults", defaultValue = "1", paramLabel = "F") int faults,
+            @Option(names = "--first-port", defaultValue = "7400", paramLabel = "N", description = "Of 320 (7400).")
+                    int firstPort,
+            @Option(names = "--inject-faults", description = "Processes obey orders to misbehave.")
+                    boolean injectsFaults,
+            @Option(names = "--set", paramLabel = "[SITE:]KEY=VALUE", description = "A key of site.toml.")
+                    Map<String, String> settings)
+            throws IOException {
+        HostList list = HostList.parse(Files.readAllLines(hosts));
+        BundlePlan plan =
+                new BundlePlan(list, faults, firstPort, injectsFaults, Objects.requireNonNullElse(settings, Map.of()));
+        new Packing(Checkout.current(), new Bundle(folder.toAbsolutePath()), plan).run();
+        System.out.printf(
+                "%s: %d sites on %d hosts; copy it to the same path on each%n",
+                folder, list.sites().size(), list.hosts().size());
+    }
+}

@@ -1,0 +1,49 @@
+package io.quorate.lab.hosts;
+
+import io.quorate.lab.plan.Json;
+import io.quorate.lab.site.Checkout;
+import io.quorate.transport.FederationFile;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Optional;
+
+/** The folder that every host of a federation gets a copy of, at the same path. Hosts only read it. */
+public record Bundle(Path root) {
+
+    /** The one whose {@code host} script started this process. */
+    public static Optional<Bundle> current() {
+        return Optional.ofNullable(System.getProperty("quorate.bundle")).map(root -> new Bundle(Path.of(root)));
+    }
+
+    public HostSetup setup(String host) throws IOException {
+        BundlePlan plan = plan();
+        return new HostSetup(this, plan, plan.list().host(host));
+    }
+
+    BundlePlan plan() throws IOException {
+        return Json.parse(Files.readString(planFile()), BundlePlan.class);
+    }
+
+    /** The client's home. */
+    public Path home() {
+        return root.resolve("home");
+    }
+
+    Path federationFile() {
+        return home().resolve(FederationFile.NAME);
+    }
+
+    Path keys() {
+        return root.resolve("keys");
+    }
+
+    Path planFile() {
+        return root.resolve("plan.json");
+    }
+
+    /** Laid out like a built checkout. */
+    Checkout runtime() {
+        return new Checkout(root.resolve("runtime"));
+    }
+}

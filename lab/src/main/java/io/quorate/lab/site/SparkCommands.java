@@ -1,0 +1,60 @@
+package io.quorate.lab.site;
+
+import io.quorate.lab.plan.Address;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+
+/** How a standalone Spark cluster is run from the engine's own libraries. A port of 0 is any free one. */
+public record SparkCommands(Checkout checkout) {
+
+    /** All that Spark needs of an installation to launch executors. */
+    public void install(Path sparkHome) throws IOException {
+        Files.createDirectories(sparkHome);
+        Files.writeString(sparkHome.resolve("RELEASE"), "");
+        Files.deleteIfExists(sparkHome.resolve("jars"));
+        Files.createSymbolicLink(sparkHome.resolve("jars"), checkout.libraries("engine"));
+    }
+
+    public List<String> master(Address address, int pagePort) {
+        List<String> command = daemon();
+        command.add("-Dspark.master.rest.enabled=false");
+        // Otherwise ten injected deaths of executors would end the engine for good.
+        command.add("-Dspark.deploy.maxExecutorRetries=-1");
+        command.add("org.apache.spark.deploy.master.Master");
+        command.addAll(listening(address, pagePort));
+        return command;
+    }
+
+    /** Offers the memory of one executor, which therefore gets all the cores. */
+    public List<String> worker(Address address, int pagePort, int cores, String heap, Path work, Address master) {
+        List<String> command = daemon();
+        command.add("org.apache.spark.deploy.worker.Worker");
+        command.addAll(listening(address, pagePort));
+        command.addAll(List.of("--cores", Integer.toString(cores), "--memory", heap));
+        command.addAll(List.of("--work-dir", work.toString(), "spark://" + master));
+        return command;
+    }
+
+    public static Map<String, String> workerEnvironment(Path sparkHome, Path shuffleFolder) {
+        return Map.of(
+                "JAVA_HOME", System.getProperty("java.home"),
+                "SPARK_HOME", sparkHome.toString(),
+                "SPARK_SCALA_VERSION", "2.13",
+                "SPARK_LOCAL_DIRS", shuffleFolder.toString());
+    }
+
+    private static List<String> listening(Address address, int pagePort) {
+        return List.of("--host", address.host(), "--port", "" + address.port(), "--webui-port", "" + pagePort);
+    }
+
+    private List<String> daemon() {
+        List<String> command = Checkout.lightJava("384m", checkout.classpath("engine", List.of()));
+        Stream.of("java.lang", "java.lang.invoke", "java.nio", "java.util", "sun.nio.ch")
+                .forEach(name -> command.add("--add-opens=java.base/" + name + "=ALL-UNNAMED"));
+        return command;
+    }
+}
