@@ -65,6 +65,10 @@ final class Meter {
         String id = session.ledger().newJob(dataset, List.of(specification)).id();
         List<String> sites = new ArrayList<>(session.sites());
         Collections.shuffle(sites, random);
+        if (number == 0) {
+            // So that a standing fault at the first site is sure to find it active.
+            Collections.sort(sites);
+        }
         String card = number == 0 ? "" : FAULTS.get(random.nextInt(FAULTS.size()));
         String fault = card.replace("$s", sites.get(0)).replace("$id", id).replace("$input", dataset.name());
 
