@@ -109,3 +109,15 @@ A seed is about 4,600 events in 19 simulated seconds, and takes about 20 ms of o
 13% in the register's search for a quorum and 7% in wording a site's impediment, both on every idle tick; they are now done when
 something changes, or once a heartbeat. What is left is flat: no method has more than 4%. Idle sites are ticked every 50, 125 or
 250 ms, by the seed, which is both cheaper and a test of late timers.
+
+## Runs so far
+
+| Code | Seeds | Failed | Core-seconds |
+|---|---|---|---|
+| Just before failing stores and tasks with two results were added | 0 to 199,999 | 0 | 4,195 |
+| Just after | 0 to 299,999 | 3: 34677 and 245619 (one cause) and 111704, all above | 6,030 |
+| With those mended (9fdca7e) | 300,000 to 549,999 | 0 | 5,129 |
+
+So a million seeds take about 20,500 core-seconds. Three one-off variants found nothing more: 3,000 seeds with up to 400 s of
+chaos and tasks of up to 40 s, 8,000 that all had liars with most of their lies on, and 10,000 of lost disks and damage only.
+On two cores of the busy machine the build's seeds took 44 s, the planted bugs 44 s and the scenarios 13 s.

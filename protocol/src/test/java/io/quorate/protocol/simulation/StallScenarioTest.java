@@ -8,6 +8,7 @@ import io.quorate.protocol.simulation.Machine.Defect;
 import io.quorate.protocol.wire.Attempt;
 import io.quorate.protocol.wire.FailureKind;
 import io.quorate.protocol.wire.Proposal;
+import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -102,6 +103,32 @@ class StallScenarioTest {
         assertThat(scenario.outcome(killer).getFailed().getStatementsCount()).isGreaterThanOrEqualTo(3);
         assertThat(scenario.world.federation().sites())
                 .allMatch(site -> scenario.distrustedBy(site).isEmpty());
+    }
+
+    @Test
+    void aBadMachinesOwnExceptionDoesNotKeepAFailingJobFromEnding() {
+        scenario.world.nodes().forEach(node -> node.engine().machines().get(0).afflict(Defect.THROWS));
+        FakeJob job = scenario.job("night").failingAt(3, FailureKind.FAILURE_KIND_HANG);
+
+        assertThat(scenario.outcome(scenario.submit(job)).hasFailed()).isTrue();
+    }
+
+    @Test
+    void aQuarantineEndsWhenItLeavesNoMachineThatCanDoTheWork() {
+        scenario.strikeOnce("a", 1, Defect.FLIPS_BITS);
+        scenario.run(scenario.job("night"));
+        List<String> quarantined = scenario.quarantined();
+        for (Machine machine : scenario.engine("a").machines()) {
+            if (!quarantined.contains(machine.name)) {
+                machine.afflict(Defect.FULL_DISK);
+            }
+        }
+        scenario.world.network().cut(scenario.site("c"));
+        scenario.afflictAll("d", Defect.FULL_DISK);
+
+        scenario.run(scenario.job("next"));
+        assertThat(quarantined).hasSize(1);
+        assertThat(scenario.quarantined()).isEmpty();
     }
 
     private void assertQuietForTenMinutes(FakeJob job, int mostAttempts) {
