@@ -67,3 +67,9 @@ smaller split, repaired at once. By the arithmetic, the first had a budget that 
 itself was counted, and that map could not be agreed without the chunk. The other way round, a job whose maps take
 a minute would have stepped aside before its first map could bring any budget. Now a site waits while any other
 map is still to be agreed, and gives up a second or so after the last. Both cases have a test.
+
+## Found in review
+
+`dataset put` of a file with a colon in its name, as a time of day has, was refused by every site on HDFS. A test uploaded such a
+name through Hadoop, but onto a local disk, which allows it. The test's file system now refuses colons, and names under `uploads/`
+are escaped on Hadoop file systems. Delivered files are not: their names must be the same in every site's manifest.

@@ -49,7 +49,7 @@ abstract class RightAnswers {
             files.put("deep/er/bank " + index, index % 2 == 0 || line.isEmpty() ? line + "\n" : line);
         }
         files.put("empty", "");
-        files.put(".hidden", "rejected");
+        files.put(".hidden at 01:00", "rejected");
         files.put("_longer than a split", "x".repeat(300_000) + "\n");
         files.put("huge", "rejected\n".repeat(100_000));
         lab().put("awkward", files);

@@ -39,7 +39,13 @@ final class HadoopVolume implements Volume {
 
     /** Built from its parts, because {@code new Path(parent, child)} takes a colon in a name for a scheme. */
     private Path resolve(String path) {
-        return new Path(base.getScheme(), base.getAuthority(), base.getPath() + "/" + path);
+        String stored = isEscaped(path) ? path.replace("%", "%25").replace(":", "%3A") : path;
+        return new Path(base.getScheme(), base.getAuthority(), base.getPath() + "/" + stored);
+    }
+
+    /** HDFS allows no colon in a name, and a client's files may have them. Delivered files keep the names they have. */
+    private static boolean isEscaped(String path) {
+        return path.startsWith(StorePaths.UPLOADS + "/");
     }
 
     @Override
@@ -95,7 +101,7 @@ final class HadoopVolume implements Volume {
         List<StoredFile> found = new ArrayList<>();
         try {
             if (fileSystem.getFileStatus(resolve(folder)).isDirectory()) {
-                list(resolve(folder), "", found);
+                list(resolve(folder), "", isEscaped(folder + "/"), found);
             }
             return found;
         } catch (FileNotFoundException noFolder) {
@@ -103,11 +109,12 @@ final class HadoopVolume implements Volume {
         }
     }
 
-    private void list(Path folder, String prefix, List<StoredFile> found) throws IOException {
+    private void list(Path folder, String prefix, boolean escaped, List<StoredFile> found) throws IOException {
         for (FileStatus status : fileSystem.listStatus(folder)) {
-            String path = prefix + status.getPath().getName();
+            String name = status.getPath().getName();
+            String path = prefix + (escaped ? name.replace("%3A", ":").replace("%25", "%") : name);
             if (status.isDirectory()) {
-                list(status.getPath(), path + "/", found);
+                list(status.getPath(), path + "/", escaped, found);
             } else {
                 found.add(new StoredFile(path, status.getLen(), status.getModificationTime()));
             }

@@ -15,7 +15,7 @@ public final class StorePaths {
     private static final String INDEXES = "indexes";
     private static final String OUTPUTS = "outputs";
     static final String REPAIRS = "repairs";
-    private static final String UPLOADS = "uploads";
+    static final String UPLOADS = "uploads";
     private static final List<String> RESERVED = List.of(DRAFTS, BLOBS, INDEXES, OUTPUTS, REPAIRS);
 
     private StorePaths() {}

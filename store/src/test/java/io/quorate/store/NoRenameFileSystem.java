@@ -1,5 +1,8 @@
 package io.quorate.store;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
+import java.io.File;
 import java.io.IOException;
 import java.net.URI;
 import java.util.Map;
@@ -15,6 +18,14 @@ public final class NoRenameFileSystem extends RawLocalFileSystem {
     @Override
     public URI getUri() {
         return URI.create("norename:///");
+    }
+
+    /** As HDFS does. */
+    @Override
+    public File pathToFile(Path path) {
+        File file = super.pathToFile(path);
+        checkArgument(!file.getPath().contains(":"), "%s is not a valid name", path);
+        return file;
     }
 
     @Override

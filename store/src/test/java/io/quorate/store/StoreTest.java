@@ -119,9 +119,10 @@ class StoreTest {
     void anUploadMustMatchItsManifestAndReplacesADamagedFile() throws IOException {
         Files.write(Files.createDirectories(folder.resolve("in")).resolve("f"), BYTES);
         ManifestFile file = store.inputs()
-                .index("day 1/a:b", BYTES.length, List.of(store.inputs().hash("in", "f", 0, BYTES.length)));
+                .index("day 1/a:b%3A", BYTES.length, List.of(store.inputs().hash("in", "f", 0, BYTES.length)));
         ByteString manifest = sha256(new byte[] {1});
-        Path stored = folder.resolve(StorePaths.uploadRoot(manifest)).resolve(file.getPath());
+        Path stored = folder.resolve(StorePaths.uploadRoot(manifest))
+                .resolve(throughHadoop ? "day 1/a%3Ab%253A" : file.getPath());
 
         for (int length : List.of(BYTES.length - 1, BYTES.length + 1)) {
             assertThatThrownBy(() -> upload(manifest, file, Arrays.copyOf(BYTES, length)))
@@ -135,7 +136,7 @@ class StoreTest {
         assertThat(stored).hasBinaryContent(BYTES);
         assertThat(store.inputs().list(StorePaths.uploadRoot(manifest)))
                 .extracting(StoredFile::path)
-                .containsExactly("day 1/a:b");
+                .containsExactly(file.getPath());
     }
 
     @Test
