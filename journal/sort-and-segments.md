@@ -72,3 +72,8 @@ and a 17-byte trailer, and the last with the segment's digest. Spills use the sa
 | LZ4 | 4.32 | 396 MB |
 
 LZ4 saves 28% of the bytes for a quarter more CPU. That may pay on a slow disk, which was not measured; the engine chooses, and digests do not change.
+
+## Found in review
+
+`sort` and `wordcount` failed on a line of 20 MB, with advice to raise a limit that their users cannot reach. They now take any
+line up to 1 GiB that the heap can hold. The default of 16 MiB stays for jobs whose authors can choose.

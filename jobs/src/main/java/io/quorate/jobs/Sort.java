@@ -12,6 +12,7 @@ public final class Sort implements Job {
     @Override
     public Plan plan(Parameters parameters) {
         return Plan.map(() -> (line, context) -> context.emit(line, Counts.ONE))
+                .longestLine(Plan.MAX_LINE_BYTES)
                 .reduce(Round.of(Sort::repeater).combinedBy(Counts::new).partitionedByRange())
                 .writtenAs(Format.KEY_LINES);
     }

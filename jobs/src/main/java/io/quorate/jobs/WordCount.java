@@ -13,7 +13,9 @@ import io.quorate.api.Round;
 public final class WordCount implements Job {
     @Override
     public Plan plan(Parameters parameters) {
-        return Plan.map(WordCount::splitter).reduce(Round.of(WordCount::adder).combinedBy(Counts::new));
+        return Plan.map(WordCount::splitter)
+                .longestLine(Plan.MAX_LINE_BYTES)
+                .reduce(Round.of(WordCount::adder).combinedBy(Counts::new));
     }
 
     private static Mapper splitter() {

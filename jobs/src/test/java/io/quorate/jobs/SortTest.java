@@ -4,6 +4,8 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.quorate.api.Bytes;
+import io.quorate.api.Plan;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -28,6 +30,14 @@ class SortTest {
         LocalRun run =
                 new LocalRun(new Sort(), List.of(file(lines)), 1 + random.nextInt(20), 500 + random.nextInt(9000));
         assertThat(run.result()).isEqualTo(file(lines.stream().sorted().toList()));
+    }
+
+    @Test
+    void sortsAnyLineThatFitsInMemory() throws Exception {
+        String line = "b".repeat(Plan.DEFAULT_LONGEST_LINE_BYTES + 1);
+        LocalRun run = new LocalRun(new Sort(), List.of(file(List.of("c", line, "a"))), 2, 1 << 23);
+        assertThat(Bytes.of(run.result()).compareTo(Bytes.of(file(List.of("a", line, "c")))))
+                .isZero();
     }
 
     @Test

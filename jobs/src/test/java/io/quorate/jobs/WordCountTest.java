@@ -3,6 +3,7 @@ package io.quorate.jobs;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.quorate.api.Plan;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -15,5 +16,14 @@ class WordCountTest {
         assertThat(new String(run.result(), UTF_8).lines())
                 .containsExactlyInAnyOrder("to\t2000", "be\t2001", "or\t1000", "not\t1000", "Müller\t1");
         assertThat(new LocalRun(new CountWords(), files, 3, 5000).result()).isEqualTo(run.result());
+    }
+
+    @Test
+    void countsATextThatIsOneLongLine() throws Exception {
+        int times = Plan.DEFAULT_LONGEST_LINE_BYTES / 100 + 1;
+        String word = "w".repeat(99);
+        List<byte[]> files = List.of((word + " ").repeat(times).getBytes(UTF_8));
+        assertThat(new String(new LocalRun(new WordCount(), files, 1, 1 << 23).result(), UTF_8))
+                .isEqualTo(word + "\t" + times + "\n");
     }
 }
