@@ -61,6 +61,10 @@ The harder half is what must *not* be voted. A full disk surfaces inside `emit`,
 swallow it and finish with records missing. No exception type survives that. So the kernel notes its own trouble before it throws
 (`Blame`), and noted trouble ends the task whatever the job did with it.
 
+A review found the opposite mistake. Every `VirtualMachineError` but a stack overflow counted as the machine's trouble, so a job
+that threw `InternalError` stalled instead of failing. Only lack of memory is excepted now: a machine's own internal error would
+still have to repeat at f+1 sites, from the same lines of the job.
+
 ## Ranges for sorted output
 
 Every map of every site must cut the keys at the same places, with no exchange. Each process runs the job's mapper on the same 8 KiB

@@ -60,17 +60,17 @@ final class Blame {
     /** For what came out of the job's code: throw what this returns. Throws the real cause if that is not the job. */
     JobFailure onJob(Throwable thrown, String place) throws IOException, JobFailure {
         throwTrouble();
-        throwIfOutOfResources(thrown);
+        throwIfOutOfMemory(thrown);
         // Cancelling a task may interrupt the job's code; then this throws.
         progress.run();
         return new JobFailure(thrown, place);
     }
 
     /** Lack of memory says as much about the machine as about the job, however the job has wrapped it. */
-    static void throwIfOutOfResources(Throwable thrown) {
+    static void throwIfOutOfMemory(Throwable thrown) {
         Throwable cause = thrown;
         for (int depth = 0; cause != null && depth < MAX_CAUSES; depth++, cause = cause.getCause()) {
-            if (cause instanceof VirtualMachineError error && !(cause instanceof StackOverflowError)) {
+            if (cause instanceof OutOfMemoryError error) {
                 throw error;
             }
         }

@@ -20,7 +20,7 @@ public final class JobFailure extends Exception {
     private JobFailure(Digest digest, String trace, String place) {
         super(trace.lines().findFirst().orElse("") + place);
         this.digest = digest;
-        this.detail = place.isEmpty() ? trace : "Failed" + place + ":\n" + trace;
+        this.detail = getMessage() + trace.substring(getMessage().length() - place.length());
     }
 
     private static String trace(Throwable thrown) {
@@ -39,7 +39,7 @@ public final class JobFailure extends Exception {
         return digest;
     }
 
-    /** For people: where in the input, if that is known, and the stack trace. */
+    /** For people: the stack trace, whose first line also says where in the input, if that is known. */
     public String detail() {
         return detail;
     }

@@ -60,7 +60,7 @@ public final class LoadedJob {
         try {
             plan = Jobs.plan(loader, className, new Parameters(parameters));
         } catch (InvalidJobException | Error e) {
-            Blame.throwIfOutOfResources(e);
+            Blame.throwIfOutOfMemory(e);
             throw new JobFailure(e, "");
         }
         if (!fits(plan, partitions)) {

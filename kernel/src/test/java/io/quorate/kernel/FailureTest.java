@@ -84,6 +84,16 @@ class FailureTest {
     }
 
     @Test
+    void anInternalErrorOfTheJobsOwnIsItsFailure() {
+        assertThat(failure(
+                        (line, context) -> {
+                            throw new InternalError("unreachable");
+                        },
+                        "a"))
+                .hasMessageContaining("unreachable");
+    }
+
+    @Test
     void partitionersCombinersAndReducersFailTheJobToo() throws Exception {
         for (Round round : List.of(
                 copying().partitionedBy((key, partitions) -> partitions),
