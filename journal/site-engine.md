@@ -102,3 +102,23 @@ scales, not from a run.
   without a machine. With the master killed and restarted in the lab, the next job committed after 56 s.
 - A worker keeps a killed executor's shuffle files until the application ends, and an engine never ends. Executors now
   hold a lock in their folders, and each new one deletes the folders whose lock is free.
+
+## Found in review
+
+**A certified wrong answer, from a cache.** A machine kept one class loader for each jar, so that the next job found its code
+compiled. That also kept static fields. A mapper that read its `--file` into a static table once, as Hadoop jobs commonly do, was
+submitted twice with different files. The second job used the first one's table, at both active sites alike, and got a valid
+receipt. Voting cannot see an error that every site makes.
+
+| Classes are shared by | Outcome |
+|---|---|
+| jobs with the same jar | the wrong answer above; the same with a parameter kept in a static field |
+| nobody | right, but every repeat of a job starts in the interpreter. Not built or measured |
+| jobs with the same jar, class and parameters, and no shipped file | chosen: right for all that a job can learn before its input |
+
+What tasks derive from their *input* and keep in static fields can still reach a later job. It reaches the other tasks of the same
+job too, so such a job was never deterministic.
+
+**A job that left its thread interrupted stalled for ever.** The next read or write of the store closed its channel, which counted
+as the machine's trouble, and each site stepped aside in turn. The flag is now cleared before every call to the store; cancelling
+has a flag of its own.

@@ -10,6 +10,7 @@ import io.quorate.protocol.wire.EngineCommand;
 import io.quorate.protocol.wire.EngineEvent;
 import io.quorate.protocol.wire.FailureKind;
 import io.quorate.protocol.wire.Manifest;
+import io.quorate.protocol.wire.Specification;
 import io.quorate.protocol.wire.Surveyed;
 import java.io.IOException;
 import java.io.RandomAccessFile;
@@ -20,6 +21,7 @@ import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -184,6 +186,7 @@ class EmbeddedEngineTest {
 
         assertThat(first.getResult().getFailure()).isEqualTo(FailureKind.FAILURE_KIND_EXCEPTION);
         assertThat(first.getInput()).startsWith("000001");
+        assertThat(first.getDetail()).startsWith("java.lang.IllegalStateException: as scripted on the line at byte 0");
         assertThat(first.getDetail()).contains("as scripted", "ScriptedJob.misbehave");
         assertThat(job.run(1, true).getResult()).isEqualTo(first.getResult());
         assertThat(job.computed()).containsExactly(1, 1);
@@ -195,6 +198,32 @@ class EmbeddedEngineTest {
         job.run(job.all());
 
         assertThat(job.result()).isEqualTo("UTF-8 en_US UTC false false\t1\n");
+    }
+
+    @Test
+    void showsAJobNothingThatAnEarlierOneWithTheSameJarLeftInAStaticField() throws Exception {
+        for (String word : List.of("monday", "tuesday")) {
+            Specification.Builder withParameter = Specification.newBuilder();
+            withParameter.addParametersBuilder().setName("word").setValue(word);
+            Specification.Builder withFile = Specification.newBuilder();
+            withFile.addFilesBuilder().setName("word").setDigest(rig.blob(ByteString.copyFromUtf8(word)));
+
+            for (Map.Entry<String, Specification.Builder> way :
+                    List.of(Map.entry("file", withFile), Map.entry("parameter", withParameter))) {
+                TestJob job = new TestJob(rig, way.getKey() + word, 1, List.of("!" + way.getKey()), way.getValue());
+                job.run(job.all());
+                assertThat(job.result()).isEqualTo(word + "\t1\n");
+            }
+        }
+    }
+
+    @Test
+    void runsAJobThatLeavesItsThreadInterrupted() throws Exception {
+        TestJob job = new TestJob(rig, "interrupted", 1, List.of("!interrupt\n" + "0123456\n".repeat(100_000)));
+        assertThat(job.run(0, false).hasResult()).isTrue();
+        job.run(job.all());
+
+        job.assertRightAndNeverFailed();
     }
 
     @Test

@@ -42,6 +42,10 @@ final class TestJob {
     private final OpenJob opening;
 
     TestJob(Rig rig, String id, int partitions, List<String> files) throws IOException {
+        this(rig, id, partitions, files, Specification.newBuilder());
+    }
+
+    TestJob(Rig rig, String id, int partitions, List<String> files, Specification.Builder extras) throws IOException {
         this.rig = rig;
         this.id = id;
         this.files = files;
@@ -49,8 +53,7 @@ final class TestJob {
         for (int file = 0; file < files.size(); file++) {
             Files.writeString(input(file), files.get(file));
         }
-        Specification specification = Specification.newBuilder()
-                .setDataset(id)
+        Specification specification = extras.setDataset(id)
                 .setManifestDigest(rig.survey("in/" + id).getManifestDigest())
                 .setCodeDigest(rig.blob(jar()))
                 .setClassName(ScriptedJob.class.getName())

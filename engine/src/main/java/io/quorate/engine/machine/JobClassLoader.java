@@ -4,6 +4,7 @@ import io.quorate.api.Job;
 import java.io.IOException;
 import java.net.URL;
 import java.net.URLClassLoader;
+import java.nio.file.Files;
 import java.nio.file.Path;
 
 /** Shows a job its own jar, the job API and the JDK. Whatever else a site happens to have must not change a result. */
@@ -14,8 +15,17 @@ final class JobClassLoader extends URLClassLoader {
         registerAsParallelCapable();
     }
 
+    private final Path jar;
+
     JobClassLoader(Path jar) throws IOException {
         super(new URL[] {jar.toUri().toURL()}, ClassLoader.getPlatformClassLoader());
+        this.jar = jar;
+    }
+
+    /** Closes the jar and deletes it. */
+    void discard() throws IOException {
+        close();
+        Files.deleteIfExists(jar);
     }
 
     @Override

@@ -6,9 +6,9 @@ import com.google.protobuf.ByteString;
 import io.quorate.engine.work.OpenedJob;
 import io.quorate.kernel.JobFailure;
 import io.quorate.kernel.LoadedJob;
-import io.quorate.protocol.model.Digests;
 import io.quorate.protocol.model.Manifests;
 import io.quorate.protocol.wire.Manifest;
+import io.quorate.protocol.wire.Parameter;
 import io.quorate.protocol.wire.ShippedFile;
 import io.quorate.protocol.wire.Specification;
 import io.quorate.store.Store;
@@ -27,16 +27,21 @@ import java.util.function.IntPredicate;
 
 /** The code, shipped files, manifests and scratch folders of the jobs that this JVM has worked on. Thread-safe. */
 final class LocalJobs {
-    // A loader outlives its job, so that the next job with the same jar finds its code compiled already.
+    // A loader outlives its job, so that the next job with the same program finds its code compiled already.
     private static final int KEPT_LOADERS = 16;
 
     record Input(Manifest manifest, List<Manifests.Split> splits) {}
+
+    /** Jobs share classes, and so static fields, only if they agree in all that their code may have kept there. */
+    private record Program(ByteString codeDigest, String className, List<Parameter> parameters) {}
 
     private final Store store;
     private final Path scratch;
     private final Map<Integer, LocalJob> jobs = new ConcurrentHashMap<>();
     /** Least recently used first. */
-    private final Map<ByteString, ClassLoader> loaders = new LinkedHashMap<>(KEPT_LOADERS, 0.75f, true);
+    private final Map<Program, JobClassLoader> loaders = new LinkedHashMap<>(KEPT_LOADERS, 0.75f, true);
+
+    private int keptJars;
 
     LocalJobs(Store store, Path scratch) {
         this.store = store;
@@ -50,7 +55,7 @@ final class LocalJobs {
     void forget(IntPredicate isClosed) throws IOException {
         for (int serial : List.copyOf(jobs.keySet())) {
             if (isClosed.test(serial)) {
-                deleteFolder(jobs.get(serial).folder);
+                jobs.get(serial).discard();
                 jobs.remove(serial);
             }
         }
@@ -77,34 +82,32 @@ final class LocalJobs {
         }
     }
 
-    private synchronized ClassLoader loaderOf(ByteString codeDigest) throws IOException {
-        ClassLoader loader = loaders.get(codeDigest);
+    private synchronized ClassLoader keptLoader(Program program) throws IOException {
+        JobClassLoader loader = loaders.get(program);
         if (loader == null) {
-            loader = new JobClassLoader(download(codeDigest, jarOf(codeDigest)));
-            loaders.put(codeDigest, loader);
+            loader = newLoader(program, scratch.resolve("code").resolve(++keptJars + ".jar"));
+            loaders.put(program, loader);
             dropUnusedLoader();
         }
         return loader;
+    }
+
+    private JobClassLoader newLoader(Program program, Path jar) throws IOException {
+        return new JobClassLoader(download(program.codeDigest(), jar));
     }
 
     private void dropUnusedLoader() throws IOException {
         if (loaders.size() <= KEPT_LOADERS) {
             return;
         }
-        Set<ByteString> inUse = Set.copyOf(jobs.values().stream()
-                .map(local -> local.specification.getCodeDigest())
-                .toList());
-        for (ByteString codeDigest : loaders.keySet()) {
-            if (!inUse.contains(codeDigest)) {
-                loaders.remove(codeDigest);
-                Files.deleteIfExists(jarOf(codeDigest));
+        Set<Program> inUse =
+                Set.copyOf(jobs.values().stream().map(local -> local.program).toList());
+        for (Program program : loaders.keySet()) {
+            if (!inUse.contains(program)) {
+                loaders.remove(program).discard();
                 return;
             }
         }
-    }
-
-    private Path jarOf(ByteString codeDigest) {
-        return scratch.resolve("code").resolve(Digests.hex(codeDigest) + ".jar");
     }
 
     /** The store's stream throws in place of its end if the blob does not have its digest. */
@@ -120,20 +123,38 @@ final class LocalJobs {
     final class LocalJob {
         private final Specification specification;
         private final Path folder;
+        private final Program program;
+        private volatile JobClassLoader ownLoader;
         private LoadedJob loaded;
         private volatile Input input;
 
         private LocalJob(OpenedJob job) {
             this.specification = job.specification();
             this.folder = scratch.resolve("job-" + job.serial());
+            this.program = new Program(
+                    specification.getCodeDigest(), specification.getClassName(), specification.getParametersList());
+        }
+
+        private void discard() throws IOException {
+            if (ownLoader != null) {
+                ownLoader.discard();
+            }
+            deleteFolder(folder);
         }
 
         Path spills() throws IOException {
             return Files.isDirectory(folder) ? folder : Files.createDirectories(folder);
         }
 
-        ClassLoader loader() throws IOException {
-            return loaderOf(specification.getCodeDigest());
+        /** A job with shipped files shares no classes: they may keep the files' paths, or large tables made from them. */
+        synchronized ClassLoader loader() throws IOException {
+            if (specification.getFilesCount() == 0) {
+                return keptLoader(program);
+            }
+            if (ownLoader == null) {
+                ownLoader = newLoader(program, folder.resolve("code.jar"));
+            }
+            return ownLoader;
         }
 
         synchronized LoadedJob load(Progress progress) throws IOException, JobFailure {

@@ -28,6 +28,8 @@ final class Progress {
 
     /** A task that is stuck between this and {@link #returnToJob} is held up by the site, not by the job. */
     void waitForSite() {
+        // An interrupt that the job left would close the site's files. One that cancels is still heard, by the tick.
+        Thread.interrupted();
         tick();
         waitingForSite = true;
     }

@@ -8,6 +8,7 @@ import io.quorate.api.Plan;
 import io.quorate.api.Round;
 import io.quorate.api.Values;
 import java.nio.charset.Charset;
+import java.nio.file.Files;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -19,21 +20,26 @@ import java.util.TimeZone;
  */
 public final class ScriptedJob implements Job {
     private static volatile boolean spinning = true;
+    private static String firstParameter;
+    private static String firstFile;
 
     @Override
     public Plan plan(Parameters parameters) {
+        if (firstParameter == null) {
+            firstParameter = parameters.find("word").orElse("");
+        }
         return Plan.map(() -> ScriptedJob::map)
                 .reduce(Round.of(() -> ScriptedJob::count))
                 .reduce(Round.of(() -> ScriptedJob::copy).inPartitions(1));
     }
 
     private static void map(Bytes line, Context context) throws Exception {
-        Bytes key = line.length() > 0 && line.byteAt(0) == '!' ? Bytes.of(misbehave(line.toString())) : line;
+        Bytes key = line.length() > 0 && line.byteAt(0) == '!' ? Bytes.of(misbehave(line.toString(), context)) : line;
         context.emit(key, Bytes.of("1"));
         context.counter("lines").add(1);
     }
 
-    private static String misbehave(String command) throws Exception {
+    private static String misbehave(String command, Context context) throws Exception {
         switch (command) {
             case "!throw" -> throw new IllegalStateException("as scripted");
             case "!exit" -> System.exit(7);
@@ -54,6 +60,16 @@ public final class ScriptedJob implements Job {
                 return Charset.defaultCharset() + " " + Locale.getDefault() + " "
                         + TimeZone.getDefault().getID() + " " + sees("org.apache.spark.SparkConf") + " "
                         + sees("io.quorate.kernel.Piece");
+            }
+            case "!interrupt" -> Thread.currentThread().interrupt();
+            case "!parameter" -> {
+                return firstParameter;
+            }
+            case "!file" -> {
+                if (firstFile == null) {
+                    firstFile = Files.readString(context.pathOfFile("word"));
+                }
+                return firstFile;
             }
             default -> throw new IllegalArgumentException(command);
         }
