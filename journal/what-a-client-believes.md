@@ -90,3 +90,14 @@ The archive takes about 4 s to make, once for each build, and 35 MB.
 A verifier of 40 lines of Python, with its own protobuf reader and none of this code, followed docs/receipts.md and accepted
 a real receipt with the same result digest. It was written by the page's author, so it shows that the page is right,
 not that it is clear. The pinned digests in `GoldenDigestsTest` were computed in Python too.
+
+## Found in review
+
+| Seen | Cause | Now |
+|---|---|---|
+| `dataset put` left out a link that led nowhere, and exited 0 | The listing kept regular files and said nothing of the rest | Refused, with the name: the link may stand for a bank's whole night |
+| An `Error` in a job's `plan` or static initialiser gave a stack trace and exit 1, "the job failed" | Only exceptions and linkage errors were caught | One line and exit 2 |
+| A bad jar sometimes got its one line and then the network library's stack traces | The client ended its event loops while a channel was still starting to connect | It waits for the channels to end first |
+| A failed map's `reason` did not name the exception | It is the detail's first line, which held only the place in the input | That line has both |
+
+Not mended: a `plan` that calls `System.exit` ends the submitting command with that code, before anything is sent.

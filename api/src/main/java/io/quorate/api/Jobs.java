@@ -14,7 +14,7 @@ public final class Jobs {
             plan = job.plan(parameters);
         } catch (IllegalArgumentException e) {
             throw new InvalidJobException(className + ": " + e.getMessage(), e);
-        } catch (RuntimeException | LinkageError e) {
+        } catch (Exception | Error e) {
             throw new InvalidJobException(className + " failed to make its plan: " + e, e);
         }
         if (plan == null || plan.rounds().isEmpty()) {
@@ -37,7 +37,7 @@ public final class Jobs {
         } catch (ReflectiveOperationException e) {
             throw new InvalidJobException(
                     className + " must be a public, concrete class with a public constructor without arguments", e);
-        } catch (LinkageError e) {
+        } catch (Error e) {
             throw new InvalidJobException(className + " cannot be loaded: " + e, e);
         }
     }

@@ -20,6 +20,28 @@ class JobsTest {
         }
     }
 
+    public static final class Asserting implements Job {
+        @Override
+        public Plan plan(Parameters parameters) {
+            throw new AssertionError("in the plan");
+        }
+    }
+
+    public static final class Uninitialisable implements Job {
+        private static final Plan PLAN = new Asserting().plan(new Parameters(Map.of()));
+
+        @Override
+        public Plan plan(Parameters parameters) {
+            return PLAN;
+        }
+    }
+
+    @Test
+    void anErrorInTheJobsOwnCodeIsARefusalToo() {
+        assertRefused(Asserting.class.getName(), "1", "AssertionError: in the plan");
+        assertRefused(Uninitialisable.class.getName(), "1", "AssertionError: in the plan");
+    }
+
     @Test
     void theSubmitterLearnsTheRoundsAndTheirPartitions() throws InvalidJobException {
         assertThat(plan(Rounds.class.getName(), "2").partitions(64)).containsExactly(64, 1);

@@ -31,7 +31,7 @@ record LocalDataset(Path folder, Manifest manifest, ByteString manifestDigest) {
         }
         List<Path> files;
         try (Stream<Path> entries = Files.walk(folder, FileVisitOption.FOLLOW_LINKS)) {
-            files = entries.filter(Files::isRegularFile).toList();
+            files = entries.filter(entry -> !Files.isDirectory(entry)).toList();
         } catch (IOException e) {
             throw QuorateException.refused("read " + folder, e);
         } catch (UncheckedIOException e) {
@@ -71,6 +71,11 @@ record LocalDataset(Path folder, Manifest manifest, ByteString manifestDigest) {
     }
 
     private static ManifestFile describe(Path folder, Path file) {
+        // A link that leads nowhere may stand for a whole bank's payments.
+        if (!Files.isRegularFile(file)) {
+            throw QuorateException.refused(
+                    file + " is neither a file nor a folder, nor a link to one; mend it or remove it");
+        }
         if (folder.relativize(file).toString().indexOf(REPLACEMENT_CHARACTER) >= 0) {
             throw QuorateException.refused(
                     "the name of " + file + " is not text in this locale; rename it, or set LC_ALL");

@@ -2,6 +2,7 @@ package io.quorate.client;
 
 import java.io.IOException;
 import java.nio.file.AccessDeniedException;
+import java.nio.file.FileSystemLoopException;
 import java.nio.file.NoSuchFileException;
 
 /** A request did not succeed. The message says what happened and what to do. */
@@ -49,7 +50,11 @@ public final class QuorateException extends RuntimeException {
     static QuorateException refused(String action, IOException cause) {
         String reason = cause instanceof NoSuchFileException
                 ? "there is no such file or folder"
-                : cause instanceof AccessDeniedException ? "permission is denied" : cause.getMessage();
+                : cause instanceof AccessDeniedException
+                        ? "permission is denied"
+                        : cause instanceof FileSystemLoopException
+                                ? "the link " + cause.getMessage() + " leads in a circle"
+                                : cause.getMessage();
         QuorateException refusal = refused("cannot " + action + ": " + reason);
         refusal.initCause(cause);
         return refusal;

@@ -51,6 +51,12 @@ class DatasetsTest extends WithFakeSites {
     }
 
     @Test
+    void putLeavesNoFileOutInSilence() throws IOException {
+        Files.createSymbolicLink(input.resolve("bank-7"), input.resolve("not-mounted"));
+        assertFails(REFUSED, "bank-7 is neither", () -> federation.client().put("second", input, AMPLE));
+    }
+
+    @Test
     void aNameIsBoundOnce() throws IOException {
         Files.writeString(input.resolve("more"), "three\n");
         assertFails(CONFLICT, "bound to other files", () -> federation.client().put("night", input, AMPLE));

@@ -8,7 +8,9 @@ import io.grpc.netty.shaded.io.netty.channel.nio.NioIoHandler;
 import io.grpc.netty.shaded.io.netty.channel.socket.nio.NioSocketChannel;
 import io.grpc.netty.shaded.io.netty.util.ReferenceCountUtil;
 import io.grpc.netty.shaded.io.netty.util.concurrent.DefaultThreadFactory;
+import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import javax.net.ssl.SSLException;
 
@@ -21,6 +23,7 @@ public final class Dialer implements AutoCloseable {
     private static final int THREADS = 4;
 
     private final Identity self;
+    private final List<ManagedChannel> channels = new CopyOnWriteArrayList<>();
     private final EventLoopGroup threads = new MultiThreadIoEventLoopGroup(
             THREADS, new DefaultThreadFactory("quorate-network", true), NioIoHandler.newFactory());
 
@@ -40,15 +43,26 @@ public final class Dialer implements AutoCloseable {
     }
 
     public ManagedChannel toSite(SiteEntry site) {
-        return Channels.builder(self, site)
+        ManagedChannel channel = Channels.builder(self, site)
                 .eventLoopGroup(threads)
                 .channelType(NioSocketChannel.class)
                 .build();
+        channels.add(channel);
+        return channel;
     }
 
-    /** Shut the channels down first. */
+    /** Ends its channels too. */
     @Override
     public void close() {
+        channels.forEach(ManagedChannel::shutdownNow);
+        try {
+            // A channel may still be starting to connect, and logs stack traces if it finds the threads gone.
+            for (ManagedChannel channel : channels) {
+                channel.awaitTermination(1, TimeUnit.SECONDS);
+            }
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+        }
         threads.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly(1, TimeUnit.SECONDS);
     }
 }
