@@ -116,7 +116,7 @@ something changes, or once a heartbeat. What is left is flat: no method has more
 |---|---|---|---|
 | Just before failing stores and tasks with two results were added | 0 to 199,999 | 0 | 4,195 |
 | Just after | 0 to 299,999 | 3: 34677 and 245619 (one cause) and 111704, all above | 6,030 |
-| With those mended (9fdca7e) | 300,000 to 549,999 | 0 | 5,129 |
+| With those mended (9fdca7e) | 300,000 to 599,999 | 0 | 6,223 |
 
 So a million seeds take about 20,500 core-seconds. Three one-off variants found nothing more: 3,000 seeds with up to 400 s of
 chaos and tasks of up to 40 s, 8,000 that all had liars with most of their lies on, and 10,000 of lost disks and damage only.
