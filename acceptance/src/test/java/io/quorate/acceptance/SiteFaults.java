@@ -29,9 +29,11 @@ abstract class SiteFaults {
     /** Every moment once, with the ways in turn. {@code -Dquorate.thorough=true} takes every pair. */
     static List<Arguments> outages() {
         List<Arguments> outages = new ArrayList<>();
+        int turn = 0;
         for (Drill.Moment moment : Drill.Moment.values()) {
+            int chosen = turn++ % WAYS_TO_GO_DARK.size();
             for (int way = 0; way < WAYS_TO_GO_DARK.size(); way++) {
-                if (Boolean.getBoolean("quorate.thorough") || way == moment.ordinal() % WAYS_TO_GO_DARK.size()) {
+                if (Boolean.getBoolean("quorate.thorough") || way == chosen) {
                     outages.add(Arguments.of(WAYS_TO_GO_DARK.get(way), moment));
                 }
             }

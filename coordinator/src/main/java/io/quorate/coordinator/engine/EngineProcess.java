@@ -20,6 +20,9 @@ final class EngineProcess {
     private static final Logger LOG = LoggerFactory.getLogger(EngineProcess.class);
     private static final long POLL_MILLIS = 20;
 
+    /** An adopted engine is not our child, and in a container nobody may ever reap it. */
+    private static final Duration REAPING = Duration.ofSeconds(2);
+
     private final ProcessHandle handle;
     private final Optional<Process> child;
     private final EngineSettings settings;
@@ -52,7 +55,7 @@ final class EngineProcess {
 
     boolean isRunning() {
         // A dead process that nobody has reaped counts as alive, but has no command line.
-        return child.map(Process::isAlive).orElseGet(() -> handle.isAlive() && bearsMark(handle, settings));
+        return handle.isAlive() && (child.isPresent() || bearsMark(handle, settings));
     }
 
     long pid() {
@@ -65,7 +68,8 @@ final class EngineProcess {
 
     String describeExit() {
         return "the engine exited"
-                + child.map(process -> " with code " + process.exitValue()).orElse("") + "; see " + logFile(settings);
+                + child.map(process -> " with code " + process.onExit().join().exitValue())
+                        .orElse("") + "; see " + logFile(settings);
     }
 
     /** Asks, waits, then kills it with whatever it started. */
@@ -81,7 +85,9 @@ final class EngineProcess {
         }
         handle.destroyForcibly();
         descendants.forEach(ProcessHandle::destroyForcibly);
-        while (isRunning()) {
+        // A dying process loses its command line before it lets go of its files and its lock.
+        long reapedByNanos = System.nanoTime() + REAPING.toNanos();
+        while (isRunning() || (handle.isAlive() && System.nanoTime() - reapedByNanos < 0)) {
             Thread.sleep(POLL_MILLIS);
         }
     }
