@@ -50,7 +50,7 @@ Each of these failed a seed without a fault in the system. None of the other che
 | 438 KB broke the floor (74291, one in 100,000) | For 36 s half of the register's messages were lost and sites lost their disks, and the register kept repeating itself, as it must. No fixed sum can hold for an outage of any length | An unchanged repeat is held to a rate, two a second on a link, as an idle heartbeat is left out. Anything new is still charged to the job |
 | A rescue of output broke the floor (111704) | The meter allowed rescues once a site had *lost* its input, and not when it never had any. (The rescue was needless: a one-way cut had made one holder accuse another of not storing its copy) | Both count |
 | A failure was said to be voted on garbage (1702) | The task upstream had two possible results, and the other one had been agreed | For such a job the three failures may be on any input |
-| A healthy job started a standby | The scenario of the slower site used tasks of 200 s, and a standby starts when no site has voted for 64 s. The slower site played no part | The scenario uses 60 s. The cost is real, and is listed below |
+| A healthy job started a standby | The scenario of the slower site used tasks of 200 s, and a standby starts when no site has voted for 64 s. The slower site played no part | The scenario was first cut to 60 s, which hid a real cost. It has its 200 s back, and the timer was mended: see [the review](protocol-review.md) |
 
 ## Can it fail?
 
@@ -100,7 +100,7 @@ The bound is 200 GB. All four cores and the fakes together took 17 to 28 s of on
 
 - Steady loss of messages, or a site that withholds votes from the standbys only, starts a needless third run: requests for what
   is missing back off to 30 s, and the allowance is 8 s at first. It costs work, not time, and TCP does not lose messages steadily.
-- A healthy job whose first task takes more than 64 s, plus a split's time at 2 MB/s, starts a standby, since nothing but a vote is believed.
+- A healthy job whose first task takes more than 600 s, plus a split's time at 2 MB/s, starts a standby, since nothing but a vote is believed.
 - A stall of any length costs traffic, so a small job that is stalled for long enough passes its floor.
 
 ## Speed

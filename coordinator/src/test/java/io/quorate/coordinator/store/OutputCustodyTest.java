@@ -78,6 +78,18 @@ class OutputCustodyTest {
     }
 
     @Test
+    void rotSoonAfterTheCommitIsMendedWithinOneScrubPeriod() throws IOException {
+        commit(LARGE);
+        rot(b);
+        federation.run(TIMING.scrubMillis());
+
+        assertThat(federation.holdersOf("job")).containsExactly("a", "b");
+        assertThat(federation.recomputations()).isOne();
+        assertThat(b.openJobs).isEmpty();
+        assertThat(federation.sentBytes()).isLessThan(10_000);
+    }
+
+    @Test
     void laterRotIsFoundByTheNextScrubAndRecomputedWhenItIsTooLargeToCopy() throws IOException {
         commit(LARGE);
         federation.run(2 * TIMING.scrubMillis());

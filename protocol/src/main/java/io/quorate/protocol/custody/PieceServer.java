@@ -34,6 +34,9 @@ final class PieceServer {
     // Room for a transfer that is cut off and starts again, with some pieces repeated.
     private static final int COPIES_PER_PERIOD = 3;
 
+    // A correct request takes under 200 bytes. Each is kept until the store answers, which a busy one does slowly.
+    private static final int MAX_REQUEST_BYTES = 512;
+
     private final Surroundings site;
     private final Function<String, Optional<Job>> jobs;
     private final OutputKeeper outputs;
@@ -90,7 +93,9 @@ final class PieceServer {
         }
 
         void serve(Fetch fetch) {
-            if (reading.size() >= MAX_READS_PER_PEER || reading.contains(fetch)) {
+            if (fetch.getSerializedSize() > MAX_REQUEST_BYTES
+                    || reading.size() >= MAX_READS_PER_PEER
+                    || reading.contains(fetch)) {
                 return;
             }
             Optional<StoredItem> item = itemOf(fetch);

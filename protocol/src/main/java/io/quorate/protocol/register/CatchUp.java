@@ -92,6 +92,7 @@ final class CatchUp {
         if (isDone
                 || answer.isSurveyed
                 || page.getNonce() != answer.nonce
+                || page.getInstancesCount() > INSTANCES_PER_PAGE
                 || answer.rounds.size() + page.getInstancesCount() > MAX_INSTANCES_PER_PEER) {
             return;
         }

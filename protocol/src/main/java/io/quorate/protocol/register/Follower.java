@@ -73,7 +73,10 @@ final class Follower {
     }
 
     void onListing(Listing listing, long nowMillis) {
-        if (listing.getNonce() != nonce || listing.getNamesCount() > DecisionLog.NAMES_PER_LISTING) {
+        // A liar can foresee the next nonce, so a listing counts only while a poll is unanswered.
+        if (page.isPresent()
+                || listing.getNonce() != nonce
+                || listing.getNamesCount() > DecisionLog.NAMES_PER_LISTING) {
             return;
         }
         nonce++;

@@ -93,8 +93,8 @@ final class Instances {
         return byName.values().stream().filter(Instance::isInDoubt);
     }
 
-    void offer(Value value, long nowMillis) {
-        Instance instance = obtain(value.proposal().getName());
+    void offer(String name, Value value, long nowMillis) {
+        Instance instance = obtain(name);
         instance.offer(value);
         advance(instance, nowMillis);
     }

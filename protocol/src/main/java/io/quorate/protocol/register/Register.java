@@ -100,7 +100,7 @@ public final class Register {
                 "the offer for %s is padded, too large or misnamed",
                 proposal.getName());
         if (!site.log().contains(proposal.getName())) {
-            instances.offer(value.get(), nowMillis);
+            instances.offer(proposal.getName(), value.get(), nowMillis);
             finishStep();
         }
     }

@@ -7,8 +7,8 @@ import io.quorate.protocol.model.Unpadded;
 import io.quorate.protocol.wire.Proposal;
 import java.util.Optional;
 
-/** A proposal, with the bytes that votes name by their digest. */
-record Value(ByteString bytes, ByteString digest, Proposal proposal) {
+/** An encoded proposal, and the digest by which votes name it. */
+record Value(ByteString bytes, ByteString digest) {
 
     static Optional<Value> parse(String name, ByteString bytes) {
         if (bytes.size() > Limits.MAX_PROPOSAL_BYTES) {
@@ -16,6 +16,11 @@ record Value(ByteString bytes, ByteString digest, Proposal proposal) {
         }
         return Unpadded.parse(bytes, Proposal.getDefaultInstance())
                 .filter(proposal -> proposal.getName().equals(name))
-                .map(proposal -> new Value(bytes, Digests.sha256(bytes), proposal));
+                .map(proposal -> new Value(bytes, Digests.sha256(bytes)));
+    }
+
+    /** Parsed at each call: as objects, a liar's value can take twenty times the room that its bytes are allowed. */
+    Proposal proposal() {
+        return Unpadded.parse(bytes, Proposal.getDefaultInstance()).orElseThrow();
     }
 }

@@ -73,12 +73,15 @@ final class Values {
             if (held.verdict instanceof Verdict.Valid || held.verdict instanceof Verdict.Invalid) {
                 return;
             }
-            if (nowMillis >= held.judgeMillis
-                    || (held.verdict instanceof Verdict.Needs needs
-                            && site.log().contains(needs.name()))) {
-                held.verdict = isCandidate(held.value.digest())
-                        ? new Verdict.Valid()
-                        : site.host().judge(held.value.proposal());
+            // Judging is dear, and a tick's time is charged to no peer, so a verdict that cannot have changed stands.
+            boolean stillNeeds =
+                    held.verdict instanceof Verdict.Needs needs && !site.log().contains(needs.name());
+            if (nowMillis >= held.judgeMillis || (held.verdict instanceof Verdict.Needs && !stillNeeds)) {
+                if (isCandidate(held.value.digest())) {
+                    held.verdict = new Verdict.Valid();
+                } else if (!stillNeeds) {
+                    held.verdict = site.host().judge(held.value.proposal());
+                }
                 held.judgeMillis = nowMillis + 1 + Math.min(MAX_JUDGING_GAP_MILLIS, (nowMillis - held.sinceMillis) / 8);
                 if (held.verdict instanceof Verdict.Valid && candidate.isEmpty()) {
                     candidate = Optional.of(held.value);

@@ -10,8 +10,11 @@ import java.util.OptionalInt;
  * open k allowances after it should have been settled.
  */
 final class Backstop {
-    /** No vote has shown yet how long a task takes, so silence about all of them is given longer. */
-    private static final int ALLOWANCES_WITHOUT_ANY_VOTE = 8;
+    /**
+     * Ten minutes by default, which an engine gives a task. No vote has shown yet how long one takes,
+     * and one of the active sites is correct, so this wait matters only beyond f faults.
+     */
+    private static final int ALLOWANCES_WITHOUT_ANY_VOTE = 75;
 
     /** And the time that a split takes at 2 MB/s, an eighth of the least that a core is planned to do. */
     private static final long SLOW_MAP_BYTES_PER_MILLI = 2_000;
@@ -27,6 +30,7 @@ final class Backstop {
     private final JobClock clock;
     private final Tally tally;
     private final Deque<Watch> watches = new ArrayDeque<>();
+    private final BitSet voted = new BitSet();
     private final BitSet disputed = new BitSet();
     private final long firstVoteMillis;
     private long progressAtMillis;
@@ -38,7 +42,17 @@ final class Backstop {
         this.tally = tally;
     }
 
+    boolean hasVote(int task) {
+        return voted.get(task);
+    }
+
+    /** Whether a task that has a vote is open, and nothing has moved for an allowance. */
+    boolean isStuck() {
+        return millisWithoutProgress() > clock.allowanceMillis() && voted.intersects(tally.unagreed());
+    }
+
     void firstVote(int task) {
+        voted.set(task);
         watches.add(new Watch(task, clock.millis(), false));
         progressed();
     }

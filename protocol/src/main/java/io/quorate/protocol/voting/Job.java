@@ -49,12 +49,10 @@ final class Job {
     private final Forecast forecast;
     private final Standby standby;
     private final Diagnosis diagnosis;
-    private JobProgress announcedProgress = JobProgress.getDefaultInstance();
-    private boolean running;
+    private final Disputes disputes;
+    private final Claims claims;
     private boolean statementsChanged = true;
-    private boolean offered;
     private boolean hasBlobs;
-    private int attempts;
 
     Job(Site site, BoundJob job, String datasetRoot, Recovered journal, long nowMillis) {
         Context context = site.context();
@@ -80,8 +78,8 @@ final class Job {
         forecast = new Forecast(job, clock);
         standby = new Standby(context, job, tally, lineup, backstop, forecast);
         diagnosis = new Diagnosis(context, job, clock, tally, site.presence(), lineup, backstop);
-        running = record.getRunning() || job.active().contains(self);
-        attempts = record.getAttempts();
+        disputes = new Disputes(context, job, tally, lineup, voter, recovery, standby, findings);
+        claims = new Claims(context, job, record, clock, announcer, recovery, lineup, site.surroundings());
         replay(journal, record);
     }
 
@@ -92,6 +90,9 @@ final class Job {
         }
         for (var change = tally.takeChange(); change.isPresent(); change = tally.takeChange()) {
             keepTrack(change.get());
+        }
+        if (record.hasConflict()) {
+            tally.recallConflict(record.getConflict());
         }
         log.discardNext();
         backstop.progressed();
@@ -109,7 +110,7 @@ final class Job {
         exchange.received(from, message);
         intake.fromPeer(from, message);
         followTally();
-        message.getDisputedList().stream().filter(layout::contains).forEach(task -> disputedBy(from, task));
+        message.getDisputedList().stream().filter(layout::contains).forEach(task -> disputes.announcedBy(from, task));
         statementsChanged |= message.hasResultStatement() && statements.addResult(message.getResultStatement());
         statementsChanged |= message.hasFailureStatement() && statements.addFailure(message.getFailureStatement());
     }
@@ -126,7 +127,9 @@ final class Job {
         boolean counted = attempt.getRepeated()
                 && (state.latest().isPresent()
                         || !tally.ballot(task).votesOf(self).isEmpty());
-        attempts += counted ? 0 : 1;
+        if (!counted) {
+            claims.countAttempt();
+        }
         boolean hadTrouble = state.trouble().isPresent();
         state.record(attempt);
         if (attempt.hasTrouble()) {
@@ -137,6 +140,7 @@ final class Job {
         recovery.answered(attempt, hadTrouble);
         if (engine.isRoundAnswered(layout.roundOf(task))) {
             announcer.hurry();
+            claims.roundAnswered();
         }
         followTally();
     }
@@ -179,7 +183,7 @@ final class Job {
     private void takeStance(int task) {
         voter.vote(task);
         judge(task);
-        maybeDispute(task);
+        disputes.examine(task);
     }
 
     private void judge(int task) {
@@ -187,30 +191,6 @@ final class Job {
         int round = layout.roundOf(task);
         if (round < layout.lastRound() && results.roundMatches(round)) {
             recovery.reviewRound(round + 1);
-        }
-    }
-
-    private void maybeDispute(int task) {
-        if (lineup.disputesOf(self).get(task)) {
-            recovery.review(task);
-            return;
-        }
-        voter.opponents(task).ifPresent(opponents -> {
-            findings.ofTask(
-                    task,
-                    "is disputed: the result of site " + self + " does not open the vote of site "
-                            + Texts.list(opponents) + ".");
-            announcer.dispute(task);
-            recovery.dispute(task);
-            disputedBy(self, task);
-        });
-    }
-
-    private void disputedBy(String announcingSite, int task) {
-        lineup.disputesOf(announcingSite).set(task);
-        if (tally.agreed(task).isEmpty()) {
-            findings.countDispute(task);
-            standby.dispute(task);
         }
     }
 
@@ -230,9 +210,8 @@ final class Job {
 
     /** The part of following the tally that is repeated when the journal is replayed. */
     private void keepTrack(Tally.Change change) {
-        if (change instanceof Tally.Voted voted && voted.firstOnTask()) {
-            backstop.firstVote(voted.task());
-            forecast.firstVote(voted.task());
+        if (change instanceof Tally.Voted voted) {
+            standby.voted(voted.site(), voted.task());
         } else if (change instanceof Tally.Settled) {
             backstop.progressed();
         } else if (change instanceof Tally.RoundAgreed && tally.isAllAgreed()) {
@@ -248,7 +227,7 @@ final class Job {
             return;
         }
         if (!voter.equals(self)) {
-            maybeDispute(task);
+            disputes.examine(task);
         }
         if (diagnosis.showsNondeterminism(task)) {
             findings.nondeterministic(task);
@@ -294,7 +273,10 @@ final class Job {
     void advance(long nowMillis, boolean engineAttached) {
         clock.advanceTo(nowMillis);
         statementsChanged |= voter.state(recovery.isDone());
-        if (!running && !offered) {
+        if (!lineup.heedsStandbys() && (claims.hasTakenOver() || lineup.isAnActiveSiteAbsent() || backstop.isStuck())) {
+            disputes.heedStandbys();
+        }
+        if (!claims.isRunning() && !claims.hasOutcome()) {
             standBy();
         }
         if (statementsChanged) {
@@ -307,18 +289,15 @@ final class Job {
         announcer.flush();
         exchange.askForWhatIsMissing(site.presence());
         site.surroundings().accrued(job.id(), tally.intermediateBytes(), tally.mapsAgreed(), announcer.sentBytes());
-        log.save(JobRecord.newBuilder()
-                .setRunning(running)
-                .setAttempts(attempts)
-                .setSentBytes(announcer.sentBytes())
-                .setElapsedMillis(clock.millis())
-                .build());
+        JobRecord.Builder record = claims.record();
+        tally.conflict().ifPresent(record::setConflict);
+        log.save(record.build());
     }
 
     private void standBy() {
         BitSet tieBreaks = standby.takeTieBreaks();
         standby.takeover(statements, tieBreaks).ifPresent(takeover -> {
-            running = true;
+            claims.takeOver();
             statementsChanged = true;
             findings.ofJob("Site " + self + " takes over from its own input: " + takeover.reason() + ".");
             if (!site.presence().seemsCutOff()) {
@@ -331,12 +310,12 @@ final class Job {
     }
 
     private void followStatements() {
-        if (running) {
+        if (claims.isRunning()) {
             recovery.want(statements.stillNeeded());
         }
-        if (!offered) {
+        if (!claims.hasOutcome()) {
             statements.outcome(tally).ifPresent(outcome -> {
-                offered = true;
+                claims.outcomeOffered();
                 site.surroundings().offerOutcome(outcome);
             });
         }
@@ -357,34 +336,8 @@ final class Job {
         return layout.contains(task);
     }
 
-    /** This site's claims, which it also holds against itself when it explains a stall. */
-    private JobProgress progress() {
-        JobProgress progress = announcer.announced().toBuilder()
-                .setAttempts(attempts)
-                .setRunning(running)
-                .setSteppedAside(Texts.fromPeer(reasonToStepAside().orElse("")))
-                .setDeadlocked(recovery.isDeadlocked())
-                .build();
-        lineup.claimed(self, progress, clock.millis());
-        return progress;
-    }
-
-    /** The same, for a heartbeat. */
-    JobProgress announceProgress() {
-        announcedProgress = progress();
-        return announcedProgress;
-    }
-
-    /** Whether the standbys should hear now, not at the next heartbeat: this site has begun, or needs replacing. */
-    boolean hasUrgentProgress() {
-        return (running && !announcedProgress.getRunning() && !job.active().contains(self))
-                || (!announcedProgress.getDeadlocked() && recovery.isDeadlocked())
-                || (announcedProgress.getSteppedAside().isEmpty()
-                        && reasonToStepAside().isPresent());
-    }
-
-    private Optional<String> reasonToStepAside() {
-        return site.surroundings().cannotServe(job.id()).or(recovery::reasonToStepAside);
+    Claims claims() {
+        return claims;
     }
 
     /** Holds it against the active sites that are dark as the job ends, which every site can see for itself. */
@@ -397,7 +350,7 @@ final class Job {
     }
 
     JobView view() {
-        progress();
+        claims.current();
         JobView.Builder view = JobView.newBuilder()
                 .setJobId(job.id())
                 .setStallReason(diagnosis.stallReason().orElse(""))

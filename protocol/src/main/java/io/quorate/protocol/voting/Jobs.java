@@ -148,11 +148,11 @@ public final class Jobs {
     }
 
     boolean hasUrgentProgress() {
-        return open.values().stream().anyMatch(Job::hasUrgentProgress);
+        return open.values().stream().anyMatch(job -> job.claims().areUrgent());
     }
 
     List<JobProgress> progress() {
-        return open.values().stream().map(Job::announceProgress).toList();
+        return open.values().stream().map(job -> job.claims().announce()).toList();
     }
 
     public Optional<JobView> view(String jobId, boolean withIncidents) {

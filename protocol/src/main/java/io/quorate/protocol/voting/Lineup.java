@@ -14,6 +14,7 @@ final class Lineup {
     private final Map<String, JobProgress> claims = new HashMap<>();
     private final Map<String, Long> runningSinceMillis = new HashMap<>();
     private final Map<String, BitSet> disputes = new HashMap<>();
+    private boolean heedsStandbys;
 
     Lineup(BoundJob job, Presence presence) {
         this.job = job;
@@ -43,6 +44,23 @@ final class Lineup {
 
     List<String> running() {
         return job.order().stream().filter(runningSinceMillis::containsKey).toList();
+    }
+
+    /** Whether what the site says may start a dispute or a timer: see {@link Disputes}. */
+    boolean heeds(String site) {
+        return heedsStandbys || job.active().contains(site);
+    }
+
+    boolean heedsStandbys() {
+        return heedsStandbys;
+    }
+
+    void heedStandbys() {
+        heedsStandbys = true;
+    }
+
+    boolean isAnActiveSiteAbsent() {
+        return job.active().stream().anyMatch(site -> absence(site).isPresent());
     }
 
     /** The tasks for which the site has announced a dispute. */

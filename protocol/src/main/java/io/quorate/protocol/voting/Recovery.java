@@ -84,6 +84,15 @@ final class Recovery {
         return left.nextSetBit(layout.maps()) < 0;
     }
 
+    /** Whether the engine has given a result, right or wrong, for each wanted task of the last round. */
+    boolean hasRunLastRound() {
+        int first = layout.first(layout.lastRound());
+        BitSet parts = wanted.get(first, layout.tasks());
+        return !parts.isEmpty()
+                && parts.stream()
+                        .allMatch(part -> results.state(first + part).latest().isPresent());
+    }
+
     void review(int task) {
         toReview.set(task);
     }

@@ -41,7 +41,7 @@ final class Resender {
         statements.ownFailure().ifPresent(page::setFailureStatement);
         BitSet tasks = BitSet.valueOf(request.getTasks().asReadOnlyByteBuffer());
         for (int task = tasks.nextSetBit(0); job.layout().contains(task); task = tasks.nextSetBit(task + 1)) {
-            if (tasksOnPage == MAX_TASKS_PER_PAGE || backingBytes > MAX_BACKING_BYTES_PER_PAGE) {
+            if (isPageFull()) {
                 turnPage();
             }
             add(task, request.getWithBacking(), ownDisputes.get(task));
@@ -51,6 +51,13 @@ final class Resender {
             pages.get(number).setPage(number).setPages(pages.size());
         }
         return pages;
+    }
+
+    /** One more task may bring a batch of every site. */
+    private boolean isPageFull() {
+        return tasksOnPage == MAX_TASKS_PER_PAGE
+                || backingBytes > MAX_BACKING_BYTES_PER_PAGE
+                || backing.size() + context.federation().size() > VoteBatches.MAX_BATCHES_PER_MESSAGE;
     }
 
     private void add(int task, boolean withBacking, boolean disputed) {

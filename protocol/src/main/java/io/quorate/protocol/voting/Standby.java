@@ -1,10 +1,12 @@
 package io.quorate.protocol.voting;
 
 import io.quorate.protocol.core.Context;
+import io.quorate.protocol.wire.JobProgress;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
+import java.util.function.Predicate;
 
 /**
  * Decides when a standby breaks a tie, and when it takes over. Each standby decides alone, from its
@@ -35,6 +37,13 @@ final class Standby {
         this.backstop = backstop;
         this.forecast = forecast;
         ahead = job.order().subList(0, job.order().indexOf(context.self()));
+    }
+
+    void voted(String site, int task) {
+        if (lineup.heeds(site) && !backstop.hasVote(task)) {
+            backstop.firstVote(task);
+            forecast.firstVote(task);
+        }
     }
 
     void dispute(int task) {
@@ -69,8 +78,15 @@ final class Standby {
                             .toList());
         }
         List<String> standbys = standbysAhead();
-        if (ahead.stream().anyMatch(this::isDeadlocked) && standbys.stream().allMatch(this::isDeadlocked)) {
+        if (isCalledFor(JobProgress::getDeadlocked)) {
             return because("a reduce is still disputed after it was run again", List.of());
+        }
+        if (isCalledFor(JobProgress::getKeptWaiting)) {
+            return because(
+                    "a site finished its run an allowance ago, and still waits for its peers",
+                    job.active().stream()
+                            .filter(site -> !lineup.claimOf(site).getKeptWaiting())
+                            .toList());
         }
         if (tiesBroken.cardinality()
                 > Math.max(TIE_BREAKS_WITHOUT_TAKEOVER, job.layout().maps() / 4)) {
@@ -125,17 +141,17 @@ final class Standby {
             return false;
         }
         int end = job.layout().end(job.layout().roundOf(unagreed.nextSetBit(0)));
-        return unagreed.stream()
-                .takeWhile(task -> task < end)
-                .anyMatch(task -> tally.ballot(task).voters().isEmpty());
+        return unagreed.stream().takeWhile(task -> task < end).anyMatch(task -> !backstop.hasVote(task));
     }
 
     private static Optional<Takeover> because(String reason, List<String> suspects) {
         return Optional.of(new Takeover(reason, suspects));
     }
 
-    private boolean isDeadlocked(String site) {
-        return lineup.claimOf(site).getDeadlocked();
+    /** Whether a site ahead claims it, and every standby ahead has tried and claims it too. */
+    private boolean isCalledFor(Predicate<JobProgress> trouble) {
+        return ahead.stream().filter(lineup::heeds).map(lineup::claimOf).anyMatch(trouble)
+                && standbysAhead().stream().map(lineup::claimOf).allMatch(trouble);
     }
 
     private List<String> standbysAhead() {

@@ -27,7 +27,7 @@ import java.util.TreeMap;
 final class Tally {
     sealed interface Change {}
 
-    record Voted(String site, int task, boolean firstOnTask) implements Change {}
+    record Voted(String site, int task) implements Change {}
 
     record Settled(int task, TaskResult result) implements Change {}
 
@@ -68,11 +68,11 @@ final class Tally {
 
     /** False if the vote was known. */
     boolean add(int task, Ballot.Vote vote) {
-        boolean first = ballot(task).voters().isEmpty();
+
         if (!ballot(task).add(vote)) {
             return false;
         }
-        changes.add(new Voted(vote.site(), task, first));
+        changes.add(new Voted(vote.site(), task));
         ballot(task).candidates().forEach(candidate -> count(task, candidate));
         return true;
     }
@@ -189,6 +189,11 @@ final class Tally {
     /** A task with two agreed results. Neither can be trusted, so this site signs no statement. */
     OptionalInt conflict() {
         return conflict;
+    }
+
+    /** The journal holds a task's first agreed result only, so its replay shows no conflict. */
+    void recallConflict(int task) {
+        conflict = OptionalInt.of(task);
     }
 
     /** Only when every task is agreed. */

@@ -13,6 +13,9 @@ record VoteBatches(Context context, BoundJob job) {
     /** 4,096 votes of 35 bytes take 6 ms on a 200 Mbit/s link. */
     static final int MAX_VOTES_PER_BATCH = 4_096;
 
+    /** Each costs its receiver a signature check, during which it sends no heartbeat. */
+    static final int MAX_BATCHES_PER_MESSAGE = 128;
+
     record Sealed(int task, ByteString seal) {}
 
     Signed sign(List<Sealed> votes) {

@@ -35,6 +35,9 @@ final class VoteIntake {
     }
 
     void fromPeer(String from, VotingMessage message) {
+        if (message.getBatchesCount() > VoteBatches.MAX_BATCHES_PER_MESSAGE) {
+            return;
+        }
         Map<Integer, TaskResult> reveals = revealsOf(message);
         for (Signed batch : message.getBatchesList()) {
             // Of a batch that is handed on, only the votes behind a reveal count. Otherwise a liar

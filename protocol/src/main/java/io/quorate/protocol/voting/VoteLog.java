@@ -55,7 +55,9 @@ final class VoteLog {
             outbox.save(prefix + "log/" + Strings.padStart(Integer.toString(entries++), 10, '0'), entry);
             unsaved.clear();
         }
-        if (hasEntry || record.getRunning() != savedRecord.getRunning()) {
+        if (hasEntry
+                || record.getRunning() != savedRecord.getRunning()
+                || record.hasConflict() != savedRecord.hasConflict()) {
             outbox.save(prefix + "record", record);
             savedRecord = record;
         }

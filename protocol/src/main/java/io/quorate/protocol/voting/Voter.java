@@ -4,8 +4,8 @@ import io.quorate.protocol.core.Context;
 import io.quorate.protocol.voting.VoteBatches.Sealed;
 import io.quorate.protocol.wire.Attempt;
 import io.quorate.protocol.wire.TaskResult;
+import java.util.List;
 import java.util.Optional;
-import java.util.SortedSet;
 
 /** Says what this site computed itself, and nothing else: its votes, its disputes and its statements. */
 final class Voter {
@@ -52,13 +52,18 @@ final class Voter {
     }
 
     /** The sites whose votes on an unsettled task do not open with this site's result. */
-    Optional<SortedSet<String>> opponents(int task) {
+    List<String> opponents(int task) {
         if (tally.settled(task).isPresent()) {
-            return Optional.empty();
+            return List.of();
         }
-        return results.votable(task)
-                .map(attempt -> tally.ballot(task).against(attempt.getResult()))
-                .filter(sites -> sites.stream().anyMatch(site -> !site.equals(self)));
+        return results.votable(task).stream()
+                .flatMap(attempt -> tally.ballot(task).against(attempt.getResult()).stream())
+                .filter(site -> !site.equals(self))
+                .toList();
+    }
+
+    void dispute(int task) {
+        announcer.dispute(task);
     }
 
     /**

@@ -197,7 +197,7 @@ class RegisterTest {
             remembered.add(proposal.getName());
             return new Verdict.Waiting("no code");
         };
-        network.run(10_000);
+        network.run(60_000);
         assertThat(bytesAmongCorrect).isZero();
         assertThat(b.journal.keySet())
                 .filteredOn(key -> !before.containsKey(key))

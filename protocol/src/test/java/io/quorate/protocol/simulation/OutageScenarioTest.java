@@ -97,7 +97,7 @@ class OutageScenarioTest {
     }
 
     @ParameterizedTest
-    @ValueSource(ints = {1_000, 20_000, 60_000})
+    @ValueSource(ints = {1_000, 20_000, 60_000, 200_000})
     void aSiteThatIsAFifthSlowerCausesNoTakeover(int millisPerTask) {
         scenario.engine("b").pacePercent = 125;
         scenario.run(scenario.job("night").taking(millisPerTask));

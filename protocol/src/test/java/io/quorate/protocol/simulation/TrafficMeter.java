@@ -5,12 +5,14 @@ import static io.quorate.protocol.simulation.Violation.require;
 
 import io.quorate.protocol.model.Federation;
 import io.quorate.protocol.model.Names;
+import io.quorate.protocol.site.SiteCore;
 import io.quorate.protocol.wire.CustodyMessage;
 import io.quorate.protocol.wire.Fetch;
 import io.quorate.protocol.wire.JobProgress;
 import io.quorate.protocol.wire.PeerMessage;
 import io.quorate.protocol.wire.RegisterMessage.Standing;
 import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.Map;
 
 /**
@@ -33,6 +35,7 @@ final class TrafficMeter {
     private final Map<Claimant, JobProgress> lastClaims = new HashMap<>();
     private final Map<Claimant, Standing> lastStandings = new HashMap<>();
     private final Map<Claimant, Long> repeatsPaidUntilMillis = new HashMap<>();
+    private final IdentityHashMap<SiteCore, Long> rescuedBytes = new IdentityHashMap<>();
     private long totalBytes;
 
     /** Once a site lacks its input, a copy of a part may be a rescue. */
@@ -64,7 +67,7 @@ final class TrafficMeter {
                 }
             }
             case REGISTER -> sent(from, to, message.getRegister().getStanding(), bytes);
-            case CUSTODY -> sent(message.getCustody(), bytes);
+            case CUSTODY -> sent(from, message.getCustody(), bytes);
             case KIND_NOT_SET -> throw new IllegalStateException(from + " sent an empty message");
         }
     }
@@ -94,7 +97,7 @@ final class TrafficMeter {
                 link);
     }
 
-    private void sent(CustodyMessage message, int bytes) {
+    private void sent(Node from, CustodyMessage message, int bytes) {
         if (message.hasChallenge() || message.hasProof()) {
             charge(
                     message.hasProof()
@@ -106,9 +109,23 @@ final class TrafficMeter {
             fetches.put(message.getFetch().getTransfer(), message.getFetch());
         }
         Fetch fetch = message.hasPiece() ? fetches.get(message.getPiece().getTransfer()) : message.getFetch();
-        if (fetch != null && !fetch.getJobId().isEmpty() && !(fetch.hasPart() && someInputIsMissing)) {
+        if (fetch != null && !fetch.getJobId().isEmpty() && !(fetch.hasPart() && isRescue(from, message))) {
             charge(fetch.getJobId(), bytes);
         }
+    }
+
+    /** A request may always be for one. A piece is one only if its sender reports it so, and not as paid from its budget. */
+    private boolean isRescue(Node from, CustodyMessage message) {
+        if (!someInputIsMissing || !message.hasPiece()) {
+            return someInputIsMissing;
+        }
+        long sum = rescuedBytes.getOrDefault(from.core(), 0L)
+                + message.getPiece().getData().size();
+        boolean reported = sum <= from.core().view().getCustody().getRescueBytesSent();
+        if (reported) {
+            rescuedBytes.put(from.core(), sum);
+        }
+        return reported;
     }
 
     private void charge(String jobId, int bytes) {

@@ -1,0 +1,84 @@
+package io.quorate.protocol.voting;
+
+import io.quorate.protocol.core.Context;
+import java.util.List;
+
+/**
+ * Finds this site's disputes, and passes on those of others.
+ *
+ * <p>A standby's vote always counts in the {@link Tally}. But it starts no dispute and no timer until
+ * the active sites are seen to need help, or a lying standby could add a whole run to every job.
+ */
+final class Disputes {
+    private final String self;
+    private final BoundJob job;
+    private final Tally tally;
+    private final Lineup lineup;
+    private final Voter voter;
+    private final Recovery recovery;
+    private final Standby standby;
+    private final Findings findings;
+
+    Disputes(
+            Context context,
+            BoundJob job,
+            Tally tally,
+            Lineup lineup,
+            Voter voter,
+            Recovery recovery,
+            Standby standby,
+            Findings findings) {
+        this.self = context.self();
+        this.job = job;
+        this.tally = tally;
+        this.lineup = lineup;
+        this.voter = voter;
+        this.recovery = recovery;
+        this.standby = standby;
+        this.findings = findings;
+    }
+
+    /** Compares this site's result with the votes of the others. */
+    void examine(int task) {
+        if (lineup.disputesOf(self).get(task)) {
+            recovery.review(task);
+            return;
+        }
+        List<String> opponents =
+                voter.opponents(task).stream().filter(lineup::heeds).toList();
+        if (!opponents.isEmpty()) {
+            findings.ofTask(
+                    task,
+                    "is disputed: the result of site " + self + " does not open the vote of site "
+                            + Texts.list(opponents) + ".");
+            voter.dispute(task);
+            recovery.dispute(task);
+            lineup.disputesOf(self).set(task);
+            follow(task);
+        }
+    }
+
+    void announcedBy(String peer, int task) {
+        lineup.disputesOf(peer).set(task);
+        if (lineup.heeds(peer)) {
+            follow(task);
+        }
+    }
+
+    /** From now on, and for what the standbys have said so far. */
+    void heedStandbys() {
+        lineup.heedStandbys();
+        tally.unagreed().stream().forEach(task -> {
+            tally.ballot(task).voters().forEach(site -> standby.voted(site, task));
+            examine(task);
+        });
+        job.order().forEach(site -> lineup.disputesOf(site).stream().forEach(this::follow));
+    }
+
+    private void follow(int task) {
+        if (tally.agreed(task).isEmpty()) {
+            findings.countDispute(task);
+            standby.dispute(task);
+        }
+    }
+}
