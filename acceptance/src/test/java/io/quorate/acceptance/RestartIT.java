@@ -103,20 +103,24 @@ class RestartIT {
     }
 
     @Test
-    void namesAndOutputSurviveWhenAllSitesAreWipedInTurn() {
+    void namesAndOutputSurviveWhenEachSiteIsWipedAsSoonAsTheLastIsReady() {
+        String settled = lab.generate("night", "--size 64M");
+        assertThat(settled.length()).as("a result beyond the budget for copies").isGreaterThan(1_000_000);
+        lab.commit("settled", "--input night --job settlement");
         lab.put("doomed", FILES);
         Finished.Status first = lab.commit("survivor", "--input doomed --job sort");
 
         for (String site : SITES) {
             lab.run("lab wipe %s", site).expect(0);
-            Lab.awaitUntil(site + " has caught up", () -> isReady(site));
-            Lab.awaitUntil(
-                    "the output has two copies again", () -> holders("survivor").count() >= 2);
+            Lab.awaitUntil(site + " is ready", () -> isReady(site));
+            assertThat(holders("survivor")).hasSizeGreaterThanOrEqualTo(2);
+            assertThat(holders("settled")).hasSizeGreaterThanOrEqualTo(2);
         }
 
         lab.run("submit survivor --input doomed --job wordcount").expect(3);
         assertThat(lab.status("survivor").resultDigest()).isEqualTo(first.resultDigest());
         assertThat(lab.result("survivor")).isEqualTo(SORTED);
+        assertThat(lab.result("settled")).isEqualTo(settled);
     }
 
     /** Returns when a and b have run every map. No site can reduce yet. */

@@ -36,7 +36,7 @@ final class SitesCommand extends Subcommand {
         for (String site : report.federation().sites()) {
             boolean answered = report.views().containsKey(site);
             SiteView view = report.views().getOrDefault(site, SiteView.getDefaultInstance());
-            String state = !answered ? "unreachable" : !view.getCaughtUp() ? "catching up" : "ready";
+            String state = answered ? stateOf(view) : "unreachable";
             List<String> remarks =
                     answered ? remarks(view) : List.of(report.unreachable().get(site));
             long alive = view.getMachinesList().stream()
@@ -59,11 +59,19 @@ final class SitesCommand extends Subcommand {
         return report.views().isEmpty() ? QuorateException.Kind.NO_ANSWER.exitCode() : DONE;
     }
 
+    private static String stateOf(SiteView view) {
+        if (!view.getCaughtUp()) {
+            return "catching up";
+        }
+        return view.getCustody().getRestoring().isEmpty() ? "ready" : "restoring";
+    }
+
     private static List<String> warnings(SitesReport report) {
         List<String> warnings = new ArrayList<>();
         if (report.ready().size() < report.federation().quorum()) {
             warnings.add("only " + report.ready().size() + " of "
-                    + report.federation().size() + " sites are ready; accepting or finishing a job takes "
+                    + report.federation().size()
+                    + " sites answer and have caught up; accepting or finishing a job takes "
                     + report.federation().quorum());
         }
         report.javaWarning().ifPresent(warnings::add);
@@ -76,6 +84,11 @@ final class SitesCommand extends Subcommand {
         if (!view.getImpediment().isEmpty()) {
             remarks.add("cannot compute: " + view.getImpediment());
         }
+        if (!view.getCustody().getRestoring().isEmpty()) {
+            remarks.add("counts among the faulty sites for now: "
+                    + view.getCustody().getRestoring());
+        }
+        remarks.addAll(first(view.getCustody().getGivenUpList()));
         for (MachineView machine : first(view.getMachinesList())) {
             if (!machine.getQuarantineReason().isEmpty()) {
                 remarks.add("machine " + machine.getName() + " is quarantined: " + machine.getQuarantineReason());

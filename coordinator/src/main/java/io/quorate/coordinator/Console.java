@@ -75,6 +75,9 @@ final class Console {
         if (!view.getImpediment().isEmpty()) {
             return Optional.of(view.getImpediment());
         }
+        if (!view.getCustody().getRestoring().isEmpty()) {
+            return Optional.of("restoring: " + view.getCustody().getRestoring());
+        }
         boolean hasMachine = view.getMachinesList().stream().anyMatch(MachineView::getAlive);
         return hasMachine ? Optional.empty() : Optional.of("the engine has no machine");
     }

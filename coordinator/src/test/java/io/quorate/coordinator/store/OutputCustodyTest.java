@@ -177,6 +177,68 @@ class OutputCustodyTest {
     }
 
     @Test
+    void aWipedSiteThatSignedNothingDoesNotTakeTheSignersCopiesOnTrust() throws IOException {
+        commit(LARGE);
+        a.wipe();
+        federation.run(20_000);
+        assertThat(federation.holdersOf("job")).containsExactly("b", "c");
+
+        TestSite c = federation.site("c");
+        a.up = false;
+        c.wipe();
+        while (federation.fewestCopies("job") < 2) {
+            assertThat(c.custody().view().getRestoring()).contains("job job");
+            assertThat(federation.nowMillis).isLessThan(TIMING.scrubMillis());
+            federation.run(500);
+        }
+        federation.run(2_000);
+        assertThat(c.custody().view().getRestoring()).isEmpty();
+    }
+
+    @Test
+    void aSiteThatLostNothingIsReadyAfterARestartThoughAHolderIsDown() throws IOException {
+        commit(LARGE);
+        a.up = false;
+        for (TestSite site : List.of(b, federation.site("d"))) {
+            site.restart();
+            assertThat(site.custody().view().getRestoring()).contains("checking");
+            federation.run(5_000);
+            assertThat(site.custody().view().getRestoring()).isEmpty();
+        }
+    }
+
+    @Test
+    void outputThatNobodyCanRestoreIsReportedAndNotWaitedFor() throws IOException {
+        commit(LARGE);
+        federation.remove("night");
+        a.wipe();
+        b.wipe();
+        federation.run(10_000);
+        assertThat(a.custody().view().getRestoring()).isEmpty();
+        assertThat(a.custody().view().getGivenUpList())
+                .singleElement()
+                .asString()
+                .contains("job job is lost");
+    }
+
+    @Test
+    void aClaimToHoldWhatIsLostDoesNotKeepASiteWaitingForEver() throws IOException {
+        commit(LARGE);
+        federation.remove("night");
+        b.lie = message -> Optional.empty();
+        a.wipe();
+        federation.run(2 * TIMING.scrubMillis());
+        assertThat(a.custody().view().getRestoring()).contains("too few copies");
+
+        federation.run(2 * TIMING.scrubMillis());
+        assertThat(a.custody().view().getRestoring()).isEmpty();
+        assertThat(a.custody().view().getGivenUpList())
+                .singleElement()
+                .asString()
+                .contains("no longer waits");
+    }
+
+    @Test
     void sitesThatStartOnOneLossTogetherLeaveItToOneOfThem() throws IOException {
         int partBytes = 40_000_000;
         commit(partBytes);

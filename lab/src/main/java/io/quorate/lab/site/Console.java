@@ -21,7 +21,7 @@ public record Console(Address address) {
         return "http://" + address;
     }
 
-    /** Empty if the site has caught up and can compute. */
+    /** Empty if the site has caught up, can compute, and has made up for any output that it lost. */
     public Optional<String> whyNotReady() {
         Page page = get("/ready");
         return page.ok() ? Optional.empty() : Optional.of(page.text().strip());

@@ -115,6 +115,16 @@ final class Copies {
         return count(part) < site.federation().witnesses();
     }
 
+    /** Short, if these sites' copies are left out. */
+    boolean isShortWithout(int part, Predicate<String> isLeftOut) {
+        int leftOut = count(ranking, each -> holds(each, part) && isLeftOut.test(each));
+        return count(part) - leftOut < site.federation().witnesses();
+    }
+
+    boolean isUnrecoverable(int part) {
+        return count(ranking, each -> holds(each, part)) == 0 && isBeyondRecomputing(part);
+    }
+
     /** Short, even if every site that ranks before this one finishes what it says it is restoring. */
     boolean isUnattended(int part) {
         int promised = count(ahead(), each -> !holds(each, part) && restoring.contains(each));

@@ -71,7 +71,7 @@ public final class Custody {
         Services services = new Services(site, announcer, fetcher, blobs);
         inputs = new InputKeeper(services, journal);
         recomputer = new Recomputer(site, blobs, inputs);
-        outputs = new OutputKeeper(services, recomputer);
+        outputs = new OutputKeeper(services, recomputer, journal);
         server = new PieceServer(site, this::job, outputs);
         recoveredLedgers = journal.readAll(Budget.KEY, Ledger.parser());
         watchingBlobs = site.agenda().timer(this::watchBlobs);
@@ -87,6 +87,7 @@ public final class Custody {
         started = true;
         ordered.stream().filter(Proposal::hasDataset).forEach(this::checkInputOf);
         announcer.start();
+        outputs.start();
         watchBlobs();
     }
 

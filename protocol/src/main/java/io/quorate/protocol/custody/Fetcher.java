@@ -64,7 +64,8 @@ final class Fetcher {
         this.site = site;
         blobs = new Lane(8);
         input = new Lane(16);
-        parts = new Lane(8);
+        // Small parts take a round trip each, whatever the link could carry.
+        parts = new Lane(WINDOW_PIECES);
     }
 
     /** The outcome comes in a later step, unless the errand is cancelled first. */

@@ -1,6 +1,7 @@
 package io.quorate.protocol.custody;
 
 import com.google.protobuf.ByteString;
+import io.quorate.protocol.core.Recovered;
 import io.quorate.protocol.wire.Committed;
 import io.quorate.protocol.wire.CustodyView;
 import io.quorate.protocol.wire.OutputCustody;
@@ -18,23 +19,29 @@ import java.util.TreeMap;
 /** The output of all jobs that have ended, and which peers have been silent too long to count as its holders. */
 final class OutputKeeper {
     // Two minutes by default: longer than a restart, which should not set the others recomputing.
-    private static final int ALLOWANCES_UNTIL_GONE = 15;
+    static final int ALLOWANCES_UNTIL_GONE = 15;
 
     private final Services services;
     private final Surroundings site;
     private final Scrubber scrubber;
     private final Recomputer recomputer;
+    private final Readiness readiness;
     private final SortedMap<String, StoredOutput> outputs = new TreeMap<>();
     private final Map<String, List<StoredOutput>> byDataset = new HashMap<>();
     private final SortedMap<String, OutputCustody> shortOutputs = new TreeMap<>();
     private final Map<String, Long> silentSinceMillis = new HashMap<>();
     private final Set<String> gone = new HashSet<>();
 
-    OutputKeeper(Services services, Recomputer recomputer) {
+    OutputKeeper(Services services, Recomputer recomputer, Recovered journal) {
         this.services = services;
         this.site = services.site();
         this.scrubber = new Scrubber(site);
         this.recomputer = recomputer;
+        this.readiness = new Readiness(site, journal);
+    }
+
+    void start() {
+        readiness.start();
     }
 
     Optional<StoredOutput> find(String jobId) {
@@ -49,6 +56,7 @@ final class OutputKeeper {
                 job,
                 committed.getResult(),
                 copies,
+                readiness,
                 shortage -> shortOutputs.compute(job.id(), (id, last) -> shortage.orElse(null)));
         outputs.put(job.id(), output);
         byDataset
@@ -97,5 +105,6 @@ final class OutputKeeper {
 
     void describe(CustodyView.Builder view) {
         view.addAllShortOutputs(shortOutputs.values());
+        readiness.describe(view);
     }
 }

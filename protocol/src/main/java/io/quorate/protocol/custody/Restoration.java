@@ -26,6 +26,10 @@ final class Restoration {
     private static final int FAILED_PASSES_TO_RECOMPUTE = 2;
     private static final int FAILED_RUNS_TO_REST = 3;
 
+    // For so long a site does not ask for what it knows will be refused. With hundreds of jobs the
+    // holders would run out of refusals, and each further request would hold up the others until it timed out.
+    private static final int ALLOWANCES_TO_HOLD_BACK = 8;
+
     private final Services services;
     private final Surroundings site;
     private final Recomputer recomputer;
@@ -42,6 +46,8 @@ final class Restoration {
     private boolean recomputing;
     private boolean awaitingScrub;
     private boolean overBudget;
+    private boolean holdingBack;
+    private long neededSinceMillis;
     private int lastCopied = -1;
     private int copied;
     private int failures;
@@ -81,10 +87,15 @@ final class Restoration {
 
     /** Whether other sites may wait for this one. */
     boolean isPromising() {
-        return needed
-                && (canRecompute()
-                        || failedPasses == 0
-                        || copying.values().stream().anyMatch(Fetcher.Errand::isFlowing));
+        return needed && (canRecompute() || (failedPasses == 0 && !holdingBack) || isFlowing());
+    }
+
+    boolean isUnderWay() {
+        return recomputing || isFlowing();
+    }
+
+    private boolean isFlowing() {
+        return copying.values().stream().anyMatch(Fetcher.Errand::isFlowing);
     }
 
     /** Something has changed, so what failed before is worth trying again. */
@@ -101,6 +112,9 @@ final class Restoration {
      * @param slackParts those that are copied only if the budget allows
      */
     void pursue(BitSet neededParts, BitSet slackParts) {
+        if (!needed) {
+            neededSinceMillis = site.nowMillis();
+        }
         needed = !neededParts.isEmpty();
         BitSet wanted = needed ? neededParts : slackParts;
         if (recomputing && !(needed && canRecompute())) {
@@ -114,8 +128,15 @@ final class Restoration {
             retries.reset();
             resting.cancel();
         } else if (!recomputing && !awaitingScrub && copying.isEmpty() && !resting.isSet()) {
+            long patienceMillis = neededSinceMillis + site.allowances(ALLOWANCES_TO_HOLD_BACK) - site.nowMillis();
+            holdingBack = needed
+                    && patienceMillis > 0
+                    && !mayFitBudget(wanted)
+                    && wanted.stream().noneMatch(output::needsRescue);
             if (needed && canRecompute() && !isWorthCopying(wanted)) {
                 recompute(wanted);
+            } else if (holdingBack) {
+                resting.after(patienceMillis);
             } else {
                 toCopy = wanted;
                 copied = 0;
@@ -143,10 +164,12 @@ final class Restoration {
     }
 
     private boolean isWorthCopying(BitSet parts) {
+        return failedPasses < FAILED_PASSES_TO_RECOMPUTE && mayFitBudget(parts);
+    }
+
+    private boolean mayFitBudget(BitSet parts) {
         int sources = parts.stream().map(copies::count).min().orElseThrow();
-        return !overBudget
-                && failedPasses < FAILED_PASSES_TO_RECOMPUTE
-                && costOf(parts) <= sources * job.budget().projectedPeerBytes();
+        return !overBudget && costOf(parts) <= sources * job.budget().projectedPeerBytes();
     }
 
     private void copyMore() {

@@ -9,6 +9,8 @@ import io.quorate.protocol.wire.Scrub;
 import io.quorate.protocol.wire.StoredPart;
 import java.util.BitSet;
 import java.util.Comparator;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
@@ -23,6 +25,9 @@ final class StoredOutput implements Scrubber.Subject {
     // Hashing this much takes 50 ms, so every sweep may as well read it.
     private static final long ALWAYS_READ_BYTES = 64L << 20;
 
+    // A loss and its restoration take a site four announcements or so. Only a liar has much more to say.
+    private static final int PROMPT_NEWS_PER_PERIOD = 8;
+
     private final Services services;
     private final Surroundings site;
     private final Job job;
@@ -30,9 +35,12 @@ final class StoredOutput implements Scrubber.Subject {
     private final Copies copies;
     private final Consumer<Optional<OutputCustody>> reportShortage;
     private final Restoration restoration;
+    private final Readiness readiness;
+    private final Loss loss;
     private final Audit audit;
     private final Agenda.Timer reviewing;
     private final Backoff newsDelays;
+    private final Map<String, Ration> promptNews = new HashMap<>();
     private final long costOfAll;
     private final long knownSinceMillis;
     private final BitSet gainedDuringScrub = new BitSet();
@@ -41,6 +49,7 @@ final class StoredOutput implements Scrubber.Subject {
     private OptionalLong doubtfulSinceMillis = OptionalLong.empty();
     private long newsMillis;
     private boolean hasNews;
+    private boolean hasPromptNews;
     private boolean scrubbed;
     private boolean mustAnnounce;
     private int failedScrubs;
@@ -51,6 +60,7 @@ final class StoredOutput implements Scrubber.Subject {
             Job job,
             JobResult result,
             Copies copies,
+            Readiness readiness,
             Consumer<Optional<OutputCustody>> reportShortage) {
         this.services = services;
         this.site = services.site();
@@ -61,7 +71,9 @@ final class StoredOutput implements Scrubber.Subject {
         this.restoration = new Restoration(services, recomputer, job, result, copies, this);
         this.audit = new Audit(site, job, copies, this);
         this.reviewing = site.agenda().timer(this::review);
-        this.newsDelays = new Backoff(site.timing().heartbeatMillis(), site.allowances(8));
+        this.readiness = readiness;
+        this.loss = new Loss(site, copies, reviewing, readiness.journalWasLost());
+        this.newsDelays = new Backoff(site.allowances(1), site.allowances(8));
         this.costOfAll = restoration.costOf(where(part -> true));
         this.knownSinceMillis = site.nowMillis();
     }
@@ -69,7 +81,10 @@ final class StoredOutput implements Scrubber.Subject {
     void start(Scrubber scrubber, boolean atStart) {
         mustAnnounce = atStart;
         scrubs = Optional.of(scrubber.schedule(this, !atStart));
-        if (!atStart) {
+        if (atStart) {
+            loss.doubtEverything();
+            readiness.report(job.id(), Loss.State.UNCHECKED);
+        } else {
             audit.challenge(copies.fellowSigners());
         }
     }
@@ -114,13 +129,30 @@ final class StoredOutput implements Scrubber.Subject {
     void heard(String peer, Announcement announcement) {
         boolean holdingsChanged =
                 copies.set(peer, copies.partsIn(announcement.getStoredParts()), announcement.getRestoring());
-        if (copies.setAccused(peer, announcement.getAccusedList()) || holdingsChanged) {
-            reconsider();
+        boolean accusationsChanged = copies.setAccused(peer, announcement.getAccusedList());
+        if (loss.heardFrom(peer) || holdingsChanged || accusationsChanged) {
+            reconsider(peer);
+        }
+        if (announcement.getAsking() && !services.announcer().hasAnnounced(announcement.getName())) {
+            mustAnnounce = true;
+            reviewing.within(0);
         }
     }
 
-    /** News that keeps coming is acted on ever more slowly, so that a peer cannot stir up traffic by changing its mind. */
+    /** Who has the input, or who is gone, has changed. */
     void reconsider() {
+        reconsider(site.self());
+    }
+
+    /** News that keeps coming is acted on ever more slowly, so that a peer cannot stir up traffic by changing its mind. */
+    private void reconsider(String source) {
+        if (hasPromptNews
+                || promptNews.computeIfAbsent(source, each -> new Ration(site)).take(1, PROMPT_NEWS_PER_PERIOD)) {
+            hasNews = true;
+            hasPromptNews = true;
+            reviewing.within(site.timing().heartbeatMillis());
+            return;
+        }
         if (site.nowMillis() - newsMillis > site.allowances(8)) {
             newsDelays.reset();
         }
@@ -170,6 +202,7 @@ final class StoredOutput implements Scrubber.Subject {
             site.incident(job, "found %s of the output damaged or missing in its store".formatted(describe(lost)));
         }
         copies.set(site.self(), intact, false);
+        loss.scrubbed(lacking(part -> true), lost);
         scrubbed = true;
         restoration.scrubbed();
         review();
@@ -181,6 +214,7 @@ final class StoredOutput implements Scrubber.Subject {
         }
         if (hasNews) {
             hasNews = false;
+            hasPromptNews = false;
             restoration.hurry();
         }
         BitSet needed = neededNow();
@@ -189,6 +223,7 @@ final class StoredOutput implements Scrubber.Subject {
         restoration.pursue(able ? needed : new BitSet(), able && needed.isEmpty() ? slack() : new BitSet());
         announce();
         reportShortage.accept(shortage());
+        readiness.report(job.id(), loss.assess(restoration.isUnderWay()));
     }
 
     /** The parts that it is this site's turn to restore. Sets the timer for those whose turn is still to come. */
@@ -249,6 +284,7 @@ final class StoredOutput implements Scrubber.Subject {
                             .setName(name)
                             .setStoredParts(ByteString.copyFrom(copies.own().toByteArray()))
                             .setRestoring(restoring)
+                            .setAsking(loss.isAsking())
                             .addAllAccused(audit.accused()));
             // What a site says at its start belongs to catching up.
             job.budget().count(mustAnnounce ? 0 : cost);

@@ -84,6 +84,11 @@ final class Node {
         return core != null;
     }
 
+    /** What an operator waits for before taking down the next site. */
+    boolean isReady() {
+        return isCaughtUp() && core.view().getCustody().getRestoring().isEmpty();
+    }
+
     boolean isCaughtUp() {
         return isUp() && core.isCaughtUp();
     }

@@ -14,6 +14,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -164,6 +165,28 @@ class OutageScenarioTest {
             assertThat(node.core().decision(Names.OUTCOME + job.id())).isPresent();
             node.refill(scenario.dataset);
             scenario.pass(60_000);
+            assertThat(scenario.fewestCopies()).isGreaterThanOrEqualTo(2);
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1, 1000", "1, 2000000", "200, 1000", "50, 2000000"})
+    void aWipedSiteIsReadyOnlyOnceEveryPartHasItsCopiesAgain(int jobs, long bytesPerPart) {
+        for (int job = 0; job < jobs; job++) {
+            scenario.run(scenario.unplacedJob("job" + job).taking(10).writing(1_000, bytesPerPart));
+        }
+        for (int wipe = 0; wipe < 8; wipe++) {
+            // From the third wipe on, the last site with the input has its copy already, and the rest is rescue.
+            scenario.world.oracle().traffic().someInputIsMissing = wipe >= 2;
+            Node node = scenario.world.nodes().get(wipe % 4);
+            node.crash();
+            node.replaceJournal(new TreeMap<>());
+            node.store().wipe();
+            node.engine().forgetEverything();
+            node.start();
+            long startMillis = scenario.nowMillis();
+            scenario.await(node::isReady);
+            assertThat(scenario.nowMillis() - startMillis).as("simulated time").isLessThan(3_000 + 150L * jobs);
             assertThat(scenario.fewestCopies()).isGreaterThanOrEqualTo(2);
         }
     }

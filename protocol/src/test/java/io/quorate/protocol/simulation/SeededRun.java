@@ -74,6 +74,10 @@ final class SeededRun {
             nemesis.loseOutput(living);
             demandCopies(nemesis);
         }
+        demand(
+                COMPLETION,
+                "a site never calls itself ready",
+                () -> living.stream().allMatch(Node::isReady));
     }
 
     private void demandCopies(Nemesis nemesis) {
