@@ -122,3 +122,7 @@ job too, so such a job was never deterministic.
 **A job that left its thread interrupted stalled for ever.** The next read or write of the store closed its channel, which counted
 as the machine's trouble, and each site stepped aside in turn. The flag is now cleared before every call to the store; cancelling
 has a flag of its own.
+
+**An exception in a thread that a job started killed the executor,** since Spark ends one at any uncaught exception. The embedded
+engine has no such handler, so the same job took 2 s there with one map, and on two machines had 8 of 34 tiny maps agreed after a
+minute. Tasks now run in a thread group that only logs such an exception.

@@ -84,6 +84,16 @@ class ClusterEngineTest {
     }
 
     @Test
+    void losesNoMachineToAnExceptionInAThreadThatAJobStarted() throws Exception {
+        TestJob job = new TestJob(rig, "helper", 1, List.of("!helper\n"));
+        List<EngineEvent> before = List.copyOf(rig.events);
+        job.run(job.all());
+
+        job.assertRightAndNeverFailed();
+        assertThat(rig.events).filteredOn(EngineEvent::hasMachines).isEqualTo(before);
+    }
+
+    @Test
     void keepsAwayFromQuarantinedMachinesUnlessNoOtherIsAlive() throws Exception {
         TestJob job = new TestJob(rig, "quarantined", 4, TestJob.ordinaryFiles(8));
         rig.send(EngineCommand.newBuilder().setQuarantine(Machines.newBuilder().addNames("a1")));

@@ -1,6 +1,5 @@
 package io.quorate.engine.machine;
 
-import com.google.common.util.concurrent.ThreadFactoryBuilder;
 import io.quorate.engine.shuffle.BlockStore;
 import io.quorate.engine.work.Assignment;
 import io.quorate.engine.work.Audit;
@@ -57,8 +56,7 @@ public final class Workshop {
     private final LocalJobs jobs;
     private final Computer inThisJvm;
     private final Surveyor surveyor;
-    private final ExecutorService threads = Executors.newCachedThreadPool(
-            new ThreadFactoryBuilder().setNameFormat("task-%d").setDaemon(true).build());
+    private final ExecutorService threads = Executors.newCachedThreadPool(new TaskThreads());
     /** The serial of the job, by bundle, for every bundle that has ended here and may have a file. */
     private final Map<Long, Integer> shuffleFiles = new ConcurrentHashMap<>();
     /** For how many pulses each abandoned bundle has run on. */

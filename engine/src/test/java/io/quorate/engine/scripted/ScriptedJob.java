@@ -62,6 +62,11 @@ public final class ScriptedJob implements Job {
                         + sees("io.quorate.kernel.Piece");
             }
             case "!interrupt" -> Thread.currentThread().interrupt();
+            case "!helper" -> {
+                Thread helper = new Thread(List.of().iterator()::next);
+                helper.start();
+                helper.join();
+            }
             case "!parameter" -> {
                 return firstParameter;
             }
