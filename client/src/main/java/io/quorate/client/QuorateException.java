@@ -2,6 +2,7 @@ package io.quorate.client;
 
 import java.io.IOException;
 import java.nio.file.AccessDeniedException;
+import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.FileSystemLoopException;
 import java.nio.file.NoSuchFileException;
 
@@ -48,16 +49,26 @@ public final class QuorateException extends RuntimeException {
     }
 
     static QuorateException refused(String action, IOException cause) {
-        String reason = cause instanceof NoSuchFileException
-                ? "there is no such file or folder"
-                : cause instanceof AccessDeniedException
-                        ? "permission is denied"
-                        : cause instanceof FileSystemLoopException
-                                ? "the link " + cause.getMessage() + " leads in a circle"
-                                : cause.getMessage();
-        QuorateException refusal = refused("cannot " + action + ": " + reason);
+        QuorateException refusal = refused("cannot " + action + ": " + reasonOf(cause));
         refusal.initCause(cause);
         return refusal;
+    }
+
+    /** The messages of these exceptions are only a path. */
+    private static String reasonOf(IOException cause) {
+        if (cause instanceof NoSuchFileException) {
+            return "there is no such file or folder";
+        }
+        if (cause instanceof AccessDeniedException) {
+            return "permission is denied";
+        }
+        if (cause instanceof FileAlreadyExistsException) {
+            return "the file " + cause.getMessage() + " is in the way";
+        }
+        if (cause instanceof FileSystemLoopException) {
+            return "the link " + cause.getMessage() + " leads in a circle";
+        }
+        return cause.getMessage();
     }
 
     static QuorateException noAnswer(String message) {
