@@ -52,5 +52,10 @@ it had read their messages, take over, and blame them all.
 
 - The first run of this experiment used tasks of 100 s, and every variant gave the same figures: 1.11 runs, and no slowness
   tolerated at all. The timer for "no site votes at all" was a flat 64 s, so a standby had started in *every* run, the fault-free
-  one too. A 667 MB split at the target's least pace takes 39 s, which was too close. The timer now adds the time of one split at
-  2 MB/s. A job whose tasks are slower still gets a needless third run; nothing in its specification says how slow it is.
+  one too. A 667 MB split at the target's least pace takes 39 s, which was too close. We first added the time of one split at
+  2 MB/s, which did nothing for a job that is slow for its size. Then we saw that within f this timer is never needed: one of the f+1
+  active sites is correct, and it either votes or says that it cannot. So it is now ten minutes. A job whose first task takes longer
+  still gets a needless third run; nothing in its specification says how slow it is.
+- A takeover of a small job could finish between two heartbeats, and `status` then left out the very site that had signed the receipt.
+  The tests on real processes found it, twice in 24 outages. A takeover, a deadlock and a step aside are now announced at once, which
+  also takes up to half a second off the time to replace a site that returns garbage.
