@@ -81,20 +81,7 @@ final class Downloads implements DownloadFileManager {
         @Override
         public ManagedBuffer closeAndRead() throws IOException {
             close();
-            if (file == null) {
-                return new NettyManagedBuffer(inMemory);
-            }
-            return new NettyManagedBuffer(Unpooled.EMPTY_BUFFER) {
-                @Override
-                public long size() {
-                    return lengthBytes;
-                }
-
-                @Override
-                public InputStream createInputStream() throws IOException {
-                    return new BufferedInputStream(Files.newInputStream(path, StandardOpenOption.DELETE_ON_CLOSE));
-                }
-            };
+            return file == null ? new NettyManagedBuffer(inMemory) : new OnDisk(path, lengthBytes);
         }
 
         @Override
@@ -118,6 +105,27 @@ final class Downloads implements DownloadFileManager {
         @Override
         public String path() {
             return path == null ? "memory" : path.toString();
+        }
+    }
+
+    private static final class OnDisk extends NettyManagedBuffer {
+        private final Path path;
+        private final long lengthBytes;
+
+        OnDisk(Path path, long lengthBytes) {
+            super(Unpooled.EMPTY_BUFFER);
+            this.path = path;
+            this.lengthBytes = lengthBytes;
+        }
+
+        @Override
+        public long size() {
+            return lengthBytes;
+        }
+
+        @Override
+        public InputStream createInputStream() throws IOException {
+            return new BufferedInputStream(Files.newInputStream(path, StandardOpenOption.DELETE_ON_CLOSE));
         }
     }
 }
