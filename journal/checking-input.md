@@ -73,3 +73,6 @@ map is still to be agreed, and gives up a second or so after the last. Both case
 `dataset put` of a file with a colon in its name, as a time of day has, was refused by every site on HDFS. A test uploaded such a
 name through Hadoop, but onto a local disk, which allows it. The test's file system now refuses colons, and names under `uploads/`
 are escaped on Hadoop file systems. Delivered files are not: their names must be the same in every site's manifest.
+
+A name that is not ASCII was refused when `LANG` named a locale that the host lacks, as it often does in a container: Java then
+falls back to ASCII. The launcher had looked at the variable; it now asks `locale` what is in force.

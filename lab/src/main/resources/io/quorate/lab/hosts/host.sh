@@ -8,4 +8,5 @@ case ${1:-} in
 esac
 export LC_ALL=C.UTF-8
 exec "${JAVA_HOME:+$JAVA_HOME/bin/}java" "${options[@]}" -XX:-UsePerfData -Dquorate.bundle="$bundle" \
+  --enable-native-access=ALL-UNNAMED -Dsun.misc.unsafe.memory.access=allow \
   -cp "$bundle/runtime/lab/target/quorate-lab.jar:$bundle/runtime/lab/target/lib/*" io.quorate.lab.Main "$@"
