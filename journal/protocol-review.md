@@ -18,7 +18,12 @@ No way was found to certify a wrong result, to bind a name twice, to have acknow
 | Cost 3.4 runs, against a bar of 2.5 | 208 s for a job of 60 s; 43.7 s for one of 6.3 s | See below | A site says that it is kept waiting |
 | As a standby, add a run to every job | Active sites ran reduces again on one message of wrong votes | See below | Standbys are heeded only when needed |
 
-One more needs no liar: a site that had seen two agreed results for a task forgot that in a restart, and signed a statement. The
+Two more need no liar. The stricter meter described below failed seed 19605, one of 20,000: each wiped site forgot what it had
+sent, and spent its share of the traffic bound again. Such a site now gives its share up, so lost copies of old output are more
+often recomputed. Giving up all of it was tried first, and a wiped site then took 5.8 s to be ready where its test allows 3.2 s.
+So it keeps 8 KB, which each lost journal can still add to the bound.
+
+And a site that had seen two agreed results for a task forgot that in a restart, and signed a statement. The
 journal held the first result only. The job's record now names the task.
 
 ## Allowances compound

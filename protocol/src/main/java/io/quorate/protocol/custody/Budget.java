@@ -23,6 +23,8 @@ final class Budget {
     private static final long CONTROL_BYTES_PER_TASK = 250;
     private static final long REGISTER_BYTES = 16_000;
 
+    // So that a tiny output is still copied, and not recomputed. Each lost journal can add this much to the bound.
+    private static final long BYTES_AFTER_FORFEIT = 8_000;
     // Fewer agreed maps than this say too little about the rest.
     private static final int MAPS_TO_PROJECT_FROM = 8;
 
@@ -35,6 +37,7 @@ final class Budget {
     private long intermediateBytes;
     private int mapsAgreed;
     private boolean ended;
+    private boolean forfeited;
 
     Budget(Surroundings site, String jobId, Specification specification, long inputBytes, Ledger recovered) {
         this.site = site;
@@ -43,6 +46,7 @@ final class Budget {
         this.inputBytes = inputBytes;
         this.controlBytes = recovered.getControlBytes();
         this.custodyBytes = recovered.getCustodyBytes();
+        this.forfeited = recovered.getForfeited();
     }
 
     /** What so many bytes take on a link: 3% for TCP, TLS and HTTP/2, and the fields around each piece. */
@@ -69,9 +73,17 @@ final class Budget {
         return !ended && mapsAgreed + blockedMaps < layout.maps();
     }
 
+    /** A site that has lost its ledger may have spent all of its share. Rescues need none. */
+    void forfeit() {
+        forfeited = true;
+        save();
+    }
+
     long availableBytes() {
+
         long tasksToCome = ended ? 0 : layout.tasks() - mapsAgreed;
-        return share(intermediateBytes) - setAside(tasksToCome) - controlBytes - custodyBytes;
+        long bulkBytes = share(intermediateBytes) - setAside(tasksToCome) - controlBytes;
+        return (forfeited ? Math.min(bulkBytes, BYTES_AFTER_FORFEIT) : bulkBytes) - custodyBytes;
     }
 
     /** The journal is synced before the piece leaves, so no restart can spend the same bytes twice. */
@@ -92,6 +104,7 @@ final class Budget {
                         Ledger.newBuilder()
                                 .setControlBytes(controlBytes)
                                 .setCustodyBytes(custodyBytes)
+                                .setForfeited(forfeited)
                                 .build());
     }
 

@@ -38,6 +38,9 @@ public final class Custody {
     /** Several times a fat jar. It bounds what a lying peer can make a site write before the digest is checked. */
     public static final long MAX_BLOB_BYTES = 1L << 30;
 
+    /** Present from when the journal is known to be lost until every ledger says so. */
+    private static final String LEDGERS_LOST = "custody/ledgers-lost";
+
     private final Surroundings site;
     private final Announcer announcer;
     private final Fetcher fetcher;
@@ -50,6 +53,7 @@ public final class Custody {
     private final Map<String, Job> jobs = new HashMap<>();
     private final SortedMap<String, Job> openJobs = new TreeMap<>();
     private final Agenda.Timer watchingBlobs;
+    private boolean ledgersLost;
     private boolean started;
 
     /** The rest of the site. Its methods are called in the middle of custody's steps. */
@@ -74,7 +78,16 @@ public final class Custody {
         outputs = new OutputKeeper(services, recomputer, journal);
         server = new PieceServer(site, this::job, outputs);
         recoveredLedgers = journal.readAll(Budget.KEY, Ledger.parser());
+        ledgersLost = journal.entries().containsKey(LEDGERS_LOST);
         watchingBlobs = site.agenda().timer(this::watchBlobs);
+    }
+
+    /** Before the start: the journal is empty or old, so what the site has sent for each job is unknown. */
+    public void journalLost() {
+        if (!ledgersLost) {
+            ledgersLost = true;
+            site.outbox().save(LEDGERS_LOST, Ledger.getDefaultInstance());
+        }
     }
 
     /** Once, when the register has caught up: compares the store with all that is decided, given in any order. */
@@ -84,6 +97,10 @@ public final class Custody {
         List<Proposal> ordered = new ArrayList<>(decided);
         ordered.sort(Comparator.comparingInt(proposal -> proposal.hasDataset() ? 0 : proposal.hasJob() ? 1 : 2));
         ordered.forEach(this::take);
+        if (ledgersLost) {
+            jobs.values().forEach(job -> job.budget().forfeit());
+            site.outbox().erase(LEDGERS_LOST);
+        }
         started = true;
         ordered.stream().filter(Proposal::hasDataset).forEach(this::checkInputOf);
         announcer.start();

@@ -158,6 +158,11 @@ public final class Register {
         return isCaughtUp;
     }
 
+    /** Whether the journal is empty or shown to be old. It stays so for at least one exchange with the peers. */
+    public boolean isJournalLost() {
+        return site.disk().isOld();
+    }
+
     /** For people: whom the site still waits for, and why. */
     public String catchUpStatus() {
         if (isCaughtUp) {

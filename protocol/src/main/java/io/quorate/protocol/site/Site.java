@@ -113,6 +113,9 @@ public final class Site implements SiteCore {
     public Effects advance(long nowMillis) {
         setTime(nowMillis);
         admission.advance(clock.millis());
+        if (register.isJournalLost()) {
+            custody.journalLost();
+        }
         register.tick(clock.millis());
         followDecisions();
         jobs.advance(clock.millis(), engineAbsence.isEmpty());

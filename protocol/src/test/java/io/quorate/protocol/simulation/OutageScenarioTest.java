@@ -107,6 +107,21 @@ class OutageScenarioTest {
         assertThat(scenario.distrustedBy("a")).isEmpty();
     }
 
+    /** The oracle watches the traffic. Each share pays for two copies of the output, and twenty are lost. */
+    @Test
+    void sitesThatAreWipedInTurnDoNotSpendTheirShareOfTheTrafficBoundAgain() {
+        scenario.run(scenario.job("night").writing(25_000_000, 290_000));
+        for (int wipe = 0; wipe < 20; wipe++) {
+            Node node = scenario.world.nodes().get(wipe % 4);
+            scenario.pass(60_000);
+            assertThat(scenario.fewestCopies()).isGreaterThanOrEqualTo(2);
+            node.crash();
+            node.replaceJournal(new TreeMap<>());
+            node.store().rotParts();
+            node.start();
+        }
+    }
+
     @Test
     void aRestartedCoordinatorKeepsItsEnginesFinishedTasks() {
         FakeJob job = scenario.submit(scenario.job("night"));
