@@ -51,3 +51,6 @@ Java cannot stop a thread. A job's code therefore runs on a thread of its own, w
 and can answer and free the core without it. Time spent waiting for the store is the site's trouble and never a hang. The next tries run in a
 child, which can be killed. The abandoned thread may spin on, so its JVM is replaced once it holds no open job's files, or sooner if such
 threads come to outnumber its cores twice.
+
+At first a child could not say that it was waiting for the store, so a stuck store looked like a hang of any task on probation. It now
+keeps a marker file while it waits. A message would not do: the parent does not read the pipe while it is blocked in sending input.

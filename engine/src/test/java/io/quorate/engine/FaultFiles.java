@@ -1,5 +1,7 @@
 package io.quorate.engine;
 
+import com.google.common.util.concurrent.Uninterruptibles;
+import io.quorate.store.StoreHook;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -9,9 +11,18 @@ import java.util.concurrent.locks.LockSupport;
 /**
  * Faults that a test arms by creating a file named {@code <job>-<task>-<fault>}. The first attempt that
  * meets a fault uses it up, except {@code HOLD}, which keeps the task waiting until the test deletes it.
+ * A file named {@code slow-store} makes the next write to the store take {@link #SLOW_STORE}.
  */
-public final class FaultFiles implements TaskHook {
+public final class FaultFiles implements TaskHook, StoreHook {
     static final String FOLDER_PROPERTY = "quorate.test.faults";
+    static final Duration SLOW_STORE = Duration.ofSeconds(7);
+
+    @Override
+    public void beforeWrite(String path) {
+        if (Path.of(System.getProperty(FOLDER_PROPERTY) + "/slow-store").toFile().delete()) {
+            Uninterruptibles.sleepUninterruptibly(SLOW_STORE);
+        }
+    }
 
     @Override
     public Session begin(

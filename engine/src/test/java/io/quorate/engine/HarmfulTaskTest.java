@@ -78,6 +78,28 @@ class HarmfulTaskTest {
     }
 
     @Test
+    void doesNotTakeASlowStoreForAHangOfATaskOnProbation() throws Exception {
+        try (Rig rig = start("cores=1", "task.limit.seconds=4")) {
+            TestJob job = new TestJob(rig, "patient", 1, TestJob.ordinaryFiles(1));
+            int last = job.layout.tasks() - 1;
+            job.arm(last, "HOLD");
+            job.ask(job.all(), false);
+            job.awaitHeld(last);
+            rig.process().destroyForcibly().waitFor();
+            Files.delete(job.fault(last, "HOLD"));
+
+            rig.start();
+            rig.forgetEvents();
+            Path slowStore = Files.createFile(folder.resolve("faults/slow-store"));
+            job.open();
+            job.run(job.all());
+
+            assertThat(slowStore).doesNotExist();
+            job.assertRightAndNeverFailed();
+        }
+    }
+
+    @Test
     void reportsLackOfMemoryAndHangsThenShedsTheThreadThatWillNotStop() throws Exception {
         try (Rig rig = start("cores=1", "task.limit.seconds=4")) {
             TestJob hoarder = new TestJob(rig, "hoarder", 1, List.of("!hoard\n"));

@@ -126,6 +126,11 @@ final class ChildComputer implements Computer, Closeable {
         return EXIT_CODES_OF_SIGNALS.contains(child.exitValue()) ? new Killed(attempt) : new NoOutput(attempt);
     }
 
+    /** May be called from any thread. Up to a pulse late. */
+    boolean isWaitingForSite() {
+        return child != null && Files.exists(scratch.resolve(ChildMain.WAITING_FOR_SITE));
+    }
+
     /** May be called from any thread. */
     void kill() {
         Process running = child;

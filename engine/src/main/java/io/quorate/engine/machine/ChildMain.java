@@ -9,17 +9,24 @@ import java.io.FileInputStream;
 import java.io.FileOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Optional;
 
 /** The JVM of tasks on probation. It takes its orders from {@link ChildComputer}, and dies with its parent. */
 final class ChildMain {
+    /** A file in the scratch folder, which exists while the task waits for the store. */
+    static final String WAITING_FOR_SITE = "waiting-for-site";
+
     private final ChildPipe pipe =
             new ChildPipe(new FileInputStream(FileDescriptor.in), new FileOutputStream(FileDescriptor.out));
     private final Progress progress = new Progress();
+    private final Path scratch;
     private volatile boolean inputEnded;
 
-    private ChildMain() {}
+    private ChildMain(Path scratch) {
+        this.scratch = scratch;
+    }
 
     /** The one argument is a scratch folder. */
     public static void main(String[] arguments) throws IOException {
@@ -27,13 +34,13 @@ final class ChildMain {
         System.setOut(System.err);
         MachineSettings.pinLocaleAndTimeZone();
         try {
-            new ChildMain().serve(Path.of(arguments[0]));
+            new ChildMain(Path.of(arguments[0])).serve();
         } catch (ChildPipe.BrokenException parentIsGone) {
             Runtime.getRuntime().halt(0);
         }
     }
 
-    private void serve(Path scratch) throws IOException {
+    private void serve() throws IOException {
         MachineSettings settings = (MachineSettings) pipe.receive();
         Store store = Store.open(settings.store(), settings.hadoop());
         Computer computer = new KernelComputer(store, new LocalJobs(store, scratch));
@@ -73,12 +80,27 @@ final class ChildMain {
         return null;
     }
 
+    /** In a file, because the parent does not read the pipe while it is blocked in sending input. */
+    private void markWaitingForSite() {
+        Path marker = scratch.resolve(WAITING_FOR_SITE);
+        try {
+            if (progress.isWaitingForSite()) {
+                Files.write(marker, new byte[0]);
+            } else {
+                Files.deleteIfExists(marker);
+            }
+        } catch (IOException e) {
+            System.err.println("cannot tell the machine whether its task waits for the store: " + e);
+        }
+    }
+
     private void reportProgress() {
         Optional<ProcessHandle> parent = ProcessHandle.current().parent();
         // An orphan is given another parent at once, whereas a dead parent may linger as a zombie.
         while (ProcessHandle.current().parent().equals(parent)) {
             try {
                 Thread.sleep(Orders.PULSE_MILLIS);
+                markWaitingForSite();
                 if (progress.hasMovedSinceLastAsked() && inputEnded) {
                     pipe.send(ChildPipe.Signal.PROGRESS);
                 }

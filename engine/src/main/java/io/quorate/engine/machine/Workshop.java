@@ -209,27 +209,36 @@ public final class Workshop {
         /** Time is counted in waits, not read from a clock, so that a paused machine finds no task hanging. */
         private Report await(Future<Report> work, BooleanSupplier isCancelled)
                 throws InterruptedException, ExecutionException {
-            for (long stillMillis = 0; stillMillis < TimeUnit.SECONDS.toMillis(limitSeconds()); ) {
+            boolean wasWaiting = false;
+            for (long stillMillis = 0; stillMillis < TimeUnit.SECONDS.toMillis(limitSeconds(wasWaiting)); ) {
                 try {
                     return work.get(WATCH_MILLIS, TimeUnit.MILLISECONDS);
                 } catch (TimeoutException stillRunning) {
                     if (isCancelled.getAsBoolean()) {
                         return new Report.Skipped();
                     }
-                    stillMillis = progress.hasMovedSinceLastAsked() ? 0 : stillMillis + WATCH_MILLIS;
+                    // The time that the store took is not held against the job once it has answered.
+                    boolean waiting = isWaitingForSite();
+                    boolean moved = progress.hasMovedSinceLastAsked() || waiting != wasWaiting;
+                    stillMillis = moved ? 0 : stillMillis + WATCH_MILLIS;
+                    wasWaiting = waiting;
                 }
             }
-            return only(new Outcome.Fruitless(hang()));
+            return only(new Outcome.Fruitless(hang(wasWaiting)));
         }
 
-        private long limitSeconds() {
-            return Math.max(settings.taskLimitSeconds(), progress.isWaitingForSite() ? LEAST_SITE_LIMIT_SECONDS : 0);
+        private long limitSeconds(boolean waitingForSite) {
+            return Math.max(settings.taskLimitSeconds(), waitingForSite ? LEAST_SITE_LIMIT_SECONDS : 0);
         }
 
-        private Attempt hang() {
+        private boolean isWaitingForSite() {
+            return progress.isWaitingForSite() || child.isWaitingForSite();
+        }
+
+        private Attempt hang(boolean waitingForSite) {
             TaskOrder order = tasks.orderFor(progress.task());
-            String what = "no progress for " + limitSeconds() + " s";
-            if (progress.isWaitingForSite()) {
+            String what = "no progress for " + limitSeconds(waitingForSite) + " s";
+            if (waitingForSite) {
                 return order.trouble("the store or the machine itself made " + what);
             }
             Thread stuck = worker.get();
