@@ -30,6 +30,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 
 /** One attempt to bind a job's ID. All that can be wrong with the job is found before anything is sent. */
@@ -54,7 +55,8 @@ final class Submission {
                 .map(site -> List.of(sites.get(site).name()))
                 .orElse(sites.federation().sites());
         // Time must be left for the offer, which is what finds out which sites are missing.
-        Deadline soon = Patience.after(sites.patience().report()).minimum(deadline);
+        Deadline soon = Patience.after(sites.patience().report())
+                .minimum(Deadline.after(deadline.timeRemaining(TimeUnit.MILLISECONDS) / 2, TimeUnit.MILLISECONDS));
         // These share one round trip, which also hides the loading of the jar.
         Future<Optional<Register.Proof>> earlier = sites.meanwhile(() -> register.peek(Names.JOB + request.id, soon));
         Future<Optional<Register.Proof>> removal =

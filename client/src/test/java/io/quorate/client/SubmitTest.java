@@ -44,6 +44,15 @@ class SubmitTest extends WithFakeSites {
     }
 
     @Test
+    void aShortTimeoutStillLeavesTimeToFindOutWhichSitesAreMissing() {
+        List.of("c", "d").forEach(site -> federation.site(site).dark = true);
+        assertFails(
+                QuorateException.Kind.NO_ANSWER,
+                "(sites c, d: does not answer)",
+                () -> federation.client().submit(request("second"), Duration.ofSeconds(4)));
+    }
+
+    @Test
     void aRepeatIsAcceptedWithOtherOptionsAndWithoutItsDataset() {
         federation.client().remove("night");
         federation.sites.values().forEach(site -> site.blobs.clear());

@@ -19,7 +19,9 @@ public final class FaultFiles implements TaskHook, StoreHook {
 
     @Override
     public void beforeWrite(String path) {
-        if (Path.of(System.getProperty(FOLDER_PROPERTY) + "/slow-store").toFile().delete()) {
+        if (Path.of(System.getProperty(FOLDER_PROPERTY) + "/slow-store")
+                .toFile()
+                .delete()) {
             Uninterruptibles.sleepUninterruptibly(SLOW_STORE);
         }
     }
