@@ -1,16 +1,10 @@
 package io.quorate.lab.hdfs;
 
 import java.io.IOException;
-import java.net.URI;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import org.apache.hadoop.conf.Configuration;
-import org.apache.hadoop.hdfs.DFSConfigKeys;
 import org.apache.hadoop.hdfs.HdfsConfiguration;
-import org.apache.hadoop.hdfs.server.common.HdfsServerConstants.StartupOption;
 import org.apache.hadoop.hdfs.server.datanode.DataNode;
 import org.apache.hadoop.hdfs.server.namenode.NameNode;
-import org.apache.hadoop.metrics2.lib.DefaultMetricsSystem;
 
 /** Runs {@code namenode} or {@code datanode}, with the rest of the arguments as its {@code key=value} settings. */
 public final class Main {
@@ -37,14 +31,10 @@ public final class Main {
 
     /** Formatting here saves the start of a second JVM. */
     private static void runNameNode(Configuration configuration) throws IOException {
-        Path folder = Path.of(URI.create(configuration.get(DFSConfigKeys.DFS_NAMENODE_NAME_DIR_KEY)));
-        if (!Files.exists(folder.resolve("current/VERSION"))) {
-            // DataNodes that outlive their NameNode's disk refuse a cluster of another name.
-            StartupOption.FORMAT.setClusterId("quorate");
-            NameNode.format(configuration);
-            // Formatting has registered metrics that the daemon would find taken.
-            DefaultMetricsSystem.shutdown();
-        }
-        NameNode.createNameNode(new String[0], configuration).join();
+        NameFolder folder = new NameFolder(configuration);
+        folder.prepare();
+        NameNode nameNode = NameNode.createNameNode(new String[0], configuration);
+        folder.sync();
+        nameNode.join();
     }
 }
