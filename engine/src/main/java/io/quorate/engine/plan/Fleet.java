@@ -3,6 +3,7 @@ package io.quorate.engine.plan;
 import io.quorate.engine.work.Machine;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -26,6 +27,9 @@ final class Fleet {
     private final Set<String> removed = new HashSet<>();
     private Set<String> quarantined = Set.of();
     private List<Machine> usable = List.of();
+    // These two are asked for with every task, so they must not cost a pass over the machines.
+    private final Set<String> usableHosts = new HashSet<>();
+    private int usableCores;
     private int patienceTicks = FIRST_MACHINE_TICKS;
 
     /** Returns whether the machine is newly alive. */
@@ -80,6 +84,9 @@ final class Fleet {
                 .filter(machine -> !quarantined.contains(machine.name()))
                 .toList();
         usable = trusted.isEmpty() ? List.copyOf(alive.values()) : trusted;
+        usableCores = usable.stream().mapToInt(Machine::cores).sum();
+        usableHosts.clear();
+        usable.forEach(machine -> Collections.addAll(usableHosts, machine.host(), machine.name()));
     }
 
     List<Machine> usable() {
@@ -87,7 +94,7 @@ final class Fleet {
     }
 
     int usableCores() {
-        return usable.stream().mapToInt(Machine::cores).sum();
+        return usableCores;
     }
 
     boolean isAlive(Machine machine) {
@@ -101,7 +108,7 @@ final class Fleet {
 
     /** Whether no other machine lies nearer to data that is stored on these hosts. */
     boolean isNearest(Machine machine, List<String> hosts) {
-        return hosts.isEmpty() || isAmong(machine, hosts) || usable.stream().noneMatch(other -> isAmong(other, hosts));
+        return isAmong(machine, hosts) || Collections.disjoint(usableHosts, hosts);
     }
 
     private static boolean isAmong(Machine machine, List<String> hosts) {

@@ -22,6 +22,8 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.Set;
+import java.util.function.ToLongBiFunction;
 
 /** An engine that does what engine.proto says and no more. It outlives its coordinator. */
 final class FakeEngine {
@@ -33,7 +35,7 @@ final class FakeEngine {
     private final List<Machine> machines = new ArrayList<>();
     private final Map<String, OpenedJob> jobs = new LinkedHashMap<>();
     private final List<Attempt> computed = new ArrayList<>();
-    private List<String> quarantined = List.of();
+    private Set<String> quarantined = Set.of();
 
     /** How long its tasks take, in percent of the job's own time. */
     int pacePercent = 100;
@@ -41,6 +43,8 @@ final class FakeEngine {
     int jitterPercent;
     /** The next so many attempts that succeed lose their machine's JVM instead. */
     int jvmDeaths;
+    /** A task's time at full pace. */
+    ToLongBiFunction<OpenedJob, Integer> taskMillis = (open, task) -> open.job.taskMillis();
 
     FakeEngine(World world, Node node, int machineCount) {
         this.world = world;
@@ -69,7 +73,7 @@ final class FakeEngine {
             case RUN_TASKS -> ask(command.getRunTasks());
             case CLOSE_JOB -> jobs.remove(command.getCloseJob());
             case KEEP_JOBS -> jobs.keySet().retainAll(command.getKeepJobs().getIdsList());
-            case QUARANTINE -> quarantined = command.getQuarantine().getNamesList();
+            case QUARANTINE -> quarantined = Set.copyOf(command.getQuarantine().getNamesList());
             default -> throw new Violation(ENGINE_CONTRACT, node + " sent its engine " + command);
         }
         startTasks();
@@ -84,7 +88,7 @@ final class FakeEngine {
     /** The process dies, and all that it held. */
     void forgetEverything() {
         jobs.clear();
-        quarantined = List.of();
+        quarantined = Set.of();
         for (Machine machine : machines) {
             machine.life++;
             machine.running = 0;
@@ -204,10 +208,10 @@ final class FakeEngine {
         int bestRank = Integer.MAX_VALUE;
         // The search starts anywhere: nothing may depend on which machine Spark happens to choose.
         int offset = world.dice().below(machines.size());
-        for (int index = 0; index < machines.size(); index++) {
+        for (int index = 0; index < machines.size() && bestRank > 0; index++) {
             Machine machine = machines.get((offset + index) % machines.size());
             int rank = (quarantined.contains(machine.name) ? 4 : 0)
-                    + (avoided.contains(machine.name) ? 2 : 0)
+                    + (!avoided.isEmpty() && avoided.contains(machine.name) ? 2 : 0)
                     + (machine.hasFreeSlot() ? 0 : 1);
             if (machine.alive && rank < bestRank) {
                 best = machine;
@@ -229,7 +233,7 @@ final class FakeEngine {
         long inputError = open.inputError(task);
         Attempt.Builder attempt = attempt(open, task, machine);
         long millis =
-                open.job.taskMillis() * (long) pacePercent * (100 + world.dice().between(0, jitterPercent)) / 10_000;
+                taskMillis.applyAsLong(open, task) * pacePercent * (100 + world.dice().between(0, jitterPercent)) / 10_000;
         world.timeline().after(millis, () -> {
             open.running.clear(task);
             if (machine.life != life) {

@@ -4,8 +4,6 @@ import java.util.function.IntPredicate;
 
 /** One of an engine's machines, and what is wrong with it. */
 final class Machine {
-    private static final int SLOTS = 2;
-
     enum Defect {
         /** A wrong output, the same one each time. */
         REPEATS_ERROR,
@@ -24,6 +22,7 @@ final class Machine {
     }
 
     final String name;
+    int slots = 2;
     boolean alive = true;
     int running;
     /** Counts its deaths, since a task that was running before one is gone. */
@@ -58,7 +57,7 @@ final class Machine {
     }
 
     boolean hasFreeSlot() {
-        return running < SLOTS;
+        return running < slots;
     }
 
     /** The defect that strikes an attempt that starts now, or null. */

@@ -48,6 +48,8 @@ final class Node {
 
     /** How long the journal takes to sync. */
     int syncMillis = 2;
+    /** Real time spent in the core. It is only reported, and has no effect on the run. */
+    long coreNanos;
 
     Node(World world, int index, String site, String label, int machines) {
         this.world = world;
@@ -280,10 +282,12 @@ final class Node {
     }
 
     private void step() {
+        long startNanos = System.nanoTime();
         for (Runnable call = inbox.poll(); call != null; call = inbox.poll()) {
             call.run();
         }
         Effects effects = core.advance(nowMillis());
+        coreNanos += System.nanoTime() - startNanos;
         int connection = engineConnection;
         if (effects.journal().isEmpty()) {
             perform(effects, connection);

@@ -26,6 +26,7 @@ final class OpenedJob {
     private final TaskLayout layout;
     private final BitSet held = new BitSet();
     private final Map<Integer, List<String>> avoided = new HashMap<>();
+    private final Map<Integer, ByteString> lineages = new HashMap<>();
 
     OpenedJob(String id, FakeJob job) {
         this.id = id;
@@ -85,6 +86,7 @@ final class OpenedJob {
 
     void keep(int task, Output output) {
         outputs[task] = output;
+        lineages.remove(layout.roundOf(task));
         held.set(task);
         rotten.clear(task);
         lost.clear(task);
@@ -102,7 +104,7 @@ final class OpenedJob {
         long error = 0;
         if (round > 0) {
             for (int upstream = layout.first(round - 1); upstream < layout.end(round - 1); upstream++) {
-                error = error * 31 + outputs[upstream].errorIn(task - layout.first(round));
+                error = error * 31 + outputs[upstream].errorIn(task - layout.first(round), layout.size(round));
             }
         }
         return error;
@@ -113,8 +115,18 @@ final class OpenedJob {
         if (round == 0) {
             return ByteString.EMPTY;
         }
+        return lineages.computeIfAbsent(round - 1, this::lineageOf);
+    }
+
+    /** How many of the round's tasks are waiting or running. */
+    int pending(int round) {
+        return waiting.get(layout.first(round), layout.end(round)).cardinality()
+                + running.get(layout.first(round), layout.end(round)).cardinality();
+    }
+
+    private ByteString lineageOf(int round) {
         List<ByteString> digests = new ArrayList<>();
-        for (int upstream = layout.first(round - 1); upstream < layout.end(round - 1); upstream++) {
+        for (int upstream = layout.first(round); upstream < layout.end(round); upstream++) {
             digests.add(outputs[upstream].result().getDigest());
         }
         return Digests.lineage(digests);
@@ -132,9 +144,7 @@ final class OpenedJob {
     }
 
     private boolean isSettled(int round) {
-        return held.nextClearBit(layout.first(round)) >= layout.end(round)
-                && !anyIn(waiting, round)
-                && !anyIn(running, round);
+        return !anyIn(running, round) && !anyIn(waiting, round) && held.nextClearBit(layout.first(round)) >= layout.end(round);
     }
 
     private boolean anyIn(BitSet tasks, int round) {

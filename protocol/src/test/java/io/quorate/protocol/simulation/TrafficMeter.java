@@ -57,6 +57,7 @@ final class TrafficMeter {
     private final Map<Claimant, Long> repeatsPaidUntilMillis = new HashMap<>();
     private final IdentityHashMap<SiteCore, Long> rescuedBytes = new IdentityHashMap<>();
     private long totalBytes;
+    private long totalMessages;
 
     /** Once a site lacks its input, a copy of a part may be a rescue. */
     boolean someInputIsMissing;
@@ -74,9 +75,14 @@ final class TrafficMeter {
         return totalBytes;
     }
 
+    long totalMessages() {
+        return totalMessages;
+    }
+
     void sent(Node from, String to, PeerMessage message) {
         int bytes = message.getSerializedSize();
         totalBytes += bytes;
+        totalMessages++;
         switch (message.getKindCase()) {
             case VOTING -> charge(message.getVoting().getJobId(), bytes);
             case HEARTBEAT -> {
