@@ -16,15 +16,27 @@ final class SegmentReader {
     /** A HeldRun and its place in a Merger. With tiny segments this outweighs the records. */
     private static final int OVERHEAD_BYTES_PER_PIECE = 160;
 
+    /**
+     * Segments are merged in batches of so many as they arrive. That copies each record once more, but a merge of
+     * thousands misses the processor's caches at nearly every record.
+     */
+    private static final int SEGMENTS_PER_BATCH = 64;
+
+    /** A reduce with no more segments than this is spared the copy. */
+    private static final int FEW_SEGMENTS = 256;
+
     private final Task task;
     private final int partition;
     private final long limitBytes;
     private final Pages pages;
+    private final Pages batchPages;
     private final Spills spills;
     private final List<Run> held = new ArrayList<>();
+    private final List<Run> batches = new ArrayList<>();
     private final SortedMap<Integer, Integer> nextPieceOfUnfinished = new TreeMap<>();
     private final SortedMap<Integer, Digest> consumed = new TreeMap<>();
     private HeldRun latest;
+    private int latestTask;
     private int heldPieces;
 
     SegmentReader(Task task, int partition, long memoryBytes) {
@@ -32,8 +44,10 @@ final class SegmentReader {
         this.partition = partition;
         this.limitBytes = memoryBytes - task.mergeBytes();
         this.pages = new Pages(task.workspace());
+        this.batchPages = new Pages(task.workspace());
         this.spills = new Spills(task, task.mergeBytes());
         task.onClose(pages::clear);
+        task.onClose(batchPages::clear);
     }
 
     static boolean isIntact(Piece piece) {
@@ -55,17 +69,20 @@ final class SegmentReader {
             }
             if (heldBytes() >= limitBytes) {
                 spill();
+            } else if (isBatchDue()) {
+                mergeBatch();
             }
             task.resources().progress().run();
         }
         if (!nextPieceOfUnfinished.isEmpty()) {
             throw new DamagedSegmentException(nextPieceOfUnfinished.firstKey(), "its last piece is missing");
         }
+        held.addAll(batches);
         return spills.mergeWith(held);
     }
 
     long heldBytes() {
-        return pages.usedBytes() + (long) heldPieces * OVERHEAD_BYTES_PER_PIECE;
+        return pages.usedBytes() + batchPages.usedBytes() + (long) heldPieces * OVERHEAD_BYTES_PER_PIECE;
     }
 
     SortedMap<Integer, Digest> consumed() {
@@ -78,8 +95,9 @@ final class SegmentReader {
         long address = pages.allocate(trailer.recordsLength());
         trailer.unpack(piece, pages.pageOf(address), Pages.offsetOf(address));
         // A piece is sorted in itself, so joining it to the one before only makes the merge narrower.
-        if (latest == null || latest.upstreamTask != piece.task()) {
-            latest = new HeldRun(piece.task());
+        if (latest == null || latestTask != piece.task()) {
+            latest = new HeldRun(pages);
+            latestTask = piece.task();
             held.add(latest);
         }
         latest.add(address, trailer.recordsLength());
@@ -102,18 +120,44 @@ final class SegmentReader {
         }
     }
 
+    private boolean isBatchDue() {
+        // Twice, since records that are over half a page long leave the rest of it empty.
+        boolean copyFits = heldBytes() + 2 * pages.usedBytes() < limitBytes;
+        return consumed.size() > FEW_SEGMENTS && held.size() >= SEGMENTS_PER_BATCH && copyFits;
+    }
+
+    private void mergeBatch() throws IOException {
+        HeldRun batch = new HeldRun(batchPages);
+        Run merged = Merger.of(held);
+        for (Cursor record = merged.next(); record != null; record = merged.next()) {
+            int length = record.end() - record.start;
+            long address = batchPages.allocate(length);
+            System.arraycopy(record.array, record.start, batchPages.pageOf(address), Pages.offsetOf(address), length);
+            batch.add(address, length);
+        }
+        batches.add(batch);
+        forgetPieces();
+    }
+
     private void spill() throws IOException {
+        held.addAll(batches);
         spills.add(Merger.of(held));
+        batches.clear();
+        batchPages.clear();
+        forgetPieces();
+    }
+
+    private void forgetPieces() {
         held.clear();
         pages.clear();
         latest = null;
         heldPieces = 0;
     }
 
-    /** Consecutive pieces of one segment, in memory. */
-    private final class HeldRun extends Cursor implements Run {
-        private final int upstreamTask;
-        /** The address and the length of each piece. */
+    /** Sorted records in memory: consecutive pieces of one segment, or a batch. */
+    private static final class HeldRun extends Cursor implements Run {
+        private final Pages pages;
+        /** The address and the length of each stretch of records. */
         private long[] extents = new long[2];
 
         private int extentsLength;
@@ -121,11 +165,15 @@ final class SegmentReader {
         private int position;
         private int limit;
 
-        HeldRun(int upstreamTask) {
-            this.upstreamTask = upstreamTask;
+        HeldRun(Pages pages) {
+            this.pages = pages;
         }
 
         void add(long address, int length) {
+            if (extentsLength > 0 && Pages.offsetOf(address) > 0 && extents[extentsLength - 2] + extents[extentsLength - 1] == address) {
+                extents[extentsLength - 1] += length;
+                return;
+            }
             if (extentsLength == extents.length) {
                 extents = Arrays.copyOf(extents, 2 * extentsLength);
             }

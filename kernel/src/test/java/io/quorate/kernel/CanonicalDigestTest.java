@@ -87,6 +87,33 @@ class CanonicalDigestTest {
         assertThat(part.toString(ISO_8859_1).equals(expected)).isTrue();
     }
 
+    @Property(tries = 12)
+    void soDoTheyWhenThereAreEnoughSegmentsToMergeInBatches(@ForAll long seed) throws Exception {
+        Random random = new Random(seed);
+        List<Pair> all = new ArrayList<>();
+        List<List<Piece>> segments = new ArrayList<>();
+        for (int task = 0; task < 900; task++) {
+            List<Pair> pairs = new ArrayList<>();
+            for (int count = random.nextInt(30); count >= 0; count--) {
+                // Now and then a record fills a piece, or is longer than a page.
+                int length = random.nextInt(400) == 0 ? 1 << (16 + random.nextInt(6)) : 0;
+                pairs.add(new Pair(word(random, 9), word(random, 5) + "v".repeat(length)));
+            }
+            all.addAll(pairs);
+            segments.add(Tasks.map(job(emitting(pairs).reduce(copying()), 1), task, resources(ROOMY, false))
+                    .pieces());
+        }
+        ByteArrayOutputStream part = new ByteArrayOutputStream();
+        job(emitting(List.of()).reduce(copying()), 1)
+                .reduceLast(0, Tasks.source(interleave(segments, random)), part, resources(ROOMY >> random.nextInt(4), false));
+
+        all.sort(Comparator.comparing(Pair::key).thenComparing(Pair::value));
+        String expected = all.stream()
+                .map(pair -> pair.key() + "\t" + pair.value() + "\n")
+                .collect(joining());
+        assertThat(part.toString(ISO_8859_1).equals(expected)).isTrue();
+    }
+
     @Test
     void theBorderBetweenKeyAndValueCounts() throws Exception {
         assertThat(outcome(List.of(new Pair("ab", "c")), copying(), 1, resources(ROOMY, false))
