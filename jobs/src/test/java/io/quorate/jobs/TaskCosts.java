@@ -99,14 +99,21 @@ final class TaskCosts {
     /** Its real input cannot be made without the whole night, so this gives a cost for each byte. */
     private void measureLastReduce() throws Exception {
         LoadedJob job = settlement(PARTITIONS);
-        List<List<Piece>> byPartition = IntStream.range(0, PARTITIONS).<List<Piece>>mapToObj(any -> new ArrayList<>()).toList();
-        mapAll(job, Night.of(NightKind.ORDINARY, 4L << 30, 1)).forEach(piece -> byPartition.get(piece.partition()).add(piece));
+        List<List<Piece>> byPartition = IntStream.range(0, PARTITIONS)
+                .<List<Piece>>mapToObj(any -> new ArrayList<>())
+                .toList();
+        mapAll(job, Night.of(NightKind.ORDINARY, 4L << 30, 1))
+                .forEach(piece -> byPartition.get(piece.partition()).add(piece));
         List<Piece> input = new ArrayList<>();
         for (int partition = 0; partition < PARTITIONS; partition++) {
             input.addAll(drain(job.reduce(partition, 1, partition, sourceOf(byPartition.get(partition)), resources)));
         }
         for (int run = 0; run < RUNS; run++) {
-            time("last reduce", bytesOf(input), () -> job.reduceLast(0, sourceOf(input), OutputStream.nullOutputStream(), resources).outputBytes());
+            time(
+                    "last reduce",
+                    bytesOf(input),
+                    () -> job.reduceLast(0, sourceOf(input), OutputStream.nullOutputStream(), resources)
+                            .outputBytes());
         }
     }
 
@@ -117,7 +124,10 @@ final class TaskCosts {
             ByteArrayOutputStream text = new ByteArrayOutputStream();
             long length = file.writeTo(text);
             byte[] bytes = text.toByteArray();
-            Dataset dataset = new OneFile(length, (position, target, offset, count) -> System.arraycopy(bytes, (int) position, target, offset, count));
+            Dataset dataset = new OneFile(
+                    length,
+                    (position, target, offset, count) ->
+                            System.arraycopy(bytes, (int) position, target, offset, count));
             pieces.addAll(drain(job.map(task++, dataset, new Split(0, 0, length), resources)));
         }
         return pieces;

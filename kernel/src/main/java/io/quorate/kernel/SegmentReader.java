@@ -170,7 +170,9 @@ final class SegmentReader {
         }
 
         void add(long address, int length) {
-            if (extentsLength > 0 && Pages.offsetOf(address) > 0 && extents[extentsLength - 2] + extents[extentsLength - 1] == address) {
+            if (extentsLength > 0
+                    && Pages.offsetOf(address) > 0
+                    && extents[extentsLength - 2] + extents[extentsLength - 1] == address) {
                 extents[extentsLength - 1] += length;
                 return;
             }

@@ -105,7 +105,11 @@ class CanonicalDigestTest {
         }
         ByteArrayOutputStream part = new ByteArrayOutputStream();
         job(emitting(List.of()).reduce(copying()), 1)
-                .reduceLast(0, Tasks.source(interleave(segments, random)), part, resources(ROOMY >> random.nextInt(4), false));
+                .reduceLast(
+                        0,
+                        Tasks.source(interleave(segments, random)),
+                        part,
+                        resources(ROOMY >> random.nextInt(4), false));
 
         all.sort(Comparator.comparing(Pair::key).thenComparing(Pair::value));
         String expected = all.stream()

@@ -40,13 +40,30 @@ final class PlannerCosts {
         for (int machine = 0; machine < MACHINES; machine++) {
             planner.heardFrom(new Machine(Integer.toString(machine), nameOf(machine), nameOf(machine), 0, CORES));
         }
-        Specification specification = Specification.newBuilder().setMaps(MAPS).addPartitions(PARTITIONS).build();
-        planner.open(OpenJob.newBuilder().setJobId("night").setSpecification(specification).build(), List.of());
-        planner.run(RunTasks.newBuilder().setJobId("night").addAllTasks(IntStream.range(0, MAPS).boxed().toList()).build());
+        Specification specification = Specification.newBuilder()
+                .setMaps(MAPS)
+                .addPartitions(PARTITIONS)
+                .build();
+        planner.open(
+                OpenJob.newBuilder()
+                        .setJobId("night")
+                        .setSpecification(specification)
+                        .build(),
+                List.of());
+        planner.run(RunTasks.newBuilder()
+                .setJobId("night")
+                .addAllTasks(IntStream.range(0, MAPS).boxed().toList())
+                .build());
         Map<Integer, List<String>> hosts = new HashMap<>();
         Random random = new Random(1);
         for (int map = 0; map < MAPS; map++) {
-            hosts.put(map, random.ints(0, MACHINES).distinct().limit(2).mapToObj(PlannerCosts::nameOf).toList());
+            hosts.put(
+                    map,
+                    random.ints(0, MACHINES)
+                            .distinct()
+                            .limit(2)
+                            .mapToObj(PlannerCosts::nameOf)
+                            .toList());
         }
         planner.located(planner.find("night").orElseThrow(), hosts);
 
@@ -57,8 +74,13 @@ final class PlannerCosts {
         while (!flying.isEmpty()) {
             Assignment assignment = flying.remove();
             List<Integer> tasks = ((Bundle) assignment.work()).tasks();
-            local += (int) tasks.stream().filter(task -> hosts.get(task).contains(assignment.machine().host())).count();
-            planner.ended(assignment.id(), new Report.Ran(tasks.stream().map(PlannerCosts::computed).toList(), millisPerTask * tasks.size()));
+            local += (int) tasks.stream()
+                    .filter(task ->
+                            hosts.get(task).contains(assignment.machine().host()))
+                    .count();
+            planner.ended(
+                    assignment.id(),
+                    new Report.Ran(tasks.stream().map(PlannerCosts::computed).toList(), millisPerTask * tasks.size()));
             if (++bundles % REPORTS_PER_STEP == 0 || flying.isEmpty()) {
                 flying.addAll(planner.step(true).assignments());
             }

@@ -84,7 +84,7 @@ final class Backstop {
             boolean obsolete =
                     tally.agreed(oldest.task()).isPresent() || oldest.afterDispute() != disputed.get(oldest.task());
             if (!obsolete
-                    && !hasPassed(patience, oldest.sinceMillis(), clock.allowanceMillisAt(oldest.sinceMillis()))) {
+                    && !hasPassed(patience, oldest.sinceMillis(), clock.taskAllowanceMillisAt(oldest.sinceMillis()))) {
                 break;
             }
             watches.remove();

@@ -62,7 +62,8 @@ final class Job {
         layout = job.layout();
         log = new VoteLog(context.outbox(), job.id());
         JobRecord record = log.readRecord(journal);
-        clock = new JobClock(context.timing(), nowMillis, record.getElapsedMillis());
+        clock = new JobClock(
+                context.timing(), job.specification().getSplitBytes(), nowMillis, record.getElapsedMillis());
         tally = new Tally(job, context.federation());
         findings = new Findings(job, clock, site.trust(), site.history());
         results = new LocalResults(layout, tally, findings);

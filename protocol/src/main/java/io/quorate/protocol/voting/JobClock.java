@@ -10,12 +10,20 @@ final class JobClock {
      */
     private static final double ALLOWANCE_SHARE = 0.4;
 
+    /** The least that a core is planned to do: 17 MB/s. */
+    private static final long MAP_BYTES_PER_MILLI = 17_000;
+
+    /** So that a split size far above the input's does not buy a trickling site hours. */
+    private static final long LONGEST_MAP_MILLIS = 120_000;
+
     private final Timing timing;
+    private final long mapMillis;
     private final long originMillis;
     private long elapsedMillis;
 
-    JobClock(Timing timing, long nowMillis, long elapsedMillis) {
+    JobClock(Timing timing, long splitBytes, long nowMillis, long elapsedMillis) {
         this.timing = timing;
+        this.mapMillis = Math.min(LONGEST_MAP_MILLIS, splitBytes / MAP_BYTES_PER_MILLI);
         this.originMillis = nowMillis - elapsedMillis;
         this.elapsedMillis = elapsedMillis;
     }
@@ -31,6 +39,11 @@ final class JobClock {
     /** How long a site may take to match what its peer did at the given time. */
     long allowanceMillisAt(long atMillis) {
         return Math.max(timing.allowanceMillis(), (long) (atMillis * ALLOWANCE_SHARE));
+    }
+
+    /** The same for a task. Sites differ in their cores, so one may only start a map as its peer ends it. */
+    long taskAllowanceMillisAt(long atMillis) {
+        return Math.max(mapMillis, allowanceMillisAt(atMillis));
     }
 
     long allowanceMillis() {

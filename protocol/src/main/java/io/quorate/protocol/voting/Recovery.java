@@ -107,7 +107,7 @@ final class Recovery {
         review(task);
         if (task < layout.maps()) {
             awaitingTieBreak.set(task);
-            remind(task, clock.allowanceMillis());
+            remind(task, clock.taskAllowanceMillisAt(clock.millis()));
         }
     }
 

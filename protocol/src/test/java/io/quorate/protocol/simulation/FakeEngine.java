@@ -232,8 +232,10 @@ final class FakeEngine {
         int life = machine.life;
         long inputError = open.inputError(task);
         Attempt.Builder attempt = attempt(open, task, machine);
-        long millis =
-                taskMillis.applyAsLong(open, task) * pacePercent * (100 + world.dice().between(0, jitterPercent)) / 10_000;
+        long millis = taskMillis.applyAsLong(open, task)
+                * pacePercent
+                * (100 + world.dice().between(0, jitterPercent))
+                / 10_000;
         world.timeline().after(millis, () -> {
             open.running.clear(task);
             if (machine.life != life) {

@@ -31,12 +31,17 @@ final class FakeJob {
 
     /** Jobs with one ID and different {@code code} race for the ID. */
     FakeJob(String id, String code, FakeDataset dataset, List<Integer> partitions) {
+        this(id, code, dataset, partitions, dataset.fileBytes());
+    }
+
+    /** Splits that are larger than the files leave the number of maps as it is. */
+    FakeJob(String id, String code, FakeDataset dataset, List<Integer> partitions, long splitBytes) {
         specification = Specification.newBuilder()
                 .setDataset(dataset.name())
                 .setManifestDigest(dataset.manifestDigest())
                 .setCodeDigest(Digests.sha256(ByteString.copyFromUtf8(code)))
                 .setClassName(code)
-                .setSplitBytes(dataset.fileBytes())
+                .setSplitBytes(splitBytes)
                 .setMaps(dataset.files())
                 .addAllPartitions(partitions)
                 .build();

@@ -50,6 +50,17 @@ class FaultFreeScenarioTest {
     }
 
     @Test
+    void aSiteWithOneMachineFewerCausesNoTakeoverThoughAMapOutlastsTheAllowance() {
+        Scenario wide = new Scenario(World.Shape.of(1, 10), 200);
+        wide.engine("a").kill(wide.engine("a").machines().get(0));
+        wide.run(new FakeJob("night", "night", wide.dataset, List.of(4), 667_000_000)
+                .preferring(wide.world.federation().sites())
+                .taking(17_000));
+
+        assertThat(wide.tasksRunAt("c")).isEmpty();
+    }
+
+    @Test
     void resubmittingRunsNothingEvenAfterAllSitesRestart() {
         FakeJob job = scenario.job("night");
         scenario.run(job);

@@ -144,7 +144,9 @@ final class OpenedJob {
     }
 
     private boolean isSettled(int round) {
-        return !anyIn(running, round) && !anyIn(waiting, round) && held.nextClearBit(layout.first(round)) >= layout.end(round);
+        return !anyIn(running, round)
+                && !anyIn(waiting, round)
+                && held.nextClearBit(layout.first(round)) >= layout.end(round);
     }
 
     private boolean anyIn(BitSet tasks, int round) {

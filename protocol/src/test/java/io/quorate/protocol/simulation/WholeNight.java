@@ -40,7 +40,8 @@ final class WholeNight {
 
     /** Runs the nights whose names contain the argument, or all. */
     public static void main(String[] arguments) {
-        System.out.println("| Night | Finish, s | Tasks at a, b, c, d | In quarantine | MB | Messages | Core of b, s |");
+        System.out.println(
+                "| Night | Finish, s | Tasks at a, b, c, d | In quarantine | MB | Messages | Core of b, s |");
         System.out.println("|---|---|---|---|---|---|---|");
         nights().stream()
                 .filter(night -> arguments.length == 0 || night.name().contains(arguments[0]))
@@ -53,8 +54,17 @@ final class WholeNight {
     private static List<Night> nights() {
         List<Night> nights = new ArrayList<>();
         nights.add(new Night("No fault", 2, (scenario, job) -> {}));
-        nights.add(new Night("No fault, but a lacks one machine", 2, (scenario, job) -> scenario.engine("a").kill(machinesOfA(scenario).get(0))));
-        nights.add(new Night("3 of a's machines corrupt every task", 2, (scenario, job) -> machinesOfA(scenario).subList(0, 3).forEach(machine -> machine.afflict(Machine.Defect.FLIPS_BITS))));
+        nights.add(new Night(
+                "No fault, but a lacks one machine",
+                2,
+                (scenario, job) ->
+                        scenario.engine("a").kill(machinesOfA(scenario).get(0))));
+        nights.add(new Night(
+                "3 of a's machines corrupt every task",
+                2,
+                (scenario, job) -> machinesOfA(scenario)
+                        .subList(0, 3)
+                        .forEach(machine -> machine.afflict(Machine.Defect.FLIPS_BITS))));
         nights.add(new Night("1% of a's maps are corrupt, on any machine", 2, WholeNight::corruptEveryHundredthMap));
         nights.add(new Night("a loses a machine in the reduces", 2, (scenario, job) -> {
             scenario.awaitAttempts("a", MAPS + 1);
@@ -70,8 +80,12 @@ final class WholeNight {
         nights.add(new Night("a goes dark at its last task's end, with 3 replicas", 3, WholeNight::goDarkAtTheEnd));
         for (Machine.Defect defect : List.of(Machine.Defect.FLIPS_BITS, Machine.Defect.NEVER_FINISHES)) {
             String deed = defect == Machine.Defect.FLIPS_BITS ? "always gets wrong" : "never finishes";
-            nights.add(new Night("a " + deed + " every reduce", 2, (scenario, job) -> afflictA(scenario, defect, task -> task >= MAPS)));
-            nights.add(new Night("a " + deed + " the last task", 2, (scenario, job) -> afflictA(scenario, defect, job::isLast)));
+            nights.add(new Night(
+                    "a " + deed + " every reduce",
+                    2,
+                    (scenario, job) -> afflictA(scenario, defect, task -> task >= MAPS)));
+            nights.add(new Night(
+                    "a " + deed + " the last task", 2, (scenario, job) -> afflictA(scenario, defect, job::isLast)));
         }
         return nights;
     }
@@ -105,10 +119,11 @@ final class WholeNight {
             node.engine().taskMillis = WholeNight::taskMillis;
             node.engine().jitterPercent = JITTER_PERCENT;
         }
-        FakeJob job = scenario.submit(new FakeJob("night", "settlement", scenario.dataset, List.of(PARTITIONS, 1))
-                .preferring(scenario.world.federation().sites())
-                .writing(MAP_OUTPUT_BYTES, 3_400_000)
-                .withReplicas(night.replicas()));
+        FakeJob job = scenario.submit(
+                new FakeJob("night", "settlement", scenario.dataset, List.of(PARTITIONS, 1), SPLIT_BYTES)
+                        .preferring(scenario.world.federation().sites())
+                        .writing(MAP_OUTPUT_BYTES, 3_400_000)
+                        .withReplicas(night.replicas()));
         night.faults().accept(scenario, job);
         long millis = scenario.awaitCommit(job);
         TrafficMeter traffic = scenario.world.oracle().traffic();
