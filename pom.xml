@@ -287,6 +287,18 @@
   </build>
 
   <profiles>
+    <!-- The peers need all of Spark SQL, which the launcher's first build should not have to download. -->
+    <profile>
+      <id>bench</id>
+      <activation>
+        <property>
+          <name>!quick</name>
+        </property>
+      </activation>
+      <modules>
+        <module>bench</module>
+      </modules>
+    </profile>
     <!-- On unless -Dquick is given, as the launcher does: running needs no checks of style. -->
     <profile>
       <id>checks</id>

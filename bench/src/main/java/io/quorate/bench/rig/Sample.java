@@ -1,0 +1,22 @@
+package io.quorate.bench.rig;
+
+import io.quorate.client.JobStatus;
+
+/**
+ * One job whose answer was right.
+ *
+ * @param seconds from the call to submit until the client has verified the receipt
+ * @param linkBytes all that entered the links between sites meanwhile, heartbeats included
+ */
+public record Sample(double seconds, double coreSecondsPerGigabyte, long linkBytes, JobStatus status) {
+    public double linkPercent() {
+        return 100.0 * linkBytes / status.intermediateBytes();
+    }
+
+    /** How many times each task ran, on average, over all sites. */
+    public double attemptsPerTask() {
+        double attempts =
+                status.attempts().values().stream().mapToLong(Long::longValue).sum();
+        return attempts / (status.maps().total() + status.reduces().total());
+    }
+}

@@ -1,0 +1,72 @@
+package io.quorate.bench.rig;
+
+import io.quorate.lab.plan.Units;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import picocli.CommandLine.Option;
+
+/** What the figures depend on. The defaults are the setting in which the bars are judged, and need 32 cores. */
+public final class Setting {
+    @Option(names = "--size", description = "Of a night. Word count and sort get an eighth.")
+    private String size = "16G";
+
+    @Option(names = "--runs", description = "Timed runs of each contender.")
+    private int runs = 3;
+
+    @Option(names = "--cores", description = "Of each of the four sites, and of a peer.")
+    private int cores = 8;
+
+    @Option(names = "--seed", description = "Of the data; new every time unless given.")
+    private long seed = System.currentTimeMillis() / 1000;
+
+    @Option(names = "--work", description = "Where a temporary folder is made, of about three times the size.")
+    private Path work = Path.of(System.getProperty("java.io.tmpdir"));
+
+    @Option(names = "--against", description = "Another built checkout, which nights and jobs time alternately.")
+    private List<Path> against = new ArrayList<>();
+
+    @Option(names = "--peers", split = ",", description = "The peers to run; by default, all in both keyings.")
+    private List<String> peers = new ArrayList<>();
+
+    @Option(names = "--set", description = "A setting for every site, as for lab up.")
+    private List<String> siteSettings = new ArrayList<>();
+
+    public long sizeBytes() {
+        return Units.bytes(size);
+    }
+
+    public int runs() {
+        return runs;
+    }
+
+    public int cores() {
+        return cores;
+    }
+
+    public long seed() {
+        return seed;
+    }
+
+    public Path work() {
+        return work;
+    }
+
+    public List<Path> against() {
+        return against;
+    }
+
+    public boolean wants(String peer) {
+        return peers.isEmpty() || peers.contains(peer);
+    }
+
+    public Path checkout() {
+        return Path.of(System.getProperty("quorate.root"));
+    }
+
+    String labOptions() {
+        StringBuilder options = new StringBuilder("--workers 2 --pin --cores " + cores);
+        siteSettings.forEach(each -> options.append(" --set ").append(each));
+        return options.toString();
+    }
+}

@@ -1,0 +1,223 @@
+package io.quorate.bench.rig;
+
+import static com.google.common.base.Preconditions.checkState;
+
+import io.quorate.bench.data.Lines;
+import io.quorate.bench.data.Workload;
+import io.quorate.client.Client;
+import io.quorate.client.JobCode;
+import io.quorate.client.JobRequest;
+import io.quorate.client.JobState;
+import io.quorate.client.JobStatus;
+import io.quorate.lab.command.Home;
+import io.quorate.lab.command.Root;
+import io.quorate.lab.site.LabStatus;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.UnaryOperator;
+
+/** A running lab of one checkout, and an open client of it. */
+public final class Sites implements AutoCloseable {
+    /** Far beyond any run, so that a stalled job ends the benchmark instead of hanging it. */
+    private static final Duration PATIENCE = Duration.ofMinutes(3);
+
+    private final Path checkout;
+    private final Path home;
+    private final Client client;
+    private final AtomicInteger jobs = new AtomicInteger();
+    private final Thread downOnInterrupt = new Thread(this::down);
+
+    /** What happens to the sites while a job runs. It starts when the job is submitted. */
+    public interface Mishap {
+        Mishap NONE = () -> {};
+
+        void happen() throws Exception;
+    }
+
+    Sites(Path checkout, Path home, String options) throws IOException, InterruptedException {
+        this.checkout = checkout;
+        this.home = home;
+        Runtime.getRuntime().addShutdownHook(downOnInterrupt);
+        launch("up " + options);
+        this.client = Client.open(home);
+    }
+
+    public Client client() {
+        return client;
+    }
+
+    /** Starts every process anew, with the same data, so that the next job meets cold JVMs. */
+    public void restart() throws IOException, InterruptedException {
+        launch("up");
+        while (client.sites().ready().size() < status().sites().size()) {
+            Thread.sleep(100);
+        }
+    }
+
+    /** Runs a lab command in this process, since starting a JVM would blur the moment of a fault. */
+    public void lab(String command) {
+        checkState(Root.commandLine().execute(words(command).toArray(String[]::new)) == 0, "lab %s failed", command);
+    }
+
+    public JobRequest request(Workload workload) {
+        JobCode code = new JobCode(
+                checkout.resolve("jobs/target/quorate-jobs.jar"),
+                JobCode.builtIn(workload.job()).className());
+        return JobRequest.of("job-" + jobs.incrementAndGet(), datasetOf(workload), code);
+    }
+
+    /** Makes the first sites active, so that a fault can be aimed. */
+    public Sample run(Workload workload, UnaryOperator<JobRequest> options, Mishap mishap)
+            throws IOException, InterruptedException, ExecutionException {
+        LabStatus before = status();
+        List<String> order = before.sites().stream().map(LabStatus.Site::name).toList();
+        JobRequest request = options.apply(request(workload).prefer(order));
+        FutureTask<Void> happening = new FutureTask<>(() -> {
+            mishap.happen();
+            return null;
+        });
+        Cpu cpuBefore = cpu(before);
+        new Thread(happening, "mishap").start();
+        long startNanos = System.nanoTime();
+        String id = commit(request);
+        double seconds = (System.nanoTime() - startNanos) / 1e9;
+        happening.get();
+        // The clean-up after a job, and the copying of its output, are part of its cost.
+        Thread.sleep(500);
+        LabStatus after = status();
+        double cpuSeconds = cpu(after).secondsSince(cpuBefore);
+        JobStatus job = client.status(id);
+        client.incidents(id).stream().limit(8).forEach(each -> System.err.println("    " + each));
+        check(id, workload);
+        return new Sample(
+                seconds, cpuSeconds / workload.gigabytes(), after.crossSiteBytes() - before.crossSiteBytes(), job);
+    }
+
+    public Sample run(Workload workload) throws IOException, InterruptedException, ExecutionException {
+        return run(workload, UnaryOperator.identity(), Mishap.NONE);
+    }
+
+    /** Returns the job's ID once its receipt is verified. */
+    public String commit(JobRequest request) {
+        String id = client.submit(request, PATIENCE).job().getId();
+        boolean committed = client.await(id, PATIENCE)
+                .filter(outcome -> outcome.state() == JobState.COMMITTED)
+                .isPresent();
+        if (!committed) {
+            throw new IllegalStateException(id + " did not commit: " + client.status(id));
+        }
+        return id;
+    }
+
+    public void check(String id, Workload workload) throws IOException {
+        Path output = home.resolve(id);
+        client.get(id, output);
+        workload.check(output, "Quorate", false);
+        Workbench.delete(output);
+    }
+
+    /** Ends all faults and quarantines, and waits until the sites hear each other and have all their machines. */
+    public void mend() throws InterruptedException, IOException {
+        lab("heal");
+        for (LabStatus.Site site : status().sites()) {
+            lab("restart " + site.name() + " --wait");
+        }
+        long deadlineNanos = System.nanoTime() + PATIENCE.toNanos();
+        while (!isMended()) {
+            checkState(System.nanoTime() - deadlineNanos < 0, "the sites in %s do not recover", home);
+            Thread.sleep(200);
+        }
+    }
+
+    private boolean isMended() {
+        var report = client.sites();
+        boolean mended = report.unreachable().isEmpty();
+        for (var view : report.views().values()) {
+            mended &= view.getPeersList().stream().noneMatch(peer -> peer.getSilent());
+            for (var machine : view.getMachinesList()) {
+                mended &= machine.getAlive();
+                if (!machine.getQuarantineReason().isEmpty()) {
+                    client.release(view.getName(), machine.getName());
+                }
+            }
+        }
+        return mended;
+    }
+
+    /** Links the input into every site's store. Repeating it puts back a file that was damaged. */
+    public void deliver(Workload workload) throws IOException {
+        for (LabStatus.Site site : status().sites()) {
+            Path folder = Files.createDirectories(folderOf(workload, site));
+            for (Path file : Lines.filesIn(workload.folder())) {
+                Path link = folder.resolve(file.getFileName());
+                if (!Files.exists(link) || !Files.isSameFile(link, file)) {
+                    Files.deleteIfExists(link);
+                    Files.createLink(link, file);
+                }
+            }
+        }
+        client.adopt(datasetOf(workload), datasetOf(workload), PATIENCE);
+    }
+
+    void remove(Workload workload) throws IOException {
+        client.remove(datasetOf(workload));
+        for (LabStatus.Site site : status().sites()) {
+            Workbench.delete(folderOf(workload, site));
+        }
+    }
+
+    public static String datasetOf(Workload workload) {
+        return workload.folder().getFileName().toString();
+    }
+
+    @Override
+    public void close() throws IOException {
+        client.close();
+        down();
+        Runtime.getRuntime().removeShutdownHook(downOnInterrupt);
+    }
+
+    Path home() {
+        return home;
+    }
+
+    private static Path folderOf(Workload workload, LabStatus.Site site) {
+        return Path.of(site.storeDir(), datasetOf(workload));
+    }
+
+    private LabStatus status() throws IOException {
+        return LabStatus.of(Home.labAt(home));
+    }
+
+    private static Cpu cpu(LabStatus status) {
+        return Cpu.of(status.sites().stream()
+                .flatMap(site -> site.processes().stream())
+                .mapToLong(LabStatus.ProcessView::pid));
+    }
+
+    private void down() {
+        lab("down");
+    }
+
+    /** Through the checkout's own launcher, so that the sites run its code. */
+    private void launch(String command) throws IOException, InterruptedException {
+        List<String> line = new ArrayList<>(List.of(checkout.resolve("quorate").toString()));
+        line.addAll(words(command));
+        Process process = new ProcessBuilder(line).redirectErrorStream(true).start();
+        process.getInputStream().transferTo(System.err);
+        checkState(process.waitFor() == 0, "%s failed", line);
+    }
+
+    private List<String> words(String command) {
+        List<String> words = new ArrayList<>(List.of(("lab " + command).split(" ", -1)));
+        words.addAll(List.of("--home", home.toString()));
+        return words;
+    }
+}

@@ -1,0 +1,44 @@
+package io.quorate.bench.scenario;
+
+import io.quorate.bench.rig.Workbench;
+
+/** The things to measure, in an order that seldom needs new input. */
+public enum Scenario {
+    /** Each kind of night without faults, warm and cold. */
+    NIGHTS(Contests::nights),
+    /** An ordinary and a quarter-end night, against the peers. */
+    PEERS(Contests::peers),
+    /** Word count and sort, against the peers. */
+    JOBS(Contests::jobs),
+    /** Links of 0 ms against links of 80 ms. */
+    LATENCY(Overheads::latency),
+    /** Four voting sites against one alone. */
+    VOTING(Overheads::voting),
+    /** Input of ten times a site's memory. */
+    MEMORY(Overheads::memory),
+    /** A corrupt map, damaged input, a machine killed or paused, a slow site and a trickling one. */
+    FAULTS(bench -> new Faults(bench).small()),
+    /** The main number: an active site goes dark, at each of several moments. */
+    DARK(bench -> new Faults(bench).dark()),
+    /** The main number: an active site returns garbage, from each of several moments on. */
+    GARBAGE(bench -> new Faults(bench).garbage()),
+    /** A cold standby, a deadline and a third replica, in time and in cost. */
+    STANDBY(bench -> new Faults(bench).standbys()),
+    /** The latency of very small jobs. */
+    TINY(TinyJobs::run);
+
+    private interface Body {
+        void run(Workbench bench) throws Exception;
+    }
+
+    @SuppressWarnings("ImmutableEnumChecker") // Each is a function without state.
+    private final Body body;
+
+    Scenario(Body body) {
+        this.body = body;
+    }
+
+    public void run(Workbench bench) throws Exception {
+        body.run(bench);
+    }
+}
