@@ -76,7 +76,7 @@ public final class Results {
     }
 
     /** Not a number if it was not measured. */
-    double median(String name, String measure) {
+    public double median(String name, String measure) {
         List<Double> values = values(name, measure);
         return values.isEmpty()
                 ? Double.NaN

@@ -29,6 +29,9 @@ public final class Setting {
     @Option(names = "--peers", split = ",", description = "The peers to run; by default, all in both keyings.")
     private List<String> peers = new ArrayList<>();
 
+    @Option(names = "--nights", split = ",", description = "The kinds of night for nights and peers.")
+    private List<String> nights = List.of("storm", "quarter-end", "ordinary");
+
     @Option(names = "--set", description = "A setting for every site, as for lab up.")
     private List<String> siteSettings = new ArrayList<>();
 
@@ -54,6 +57,10 @@ public final class Setting {
 
     public List<Path> against() {
         return against;
+    }
+
+    public List<String> nights() {
+        return nights;
     }
 
     public boolean wants(String peer) {

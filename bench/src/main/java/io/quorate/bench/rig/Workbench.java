@@ -38,6 +38,10 @@ public final class Workbench implements AutoCloseable {
         return setting;
     }
 
+    public Results results() {
+        return results;
+    }
+
     /** Replaces the last input, unless it is this one. */
     public Workload workload(String name, long sizeBytes) throws IOException {
         if (workload != null && workload.name().equals(name) && workloadSizeBytes == sizeBytes) {

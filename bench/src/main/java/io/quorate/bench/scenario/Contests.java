@@ -9,6 +9,8 @@ import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.HashSet;
 
 /** Contenders take turns on the same input, without faults. */
 final class Contests {
@@ -23,21 +25,27 @@ final class Contests {
     private Contests() {}
 
     static void nights(Workbench bench) throws Exception {
-        for (String night : List.of("storm", "quarter-end", "ordinary")) {
+        for (String night : bench.setting().nights()) {
             Workload workload = bench.workload(night, bench.setting().sizeBytes());
             hold(bench, workload, versions(bench, workload));
         }
+    }
+
+    static void cold(Workbench bench) throws Exception {
+        Workload night = bench.ordinaryNight();
         for (int run = 0; run < bench.setting().runs(); run++) {
             for (Map.Entry<String, Sites> version : labs(bench).entrySet()) {
                 version.getValue().restart();
-                bench.note("cold/" + version.getKey(), version.getValue().run(bench.ordinaryNight()));
+                bench.note("cold/" + version.getKey(), version.getValue().run(night));
             }
         }
     }
 
     static void peers(Workbench bench) throws Exception {
-        for (String night : List.of("ordinary", "quarter-end")) {
-            againstPeers(bench, bench.workload(night, bench.setting().sizeBytes()), List.of("set", "payment"));
+        for (String night : bench.setting().nights()) {
+            if (!night.equals("storm")) {
+                againstPeers(bench, bench.workload(night, bench.setting().sizeBytes()), List.of("set", "payment"));
+            }
         }
         bench.stopPeers();
     }
@@ -65,12 +73,33 @@ final class Contests {
         hold(bench, workload, contenders);
     }
 
-    /** Each contender's first run on an input is noted apart: on the first input, it is a cold one. */
+    /**
+     * A runtime's first run on an input is noted apart: on the first input, it is a cold one. Then both of a peer's
+     * keyings get a run, and only the faster goes on.
+     */
     private static void hold(Workbench bench, Workload workload, Map<String, Contender> contenders) throws Exception {
         for (int run = 0; run <= bench.setting().runs(); run++) {
+            Set<String> warmed = new HashSet<>();
             for (Map.Entry<String, Contender> each : contenders.entrySet()) {
-                each.getValue().run(workload.name() + "/" + each.getKey() + (run == 0 ? "/first" : ""));
+                String series = workload.name() + "/" + each.getKey();
+                if (run > 0) {
+                    each.getValue().run(series);
+                } else if (warmed.add(each.getKey().replaceFirst("-by-.*", ""))) {
+                    each.getValue().run(series + "/first");
+                }
             }
+            if (run == 1) {
+                PEERS.forEach(peer -> dropSlowerKeying(bench.results(), workload, peer, contenders));
+            }
+        }
+    }
+
+    private static void dropSlowerKeying(
+            Results results, Workload workload, String peer, Map<String, Contender> contenders) {
+        double bySet = results.median(workload.name() + "/" + peer + "-by-set", Results.SECONDS);
+        double byPayment = results.median(workload.name() + "/" + peer + "-by-payment", Results.SECONDS);
+        if (!Double.isNaN(bySet + byPayment)) {
+            contenders.remove(peer + (bySet > byPayment ? "-by-set" : "-by-payment"));
         }
     }
 

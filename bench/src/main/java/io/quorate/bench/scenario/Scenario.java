@@ -4,8 +4,10 @@ import io.quorate.bench.rig.Workbench;
 
 /** The things to measure, in an order that seldom needs new input. */
 public enum Scenario {
-    /** Each kind of night without faults, warm and cold. */
+    /** Each kind of night without faults. */
     NIGHTS(Contests::nights),
+    /** An ordinary night on sites that have just started. */
+    COLD(Contests::cold),
     /** An ordinary and a quarter-end night, against the peers. */
     PEERS(Contests::peers),
     /** Word count and sort, against the peers. */
