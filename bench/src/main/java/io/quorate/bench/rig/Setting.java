@@ -4,6 +4,8 @@ import io.quorate.lab.plan.Units;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.LinkedHashMap;
 import picocli.CommandLine.Option;
 
 /** What the figures depend on. The defaults are the setting in which the bars are judged, and need 32 cores. */
@@ -32,8 +34,11 @@ public final class Setting {
     @Option(names = "--nights", split = ",", description = "The kinds of night for nights and peers.")
     private List<String> nights = List.of("storm", "quarter-end", "ordinary");
 
-    @Option(names = "--set", description = "A setting for every site, as for lab up.")
-    private List<String> siteSettings = new ArrayList<>();
+    @Option(names = "--versus", paramLabel = "NAME=OPTIONS", description = "Likewise, a lab with more lab up options.")
+    private Map<String, String> versus = new LinkedHashMap<>();
+
+    @Option(names = "--workers", description = "Machines in each site; 0 is the embedded engine.")
+    private int workers = 2;
 
     public long sizeBytes() {
         return Units.bytes(size);
@@ -63,6 +68,10 @@ public final class Setting {
         return nights;
     }
 
+    public Map<String, String> versus() {
+        return versus;
+    }
+
     public boolean wants(String peer) {
         return peers.isEmpty() || peers.contains(peer);
     }
@@ -72,8 +81,6 @@ public final class Setting {
     }
 
     String labOptions() {
-        StringBuilder options = new StringBuilder("--workers 2 --pin --cores " + cores);
-        siteSettings.forEach(each -> options.append(" --set ").append(each));
-        return options.toString();
+        return "--pin --workers " + workers + " --cores " + cores;
     }
 }

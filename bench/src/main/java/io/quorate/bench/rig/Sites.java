@@ -20,6 +20,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.UnaryOperator;
 
@@ -27,6 +28,9 @@ import java.util.function.UnaryOperator;
 public final class Sites implements AutoCloseable {
     /** Far beyond any run, so that a stalled job ends the benchmark instead of hanging it. */
     private static final Duration PATIENCE = Duration.ofMinutes(3);
+
+    /** A lab starts in about 15 s, and would itself wait ten minutes. */
+    private static final long START_SECONDS = 90;
 
     private final Path checkout;
     private final Path home;
@@ -210,9 +214,14 @@ public final class Sites implements AutoCloseable {
     private void launch(String command) throws IOException, InterruptedException {
         List<String> line = new ArrayList<>(List.of(checkout.resolve("quorate").toString()));
         line.addAll(words(command));
-        Process process = new ProcessBuilder(line).redirectErrorStream(true).start();
-        process.getInputStream().transferTo(System.err);
-        checkState(process.waitFor() == 0, "%s failed", line);
+        Process process = new ProcessBuilder(line)
+                .redirectOutput(ProcessBuilder.Redirect.DISCARD)
+                .redirectError(ProcessBuilder.Redirect.INHERIT)
+                .start();
+        if (!process.waitFor(START_SECONDS, TimeUnit.SECONDS)) {
+            process.destroy();
+        }
+        checkState(process.waitFor() == 0, "%s failed; see the logs in that home", line);
     }
 
     private List<String> words(String command) {

@@ -123,6 +123,9 @@ final class Contests {
         for (Path checkout : bench.setting().against()) {
             labs.put(checkout.getFileName().toString(), bench.sites(checkout.toAbsolutePath(), ""));
         }
+        for (Map.Entry<String, String> variant : bench.setting().versus().entrySet()) {
+            labs.put(variant.getKey(), bench.sites(bench.setting().checkout(), variant.getValue()));
+        }
         labs.put("quorate", bench.sites());
         return labs;
     }
