@@ -41,7 +41,10 @@ final class Prose {
         BytesBuilder answer = new BytesBuilder();
         for (int rank = 0; rank < VOCABULARY; rank++) {
             if (counts[rank] > 0) {
-                answer.append(words[rank]).append('\t').appendDecimal(counts[rank]).append('\n');
+                answer.append(words[rank])
+                        .append('\t')
+                        .appendDecimal(counts[rank])
+                        .append('\n');
             }
         }
         return answer.toArray();

@@ -80,7 +80,8 @@ final class HadoopPeer implements Peer {
         settings.setInt("mapreduce.task.io.sort.mb", sortMegabytes);
         settings.setFloat("mapreduce.map.sort.spill.percent", 0.99f);
         settings.setInt("mapreduce.task.io.sort.factor", 256);
-        settings.setLong("mapreduce.reduce.memory.totalbytes", Runtime.getRuntime().maxMemory() / PeerJob.CORES / 2);
+        settings.setLong(
+                "mapreduce.reduce.memory.totalbytes", Runtime.getRuntime().maxMemory() / PeerJob.CORES / 2);
         settings.setFloat("mapreduce.reduce.shuffle.input.buffer.percent", 1);
         settings.setFloat("mapreduce.reduce.shuffle.merge.percent", 0.9f);
         settings.setFloat("mapreduce.reduce.input.buffer.percent", 1);

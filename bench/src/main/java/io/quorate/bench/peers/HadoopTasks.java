@@ -8,8 +8,8 @@ import io.quorate.api.Round;
 import java.io.BufferedOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
-import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.conf.Configurable;
+import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.Path;
 import org.apache.hadoop.io.LongWritable;
 import org.apache.hadoop.io.Text;
@@ -50,7 +50,8 @@ final class HadoopTasks {
     static final class CombineTask extends Reducer<Text, Text, Text, Text> {
         @Override
         public void run(Context task) throws IOException {
-            Combiner combiner = roundOf(task.getConfiguration()).combiner().orElseThrow().get();
+            Combiner combiner =
+                    roundOf(task.getConfiguration()).combiner().orElseThrow().get();
             BytesBuilder combined = new BytesBuilder();
             reduceAll(task, (key, values, context) -> {
                 combiner.combine(key, values, combined.clear());

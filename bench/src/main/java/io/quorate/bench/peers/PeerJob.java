@@ -42,8 +42,7 @@ record PeerJob(String name, boolean bySet, int partitions, List<byte[]> boundari
             sizeBytes += Files.size(file);
         }
         int partitions = CORES * (int) Math.max(2, Math.round((double) sizeBytes / INPUT_BYTES_PER_PARTITION / CORES));
-        return new PeerJob(
-                name, bySet, partitions, name.equals(Workload.SORT) ? sample(files, partitions) : List.of());
+        return new PeerJob(name, bySet, partitions, name.equals(Workload.SORT) ? sample(files, partitions) : List.of());
     }
 
     /** Combining the settlement job's or the sort's nearly unique keys would only cost time. */

@@ -55,7 +55,8 @@ final class RddPeer implements Peer {
         Partitions first = new Partitions(job, 0);
         String folder = Files.createDirectories(output).toString();
         if (job.name().equals(Workload.SORT)) {
-            pairs.repartitionAndSortWithinPartitions(first).foreachPartition(rest -> write(job, folder, rest, List::of));
+            pairs.repartitionAndSortWithinPartitions(first)
+                    .foreachPartition(rest -> write(job, folder, rest, List::of));
             return;
         }
         Merge merge = new Merge(job);

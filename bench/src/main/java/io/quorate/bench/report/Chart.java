@@ -35,15 +35,25 @@ record Chart(Results results) {
 
     private String row(String name, int top, double pixelsPerSecond) {
         double median = results.median(name, Results.SECONDS);
-        long best = LABEL_PIXELS + Math.round(results.values(name, Results.SECONDS).get(0) * pixelsPerSecond);
+        long best =
+                LABEL_PIXELS + Math.round(results.values(name, Results.SECONDS).get(0) * pixelsPerSecond);
         long worst = LABEL_PIXELS + Math.round(worst(name) * pixelsPerSecond);
         String colour = name.matches(".*/quorate|(dark|garbage)/.*") ? "#2a6fb0" : "#b8bec6";
         return """
                 <g transform="translate(0 %d)"><text x="%d" y="13" text-anchor="end">%s</text>\
                 <rect x="%d" width="%d" height="16" fill="%s"/><path d="M%d 8H%d" stroke="black"/>\
                 <text x="%d" y="13">%s</text></g>
-                """.formatted(top, LABEL_PIXELS - 8, name, LABEL_PIXELS, Math.round(median * pixelsPerSecond), colour,
-                        best, worst, worst + 6, Results.print(median));
+                """.formatted(
+                        top,
+                        LABEL_PIXELS - 8,
+                        name,
+                        LABEL_PIXELS,
+                        Math.round(median * pixelsPerSecond),
+                        colour,
+                        best,
+                        worst,
+                        worst + 6,
+                        Results.print(median));
     }
 
     private double worst(String name) {

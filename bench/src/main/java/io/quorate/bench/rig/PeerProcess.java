@@ -40,7 +40,14 @@ public final class PeerProcess implements AutoCloseable {
         Path target = setting.checkout().resolve("bench/target");
         List<String> command = new ArrayList<>(List.of("taskset", "--cpu-list", cpus));
         command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
-        Stream.of("java.lang", "java.lang.invoke", "java.net", "java.nio", "java.util", "sun.nio.ch", "sun.util.calendar")
+        Stream.of(
+                        "java.lang",
+                        "java.lang.invoke",
+                        "java.net",
+                        "java.nio",
+                        "java.util",
+                        "sun.nio.ch",
+                        "sun.util.calendar")
                 .forEach(each -> command.add("--add-opens=java.base/" + each + "=ALL-UNNAMED"));
         int heap = HEAP_GIGABYTES_PER_CORE * setting.cores();
         command.addAll(List.of("-XX:+UseParallelGC", "-Xms" + heap + "g", "-Xmx" + heap + "g"));

@@ -3,9 +3,9 @@ package io.quorate.bench.rig;
 import io.quorate.lab.plan.Units;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.LinkedHashMap;
 import picocli.CommandLine.Option;
 
 /** What the figures depend on. The defaults are the setting in which the bars are judged, and need 32 cores. */

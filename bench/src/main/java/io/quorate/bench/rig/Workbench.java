@@ -30,7 +30,8 @@ public final class Workbench implements AutoCloseable {
     public Workbench(Setting setting, Path resultsFile) throws IOException {
         this.setting = setting;
         this.resultsFile = resultsFile;
-        this.folder = Files.createTempDirectory(setting.work(), "quorate-bench-").toRealPath();
+        this.folder =
+                Files.createTempDirectory(setting.work(), "quorate-bench-").toRealPath();
         System.err.println("seed " + setting.seed() + ", in " + folder);
     }
 

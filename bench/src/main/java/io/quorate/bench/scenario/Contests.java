@@ -6,11 +6,11 @@ import io.quorate.bench.rig.PeerProcess;
 import io.quorate.bench.rig.Sites;
 import io.quorate.bench.rig.Workbench;
 import java.nio.file.Path;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.HashSet;
 
 /** Contenders take turns on the same input, without faults. */
 final class Contests {
@@ -113,8 +113,9 @@ final class Contests {
 
     private static Map<String, Contender> versions(Workbench bench, Workload workload) throws Exception {
         Map<String, Contender> contenders = new LinkedHashMap<>();
-        labs(bench).forEach((name, sites) ->
-                contenders.put(name, series -> bench.noteInFull(series, sites.run(workload))));
+        labs(bench)
+                .forEach(
+                        (name, sites) -> contenders.put(name, series -> bench.noteInFull(series, sites.run(workload))));
         return contenders;
     }
 

@@ -143,8 +143,9 @@ final class Faults {
         SitesReport report;
         do {
             report = sites.client().sites();
-        } while (!report.views().values().stream().allMatch(view -> view.getPeersList().stream()
-                .anyMatch(peer -> peer.getName().equals(victim) && peer.getSilent())));
+        } while (!report.views().values().stream()
+                .allMatch(view -> view.getPeersList().stream()
+                        .anyMatch(peer -> peer.getName().equals(victim) && peer.getSilent())));
         return (System.nanoTime() - startNanos) / 1e9;
     }
 }
