@@ -126,3 +126,18 @@ has a flag of its own.
 **An exception in a thread that a job started killed the executor,** since Spark ends one at any uncaught exception. The embedded
 engine has no such handler, so the same job took 2 s there with one map, and on two machines had 8 of 34 tiny maps agreed after a
 minute. Tasks now run in a thread group that only logs such an exception.
+
+## Thousands of tiny files: a false alarm
+
+With the whole lab on two cores of a busy host, the test with 2,000 tiny files took 164 s on Spark clusters and 261 s on HDFS, and a
+one-file job beside it seemed to be held for 150 s. We suspected the bundling of tasks and the sharing of cores between jobs. Timing
+each command under the same conditions, once, cleared both:
+
+| | `lab up` | `dataset put` | The job |
+|---|---|---|---|
+| Clusters | about 80 s | 39 s | 21 s (10 s alone) |
+| HDFS | 63 s | 162 s | 44 s |
+
+A test's time includes the start of the lab that it shares. On HDFS the rest is the creation of 8,000 synced files. The one-file `put`
+that seemed held had not reached any site yet, which points to the launcher: the first command after a build makes the client's class
+archive. The test runs on clusters again, and stays off HDFS.

@@ -7,8 +7,6 @@ import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.file.Path;
 import java.util.Map;
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
@@ -20,16 +18,10 @@ class EmbeddedAnswersIT extends RightAnswers {
         return Lab.shared(Labs.EMBEDDED);
     }
 
-    /** Here only: on a cluster or on HDFS, this alone takes minutes of a machine with two cores. */
     @Test
     @Execution(CONCURRENT)
     void onThousandsOfTinyFiles() {
-        lab().put(
-                        "tiny",
-                        IntStream.range(0, 2_000)
-                                .boxed()
-                                .collect(Collectors.toMap(index -> "f" + index, index -> index + "\n")));
-        assertSettles("tiny", "", "REJECTED,2000\n");
+        assertSettlesThousandsOfTinyFiles();
     }
 
     @Test

@@ -12,6 +12,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -65,6 +67,16 @@ abstract class RightAnswers {
     void onOneEmptyFile() {
         lab().put("nothing", Map.of("empty", ""));
         assertSettles("nothing", "", "");
+    }
+
+    /** Not run on HDFS, where creating 2,000 files at four sites takes minutes of a machine with two cores. */
+    final void assertSettlesThousandsOfTinyFiles() {
+        lab().put(
+                        "tiny",
+                        IntStream.range(0, 2_000)
+                                .boxed()
+                                .collect(Collectors.toMap(index -> "f" + index, index -> index + "\n")));
+        assertSettles("tiny", "", "REJECTED,2000\n");
     }
 
     final void assertSettles(String dataset, String options, String expected) {
