@@ -100,6 +100,8 @@ scales, not from a run.
   environment has no address. The embedded engine, which was tried first, could not show it.
 - A standalone master that is restarted forgets its applications, and the driver waits for ever. The engine now exits after 30 s
   without a machine. With the master killed and restarted in the lab, the next job committed after 56 s.
+  That is the master alone, and standbys take over meanwhile; a whole site that was killed was ready 11 s after its restart, on a busy host.
+  The wait was left at 30 s: a new engine on a cluster forgets which tasks are on probation, so it must outlast the replacing of executors.
 - A worker keeps a killed executor's shuffle files until the application ends, and an engine never ends. Executors now
   hold a lock in their folders, and each new one deletes the folders whose lock is free.
 
