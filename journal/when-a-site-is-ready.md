@@ -42,3 +42,6 @@ Simulated seconds from start to ready, for eight wipes in a row with no input re
 | 1 | 2 MB | 1.5, 1.6 (recomputed) | 1.0 to 1.9 (rescued) |
 | 200 | 1 KB | 2.2, 1.5 | 1.5 to 2.0 |
 | 200 | 2 MB | 5.7, 9.2 (recomputed) | 16 to 21 (rescued) |
+
+In the lab, on a busy host with Spark clusters, five wipes in a row over 205 jobs (half of them too large to copy within the budget)
+took 10, 12, 7, 9 and 7 s each until the site was ready, of which 4 to 5 s were its start. No job had fewer than two holders at any of those moments.
