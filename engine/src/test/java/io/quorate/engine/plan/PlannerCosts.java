@@ -70,10 +70,14 @@ final class PlannerCosts {
         long startNanos = System.nanoTime();
         int bundles = 0;
         int local = 0;
+        int ended = 0;
+        int mostLate = 0;
         Deque<Assignment> flying = new ArrayDeque<>(planner.step(true).assignments());
         while (!flying.isEmpty()) {
             Assignment assignment = flying.remove();
             List<Integer> tasks = ((Bundle) assignment.work()).tasks();
+            mostLate = Math.max(mostLate, ended - tasks.get(0));
+            ended += tasks.size();
             local += (int) tasks.stream()
                     .filter(task ->
                             hosts.get(task).contains(assignment.machine().host()))
@@ -86,12 +90,12 @@ final class PlannerCosts {
             }
         }
         System.out.printf(
-                "maps of %d ms: %.1f s of planning for %.1f s of work; %d bundles, %d%% of the maps beside their split%n",
+                "maps of %d ms: %.1f s of planning for %.1f s of work; %d bundles, %d%% of the maps beside their split, none over %d places late%n",
                 millisPerTask,
                 (System.nanoTime() - startNanos) / 1e9,
                 millisPerTask * MAPS / 1e3 / MACHINES / CORES,
                 bundles,
-                100 * local / MAPS);
+                100 * local / MAPS, mostLate);
     }
 
     private static Outcome computed(int task) {

@@ -28,7 +28,7 @@ final class WholeNight {
     /** A reduce's input is read from its holders' disks, spilled, and read again. */
     private static final List<Cost> COSTS = List.of(
             new Cost(3_100, SPLIT_BYTES + MAP_OUTPUT_BYTES),
-            new Cost(61_000, 3 * PARTITION_BYTES),
+            new Cost(28_000, 3 * PARTITION_BYTES),
             new Cost(57_000, 3 * LAST_PARTITION_BYTES));
 
     private record Cost(long coreMillis, long diskBytes) {}
@@ -71,13 +71,10 @@ final class WholeNight {
             scenario.engine("a").kill(machinesOfA(scenario).get(0));
         }));
         for (int tasks : List.of(0, MAPS / 2, MAPS, MAPS + PARTITIONS / 2, MAPS + PARTITIONS)) {
-            nights.add(new Night("a goes dark after " + tasks + " tasks", 2, (scenario, job) -> {
-                scenario.awaitAttempts("a", tasks);
-                scenario.world.network().cut(scenario.site("a"));
-            }));
+            nights.add(new Night("a goes dark after " + tasks + " tasks", 2, (scenario, job) -> goDarkAfter(scenario, tasks)));
         }
-        nights.add(new Night("a goes dark at its last task's end", 2, WholeNight::goDarkAtTheEnd));
-        nights.add(new Night("a goes dark at its last task's end, with 3 replicas", 3, WholeNight::goDarkAtTheEnd));
+        nights.add(new Night("a goes dark at its last task's end", 2, (scenario, job) -> goDarkAfter(scenario, job.layout().tasks())));
+        nights.add(new Night("With 3 replicas, a goes dark after 92000 tasks", 3, (scenario, job) -> goDarkAfter(scenario, MAPS + PARTITIONS / 2)));
         for (Machine.Defect defect : List.of(Machine.Defect.FLIPS_BITS, Machine.Defect.NEVER_FINISHES)) {
             String deed = defect == Machine.Defect.FLIPS_BITS ? "always gets wrong" : "never finishes";
             nights.add(new Night(
@@ -99,8 +96,8 @@ final class WholeNight {
         });
     }
 
-    private static void goDarkAtTheEnd(Scenario scenario, FakeJob job) {
-        scenario.awaitAttempts("a", job.layout().tasks());
+    private static void goDarkAfter(Scenario scenario, int tasks) {
+        scenario.awaitAttempts("a", tasks);
         scenario.world.network().cut(scenario.site("a"));
     }
 
