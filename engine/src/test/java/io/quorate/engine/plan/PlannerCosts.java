@@ -95,7 +95,8 @@ final class PlannerCosts {
                 (System.nanoTime() - startNanos) / 1e9,
                 millisPerTask * MAPS / 1e3 / MACHINES / CORES,
                 bundles,
-                100 * local / MAPS, mostLate);
+                100 * local / MAPS,
+                mostLate);
     }
 
     private static Outcome computed(int task) {

@@ -71,10 +71,17 @@ final class WholeNight {
             scenario.engine("a").kill(machinesOfA(scenario).get(0));
         }));
         for (int tasks : List.of(0, MAPS / 2, MAPS, MAPS + PARTITIONS / 2, MAPS + PARTITIONS)) {
-            nights.add(new Night("a goes dark after " + tasks + " tasks", 2, (scenario, job) -> goDarkAfter(scenario, tasks)));
+            nights.add(new Night(
+                    "a goes dark after " + tasks + " tasks", 2, (scenario, job) -> goDarkAfter(scenario, tasks)));
         }
-        nights.add(new Night("a goes dark at its last task's end", 2, (scenario, job) -> goDarkAfter(scenario, job.layout().tasks())));
-        nights.add(new Night("With 3 replicas, a goes dark after 92000 tasks", 3, (scenario, job) -> goDarkAfter(scenario, MAPS + PARTITIONS / 2)));
+        nights.add(new Night(
+                "a goes dark at its last task's end",
+                2,
+                (scenario, job) -> goDarkAfter(scenario, job.layout().tasks())));
+        nights.add(new Night(
+                "With 3 replicas, a goes dark after 92000 tasks",
+                3,
+                (scenario, job) -> goDarkAfter(scenario, MAPS + PARTITIONS / 2)));
         for (Machine.Defect defect : List.of(Machine.Defect.FLIPS_BITS, Machine.Defect.NEVER_FINISHES)) {
             String deed = defect == Machine.Defect.FLIPS_BITS ? "always gets wrong" : "never finishes";
             nights.add(new Night(
