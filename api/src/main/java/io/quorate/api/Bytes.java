@@ -107,6 +107,12 @@ public sealed class Bytes implements Comparable<Bytes> permits BytesBuilder {
             hash = mix(hash ^ (long) LONGS.get(array, position));
         }
         long tail = 0;
+        if (position <= array.length - Long.BYTES) {
+            // In two steps, since Java takes a shift by 64 for a shift by 0.
+            int halfShift = 4 * (Long.BYTES - (end - position));
+            tail = (long) LONGS.get(array, position) >>> halfShift >>> halfShift;
+            position = end;
+        }
         for (; position < end; position++) {
             tail = tail << 8 | (array[position] & 0xFF);
         }

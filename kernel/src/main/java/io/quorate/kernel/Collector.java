@@ -9,16 +9,25 @@ import java.util.List;
 final class Collector extends TaskContext {
     private final Partitioner partitioner;
     private final int partitions;
+    private final long limitBytes;
     private final SortBuffer buffer;
+    /** Null without a combiner: every copy would have to be written out again. */
+    private final RepeatedPairs repeated;
+
     private final Spills spills;
 
-    Collector(Task task, Partitioner partitioner, int partitions, long memoryBytes) {
+    Collector(Task task, Partitioner partitioner, int partitions, boolean combined, long memoryBytes) {
         super(task);
         this.partitioner = partitioner;
         this.partitions = partitions;
-        this.buffer = new SortBuffer(task.workspace(), partitions, memoryBytes - task.mergeBytes());
+        this.limitBytes = memoryBytes - task.mergeBytes();
+        this.buffer = SortBuffer.plain(new Pages(task.workspace()), partitions, limitBytes);
+        this.repeated = combined ? new RepeatedPairs(task.workspace(), partitions, limitBytes / 2, this::add) : null;
         this.spills = new Spills(task, task.mergeBytes());
         task.onClose(buffer::clear);
+        if (combined) {
+            task.onClose(repeated::release);
+        }
     }
 
     @Override
@@ -34,18 +43,29 @@ final class Collector extends TaskContext {
         }
         task.blame().refuseAfterTrouble();
         try {
-            buffer.add(partition, key, value);
-            if (buffer.isFull()) {
-                spills.add(buffer.sort());
-                buffer.clear();
+            if (repeated == null || !repeated.offer(partition, key, value)) {
+                add(partition, key, value);
             }
         } catch (Throwable thrown) {
             throw task.blame().onMachine(thrown);
         }
     }
 
-    /** All that was emitted. */
+    private void add(int partition, Bytes key, Bytes value) throws IOException {
+        buffer.add(partition, key, value);
+        if (buffer.isFull(repeated == null ? limitBytes : limitBytes - repeated.usedBytes())) {
+            spills.add(buffer.sort(task.workspace().index()));
+            buffer.clear();
+        }
+    }
+
+    /** All that was emitted. Repeated pairs are never spilled, since a spill has no place for their counts. */
     Run sorted() throws IOException {
-        return spills.mergeWith(List.of(buffer.sort()));
+        if (repeated != null) {
+            repeated.flush();
+        }
+        Run plain = buffer.sort(task.workspace().index());
+        boolean counted = repeated != null && !repeated.isEmpty();
+        return spills.mergeWith(counted ? List.of(plain, repeated.sort()) : List.of(plain));
     }
 }

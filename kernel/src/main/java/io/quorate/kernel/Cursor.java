@@ -10,6 +10,8 @@ class Cursor {
     int keyLength;
     int valueLength;
     int partition;
+    /** How many equal records this one stands for. Only {@link RepeatedPairs} yields more than one. */
+    int copies = 1;
 
     final void moveTo(byte[] newArray, int newStart) {
         // Storing a reference costs a write barrier.
@@ -50,7 +52,7 @@ class Cursor {
     }
 
     final boolean hasKey(byte[] other, int offset, int length) {
-        return Arrays.equals(array, keyOffset, keyOffset + keyLength, other, offset, offset + length);
+        return keyLength == length && Records.equal(array, keyOffset, other, offset, length);
     }
 
     /** The canonical order within a partition: by key, then by value, as unsigned bytes. */

@@ -10,7 +10,7 @@ final class KeyGroups implements Values {
     private enum Next {
         /** The value that {@link #openAfter} was given. */
         HELD,
-        /** The value of the record that the run is at. */
+        /** The value of the record that the run is at, perhaps not for the first time. */
         CURRENT,
         /** Unknown until the run moves. */
         FOLLOWING,
@@ -27,6 +27,8 @@ final class KeyGroups implements Values {
     private final Bytes valueView = new Bytes();
     private Cursor record;
     private int partition;
+    /** How often the value of the record that the run is at has yet to be shown. */
+    private int copiesLeft;
     private Next next = Next.NONE;
 
     KeyGroups(Run run, Blame blame) {
@@ -40,6 +42,7 @@ final class KeyGroups implements Values {
         partition = first.partition;
         key.view(first.array, first.keyOffset, first.keyLength);
         next = Next.CURRENT;
+        copiesLeft = first.copies;
         hideValue();
     }
 
@@ -82,7 +85,11 @@ final class KeyGroups implements Values {
             hideValue();
             return false;
         }
-        next = Next.FOLLOWING;
+        if (--copiesLeft == 0) {
+            next = Next.FOLLOWING;
+        } else {
+            reportCopy();
+        }
         valueView.view(record.array, record.valueOffset(), record.valueLength);
         return true;
     }
@@ -97,11 +104,22 @@ final class KeyGroups implements Values {
         valueView.view(valueView.array(), 0, 0);
     }
 
+    /** Millions of copies of one record must not look like a task that hangs. */
+    private void reportCopy() {
+        try {
+            blame.step();
+        } catch (Throwable thrown) {
+            next = Next.NONE;
+            throw blame.onMachine(thrown);
+        }
+    }
+
     private void advance() throws IOException {
         record = run.next();
         boolean sameKey =
                 record != null && record.partition == partition && record.hasKey(key.array(), 0, key.length());
         next = sameKey ? Next.CURRENT : Next.NONE;
+        copiesLeft = sameKey ? record.copies : 0;
         blame.step();
     }
 }

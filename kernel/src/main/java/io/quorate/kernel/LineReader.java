@@ -2,9 +2,7 @@ package io.quorate.kernel;
 
 import io.quorate.api.Bytes;
 import java.io.IOException;
-import java.lang.invoke.MethodHandles;
-import java.lang.invoke.VarHandle;
-import java.nio.ByteOrder;
+import java.util.Arrays;
 
 /** Reads the lines that start within a split, holding no more than the longest one that the job allows. */
 final class LineReader {
@@ -15,12 +13,17 @@ final class LineReader {
 
     static final int BUFFER_BYTES = READ_BYTES + CHUNK_BYTES;
 
-    private static final VarHandle WORDS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
-    private static final long ONES = 0x0101010101010101L;
+    /** With the marks and the lines that they stand for, this fits the first-level cache. */
+    private static final byte[] NO_MARKS = new byte[8 * 1024];
 
     private final Dataset dataset;
     private final int longestLineBytes;
     private final Bytes line = new Bytes();
+    /** For the buffer from {@code markedStart} to {@code markedEnd}: zero, except where it has an LF. */
+    private final byte[] marks = new byte[NO_MARKS.length];
+
+    private int markedStart;
+    private int markedEnd;
     private byte[] buffer;
     private int position;
     private int limit;
@@ -129,30 +132,37 @@ final class LineReader {
         readEnd += length;
         position = 0;
         limit = unread + length;
+        markedEnd = 0;
     }
 
-    /** Returns {@code limit} if there is none. Tests sixteen bytes at a time. */
+    /** Returns {@code limit} if there is none. */
     private int findLineFeed(int from) {
-        byte[] bytes = buffer;
-        int index = from;
-        for (; index <= limit - 2 * Long.BYTES; index += 2 * Long.BYTES) {
-            long first = markLineFeeds((long) WORDS.get(bytes, index));
-            long second = markLineFeeds((long) WORDS.get(bytes, index + Long.BYTES));
-            if ((first | second) != 0) {
-                int firstBits = Long.numberOfTrailingZeros(first);
-                int secondBits = Long.numberOfTrailingZeros(second) & -(firstBits / Long.SIZE);
-                return index + ((firstBits + secondBits) >>> 3);
+        for (int index = from; index < limit; index = markedEnd) {
+            if (index < markedStart || index >= markedEnd) {
+                markLineFeeds(index);
+            }
+            int length = markedEnd - index;
+            int found = Arrays.mismatch(marks, index - markedStart, markedEnd - markedStart, NO_MARKS, 0, length);
+            if (found >= 0) {
+                return index + found;
             }
         }
-        while (index < limit && bytes[index] != '\n') {
-            index++;
-        }
-        return index;
+        return limit;
     }
 
-    /** Sets the high bit of the lowest byte that is LF. Higher bytes may be marked falsely. */
-    private static long markLineFeeds(long word) {
-        long zeroIfLineFeed = word ^ ('\n' * ONES);
-        return (zeroIfLineFeed - ONES) & ~zeroIfLineFeed & (ONES << 7);
+    /**
+     * Java 17 has no vector search for a byte. But its compiler turns this loop into vector instructions, and the JDK
+     * has them for finding where two arrays differ.
+     */
+    private void markLineFeeds(int from) {
+        byte[] bytes = marks;
+        int length = Math.min(bytes.length, limit - from);
+        System.arraycopy(buffer, from, bytes, 0, length);
+        for (int index = 0; index < length; index++) {
+            int zeroIfLineFeed = bytes[index] ^ '\n';
+            bytes[index] = (byte) ((zeroIfLineFeed - 1) & (zeroIfLineFeed ^ -1) & -128);
+        }
+        markedStart = from;
+        markedEnd = from + length;
     }
 }

@@ -1,5 +1,7 @@
 package io.quorate.kernel;
 
+import java.util.Arrays;
+
 /**
  * Offset-value codes. A record is read as digits: its partition, its key in sixes of bytes, and its value
  * likewise. Its code, relative to a record that is not greater, tells where they first differ and how:
@@ -40,7 +42,19 @@ final class OrderCodes {
      * {@code right}. {@link #ALIKE} if only {@link Cursor#compareWith} can tell.
      */
     static long breakTie(Cursor left, Cursor right, long code) {
-        return difference(left, right, MAX_DIGITS - (int) (code >>> DIGIT_BITS) + 1, true);
+        int firstDigit = MAX_DIGITS - (int) (code >>> DIGIT_BITS) + 1;
+        return difference(left, right, firstDigit + equalKeyDigits(left, right, firstDigit), true);
+    }
+
+    /** Most ties are between equal keys, which the JDK's vector comparison gets through in one step. */
+    private static int equalKeyDigits(Cursor left, Cursor right, int firstDigit) {
+        int offset = (firstDigit - 1) * DIGIT_BYTES;
+        if (offset >= Math.min(left.keyLength, right.keyLength)) {
+            return 0;
+        }
+        int equalBytes = Arrays.mismatch(
+                left.array, left.keyOffset + offset, left.valueOffset(), right.array, right.keyOffset + offset, right.valueOffset());
+        return equalBytes < 0 ? (left.keyLength - offset) / DIGIT_BYTES + 1 : equalBytes / DIGIT_BYTES;
     }
 
     /** The records are equal before the given digit, so up to there their keys end at the same place, or not yet. */

@@ -9,6 +9,8 @@ final class Pages {
     /** Just under a mebibyte, so that a page with its header fills one region of the G1 collector, not two. */
     static final int PAGE_BYTES = (1 << OFFSET_BITS) - 64;
 
+    private static final int CACHE_LINE_BYTES = 64;
+
     private final Workspace workspace;
     private byte[][] pages = new byte[4][];
     private int count;
@@ -22,6 +24,18 @@ final class Pages {
 
     static int offsetOf(long address) {
         return (int) address & ((1 << OFFSET_BITS) - 1);
+    }
+
+    /**
+     * Brings bytes into the cache with loads that overlap, which following records one by one cannot. The caller
+     * must store the result, or the compiler drops the loads.
+     */
+    static int touch(byte[] page, int from, int to) {
+        int sum = 0;
+        for (int position = from; position < to; position += CACHE_LINE_BYTES) {
+            sum += page[position];
+        }
+        return sum;
     }
 
     byte[] pageOf(long address) {

@@ -4,6 +4,7 @@ import io.quorate.api.Bytes;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
+import java.util.Arrays;
 
 /**
  * The one encoding of a pair: in memory, in spills, in segments and under the hash.
@@ -15,6 +16,9 @@ import java.nio.ByteOrder;
  */
 final class Records {
     private static final VarHandle LONGS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
+    private static final VarHandle INTS = MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.LITTLE_ENDIAN);
+
+    private static final int MAX_SHORT_BYTES = 32;
 
     private Records() {}
 
@@ -42,6 +46,28 @@ final class Records {
             word = word << Byte.SIZE | (index < length ? array[offset + index] & 0xFF : 0);
         }
         return word;
+    }
+
+    /** Quicker than the JDK for a few bytes, which that compares one by one. */
+    static boolean equal(byte[] left, int leftOffset, byte[] right, int rightOffset, int length) {
+        if (length > MAX_SHORT_BYTES) {
+            return Arrays.equals(left, leftOffset, leftOffset + length, right, rightOffset, rightOffset + length);
+        }
+        long differences = prefix(left, leftOffset, length) ^ prefix(right, rightOffset, length);
+        // From the end, so that it is the first word that the others overlap.
+        for (int word = length - Long.BYTES; word > 0 && differences == 0; word -= Long.BYTES) {
+            differences = (long) LONGS.get(left, leftOffset + word) ^ (long) LONGS.get(right, rightOffset + word);
+        }
+        return differences == 0;
+    }
+
+    /** For bookkeeping between records in memory. No stored or hashed byte is written so. */
+    static void writeInt(byte[] array, int offset, int value) {
+        INTS.set(array, offset, value);
+    }
+
+    static int readInt(byte[] array, int offset) {
+        return (int) INTS.get(array, offset);
     }
 
     static int varintSize(int value) {

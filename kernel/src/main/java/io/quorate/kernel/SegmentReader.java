@@ -25,6 +25,9 @@ final class SegmentReader {
     /** A reduce with no more segments than this is spared the copy. */
     private static final int FEW_SEGMENTS = 256;
 
+    /** A merge reads more runs at once than the processor follows by itself. For 256 runs this fits its cache. */
+    private static final int PREFETCHED_BYTES = 1024;
+
     private final Task task;
     private final int partition;
     private final long limitBytes;
@@ -164,6 +167,10 @@ final class SegmentReader {
         private int extentsRead;
         private int position;
         private int limit;
+        private int prefetchedEnd;
+
+        @SuppressWarnings("UnusedVariable") // Keeps the compiler from dropping the loads.
+        private int prefetched;
 
         HeldRun(Pages pages) {
             this.pages = pages;
@@ -193,6 +200,11 @@ final class SegmentReader {
                 array = pages.pageOf(address);
                 position = Pages.offsetOf(address);
                 limit = position + (int) extents[extentsRead++];
+                prefetchedEnd = position;
+            }
+            if (position >= prefetchedEnd) {
+                prefetchedEnd = Math.min(limit, position + PREFETCHED_BYTES);
+                prefetched = Pages.touch(array, position, prefetchedEnd);
             }
             moveTo(array, position);
             position = end();

@@ -65,6 +65,11 @@ final class SegmentWriter implements TaskOutput {
     private void fill(int partition) throws IOException, JobFailure {
         Cursor current = record;
         do {
+            if (current.copies > 1) {
+                groups.open(current);
+                current = combineGroup();
+                continue;
+            }
             int start = builder.length();
             builder.add(current);
             current = run.next();
@@ -82,6 +87,11 @@ final class SegmentWriter implements TaskOutput {
     private Cursor combineWithAdded(Cursor second) throws IOException, JobFailure {
         groups.openAfter(added, second);
         builder.truncate(added.start);
+        return combineGroup();
+    }
+
+    /** Adds one record for the key that is open. Returns the record after that key's. */
+    private Cursor combineGroup() throws IOException, JobFailure {
         try {
             combiner.combine(groups.key(), groups, combined.clear());
             TaskContext.checkSize(groups.key(), combined);

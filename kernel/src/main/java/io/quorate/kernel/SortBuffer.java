@@ -3,138 +3,199 @@ package io.quorate.kernel;
 import io.quorate.api.Bytes;
 import java.util.Arrays;
 
-/** Holds emitted pairs up to a limit of memory, and hands them back in canonical order. */
+/**
+ * Holds emitted pairs, and hands them back in canonical order. Each partition's records go into blocks of its own,
+ * so that sorting one reads long stretches of memory once, and then works within the processor's cache. A block is
+ *
+ * <pre>| address of the block before (4) | where that one's records end in its page (4) | records |</pre>
+ *
+ * In a buffer that counts, each record follows the number of its {@link Cursor#copies} (4).
+ */
 final class SortBuffer {
-    /** An entry, its spare, and a partition. */
-    static final int INDEX_BYTES_PER_RECORD = 2 * Long.BYTES + Integer.BYTES;
-
-    private static final int FIRST_CAPACITY = 1024;
+    private static final int BLOCK_HEADER_BYTES = 2 * Integer.BYTES;
+    private static final int NO_BLOCK = -1;
+    /** A partition's blocks start small and double, so that thousands of nearly empty ones take little. */
+    private static final int FIRST_BLOCK_BYTES = 256;
+    /** Enough for memory to be read at its full speed. */
+    private static final int MAX_BLOCK_BYTES = 16 * 1024;
     /** About as many cache misses as a core can have under way at once. */
     private static final int PREFETCHED_RECORDS = 32;
+    /** A partition of fewer records is still in the second-level cache when it has been sorted. */
+    private static final int MAX_CACHED_RECORDS = 16 * 1024;
 
-    private final Workspace workspace;
+    /** One partition's latest block. */
+    private static final class Chain {
+        byte[] page;
+        int block = NO_BLOCK;
+        int position;
+        int limit;
+        int nextBlockBytes = FIRST_BLOCK_BYTES;
+        int records;
+    }
+
     private final Pages pages;
-    private final int partitions;
-    private final long limitBytes;
+    private final Chain[] chains;
+    private final int counterBytes;
+    private final int maxBlockBytes;
     private int count;
 
-    SortBuffer(Workspace workspace, int partitions, long limitBytes) {
-        this.workspace = workspace;
-        this.pages = new Pages(workspace);
-        this.partitions = partitions;
-        this.limitBytes = limitBytes;
+    private SortBuffer(Pages pages, int partitions, long limitBytes, int counterBytes) {
+        this.pages = pages;
+        this.chains = new Chain[partitions];
+        this.counterBytes = counterBytes;
+        // The unfilled ends of all partitions' blocks may waste an eighth of the memory.
+        this.maxBlockBytes = (int) Math.max(0, Math.min(MAX_BLOCK_BYTES, limitBytes / 8 / partitions));
     }
 
-    /** Only while the buffer is not full. */
-    void add(int partition, Bytes key, Bytes value) {
-        if (count == workspace.entries.length) {
-            growIndex();
+    static SortBuffer plain(Pages pages, int partitions, long limitBytes) {
+        return new SortBuffer(pages, partitions, limitBytes, 0);
+    }
+
+    /** The caller keeps the number in the four bytes before each record. */
+    static SortBuffer counting(Pages pages, int partitions, long limitBytes) {
+        return new SortBuffer(pages, partitions, limitBytes, Integer.BYTES);
+    }
+
+    /** Only while the buffer is not full. Returns the record's address. */
+    int add(int partition, Bytes key, Bytes value) {
+        int size = counterBytes + Records.size(key, value);
+        Chain chain = chains[partition];
+        if (chain == null || size > chain.limit - chain.position) {
+            chain = addBlock(partition, size);
         }
-        long address = pages.allocate(Records.size(key, value));
-        Records.write(key, value, pages.pageOf(address), Pages.offsetOf(address));
-        workspace.entries[count] = EntrySorter.entry(key.array(), key.offset(), key.length(), address);
-        workspace.partitions[count++] = partition;
+        int start = chain.position + counterBytes;
+        chain.position = Records.write(key, value, chain.page, start);
+        chain.records++;
+        count++;
+        return chain.block - Pages.offsetOf(chain.block) + start;
     }
 
-    boolean isFull() {
+    boolean isFull(long limitBytes) {
         return usedBytes() >= limitBytes || pages.nextPageAddress() >= 1L << EntrySorter.ADDRESS_BITS;
     }
 
-    /** The run is valid until {@link #clear}. */
-    Run sort() {
-        int[] ends = groupByPartition();
-        return new SortedRun(ends, new EntrySorter(pages, workspace.spareEntries, workspace.entries));
+    /** With room in the index for every record, since all may be in one partition. */
+    long usedBytes() {
+        return pages.usedBytes() + (long) count * SortIndex.BYTES_PER_RECORD;
+    }
+
+    /** The run is valid until {@link #clear}, and needs the index to itself. */
+    Run sort(SortIndex sortIndex) {
+        int largest = 0;
+        for (Chain chain : chains) {
+            largest = Math.max(largest, chain == null ? 0 : chain.records);
+        }
+        sortIndex.reserve(largest);
+        return new SortedRun(sortIndex);
     }
 
     void clear() {
         pages.clear();
+        Arrays.fill(chains, null);
         count = 0;
     }
 
-    private long usedBytes() {
-        return pages.usedBytes() + (long) count * INDEX_BYTES_PER_RECORD;
+    private Chain addBlock(int partition, int neededBytes) {
+        if (chains[partition] == null) {
+            chains[partition] = new Chain();
+        }
+        Chain chain = chains[partition];
+        int wantedBytes = Math.min(chain.nextBlockBytes, maxBlockBytes);
+        // Room for a whole number of such records, or large ones would leave up to half of each block empty.
+        int bytes = BLOCK_HEADER_BYTES + Math.max(neededBytes, wantedBytes - wantedBytes % neededBytes);
+        int block = (int) pages.allocate(bytes);
+        int offset = Pages.offsetOf(block);
+        chain.page = pages.pageOf(block);
+        Records.writeInt(chain.page, offset, chain.block);
+        Records.writeInt(chain.page, offset + Integer.BYTES, chain.position);
+        chain.block = block;
+        chain.position = offset + BLOCK_HEADER_BYTES;
+        chain.limit = offset + bytes;
+        chain.nextBlockBytes = 2 * wantedBytes;
+        return chain;
     }
 
-    /** Doubles, but not far beyond the number of such records that the limit allows. */
-    private void growIndex() {
-        long fitting = (long) ((double) count * limitBytes / Math.max(1, usedBytes()));
-        int capacity = (int) Math.max(FIRST_CAPACITY, Math.min(2L * count, fitting + count / 16));
-        long[] entries = Arrays.copyOf(workspace.entries, capacity);
-        int[] partitionOfEntry = Arrays.copyOf(workspace.partitions, capacity);
-        // The workspace outlives an OutOfMemoryError, so its arrays change together or not at all.
-        workspace.spareEntries = new long[capacity];
-        workspace.entries = entries;
-        workspace.partitions = partitionOfEntry;
-    }
-
-    /** Moves the entries to the spare array, and returns where each partition ends in it. */
-    private int[] groupByPartition() {
-        int[] partitionOfEntry = workspace.partitions;
-        long[] entries = workspace.entries;
-        long[] grouped = workspace.spareEntries;
-        int[] ends = new int[partitions];
-        for (int index = 0; index < count; index++) {
-            ends[partitionOfEntry[index]]++;
-        }
-        for (int partition = 0, start = 0; partition < partitions; partition++) {
-            int size = ends[partition];
-            ends[partition] = start;
-            start += size;
-        }
-        for (int index = 0; index < count; index++) {
-            grouped[ends[partitionOfEntry[index]]++] = entries[index];
-        }
-        return ends;
-    }
-
-    /** Sorts each partition when it is reached, so that its entries are still in the cache when they are read. */
+    /** Sorts each partition when it is reached, so that its records are still in the cache when they are read. */
     private final class SortedRun extends Cursor implements Run {
-        private final long[] entries = workspace.spareEntries;
-        private final int[] ends;
+        private final long[] entries;
         private final EntrySorter sorter;
+        private int nextPartition;
         private int index;
+        private int readyEnd;
         private int partitionEnd;
-        private int prefetchedEnd;
 
         @SuppressWarnings("UnusedVariable") // Keeps the compiler from dropping the loads.
         private int prefetched;
 
-        SortedRun(int[] ends, EntrySorter sorter) {
-            this.ends = ends;
-            this.sorter = sorter;
+        SortedRun(SortIndex sortIndex) {
+            entries = sortIndex.entries();
+            sorter = new EntrySorter(pages, entries, sortIndex.spare());
         }
 
         @Override
         public Cursor next() {
-            if (index == prefetchedEnd) {
-                if (index == count) {
-                    return null;
-                }
-                prepareNextRecords();
+            if (index == readyEnd && !prepareNextRecords()) {
+                return null;
             }
             long address = EntrySorter.addressOf(entries[index++]);
             moveTo(pages.pageOf(address), Pages.offsetOf(address));
+            if (counterBytes > 0) {
+                copies = Records.readInt(array, start - counterBytes);
+            }
             return this;
         }
 
-        private void prepareNextRecords() {
-            if (index == partitionEnd) {
-                while (ends[partition] == index) {
-                    partition++;
-                }
-                partitionEnd = ends[partition];
-                sorter.sort(index, partitionEnd);
+        private boolean prepareNextRecords() {
+            if (index == partitionEnd && !sortNextPartition()) {
+                return false;
             }
-            prefetchedEnd = Math.min(partitionEnd, index + PREFETCHED_RECORDS);
-            // Sorted records lie all over the pages. Touching a batch lets the cache misses overlap.
+            if (partitionEnd <= MAX_CACHED_RECORDS) {
+                readyEnd = partitionEnd;
+                return true;
+            }
+            readyEnd = Math.min(partitionEnd, index + PREFETCHED_RECORDS);
+            // Sorted records lie all over the blocks. Touching a batch lets the cache misses overlap.
             int sum = 0;
-            for (int ahead = index; ahead < prefetchedEnd; ahead++) {
+            for (int ahead = index; ahead < readyEnd; ahead++) {
                 long address = EntrySorter.addressOf(entries[ahead]);
                 byte[] page = pages.pageOf(address);
                 int offset = Pages.offsetOf(address);
                 sum += page[offset] + page[Math.min(offset + 48, page.length - 1)];
             }
             prefetched = sum;
+            return true;
+        }
+
+        private boolean sortNextPartition() {
+            while (nextPartition < chains.length && chains[nextPartition] == null) {
+                nextPartition++;
+            }
+            if (nextPartition == chains.length) {
+                return false;
+            }
+            partition = nextPartition++;
+            Chain chain = chains[partition];
+            index = 0;
+            partitionEnd = 0;
+            for (int block = chain.block, end = chain.position; block != NO_BLOCK; ) {
+                byte[] page = pages.pageOf(block);
+                int offset = Pages.offsetOf(block);
+                addEntries(page, block - offset, offset + BLOCK_HEADER_BYTES, end);
+                block = Records.readInt(page, offset);
+                end = Records.readInt(page, offset + Integer.BYTES);
+            }
+            sorter.sort(0, partitionEnd);
+            return true;
+        }
+
+        private void addEntries(byte[] page, int pageAddress, int from, int to) {
+            prefetched = Pages.touch(page, from, Math.min(to, from + MAX_BLOCK_BYTES));
+            int added = partitionEnd;
+            for (int position = from; position < to; position = end()) {
+                moveTo(page, position + counterBytes);
+                entries[added++] = EntrySorter.entry(page, keyOffset, keyLength, pageAddress + start);
+            }
+            partitionEnd = added;
         }
     }
 }

@@ -14,10 +14,7 @@ final class Workspace {
 
     private final Deque<byte[]> pages = new ArrayDeque<>();
     private byte[] input;
-
-    long[] entries = {};
-    long[] spareEntries = {};
-    int[] partitions = {};
+    private SortIndex index = new SortIndex();
 
     private Workspace() {}
 
@@ -33,15 +30,17 @@ final class Workspace {
 
     /** Keeps no more than the task was allowed, or jobs of different shapes would add up. */
     void giveBack(long memoryBytes) {
-        if (indexBytes() > memoryBytes) {
-            entries = new long[0];
-            spareEntries = new long[0];
-            partitions = new int[0];
+        if (index.bytes() > memoryBytes) {
+            index = new SortIndex();
         }
-        while (!pages.isEmpty() && indexBytes() + (pages.size() - 1L) * Pages.PAGE_BYTES > memoryBytes) {
+        while (!pages.isEmpty() && index.bytes() + (pages.size() - 1L) * Pages.PAGE_BYTES > memoryBytes) {
             pages.removeLast();
         }
         IDLE.push(new SoftReference<>(this));
+    }
+
+    SortIndex index() {
+        return index;
     }
 
     byte[] takePage() {
@@ -57,9 +56,5 @@ final class Workspace {
             input = new byte[LineReader.BUFFER_BYTES];
         }
         return input;
-    }
-
-    private long indexBytes() {
-        return (long) entries.length * SortBuffer.INDEX_BYTES_PER_RECORD;
     }
 }
