@@ -58,6 +58,7 @@ final class ReportParser {
         return date != INVALID && (status == NEW || status == CXL) && parseParties(line, date, status == CXL);
     }
 
+    /** Sixteen digits, the first eight alternating with the next eight: they need only tell payments apart. */
     long uetrHigh() {
         return uetrHigh;
     }
@@ -97,8 +98,8 @@ final class ReportParser {
         long second = twoGroupsOfFour(line, 9);
         long third = twoGroupsOfFour(line, 19);
         long fourth = line.longAt(28);
-        uetrHigh = Words.parseHex(first) << 32 | Words.parseHex(second);
-        uetrLow = Words.parseHex(third) << 32 | Words.parseHex(fourth);
+        uetrHigh = Words.hexDigits(first) << 4 | Words.hexDigits(second);
+        uetrLow = Words.hexDigits(third) << 4 | Words.hexDigits(fourth);
         return (Words.markHex(first) & Words.markHex(second) & Words.markHex(third) & Words.markHex(fourth)) == ALL;
     }
 
@@ -145,10 +146,10 @@ final class ReportParser {
                 || Words.markDigits(digits) != ALL) {
             return INVALID;
         }
-        int number = (int) Words.parseDecimal(digits);
-        int year = number / 10_000;
-        int month = number / 100 % 100;
-        int day = number % 100;
+        long pairs = Words.parseDecimalPairs(digits);
+        int year = (int) (pairs >>> 48) * 100 + (short) (pairs >>> 32);
+        int month = (short) (pairs >>> 16);
+        int day = (short) pairs;
         if (year == 0
                 || month == 0
                 || month > 12
@@ -165,9 +166,7 @@ final class ReportParser {
         long creditor = line.longAt(CREDITOR);
         long currency = line.longAt(CURRENCY) >>> 40;
         // Who reports and who pays are coin tosses, so these are computed without branches to mispredict.
-        long fromDebtor = Words.markEqual(reporter ^ debtor, '\0');
-        long fromCreditor = Words.markEqual(reporter ^ creditor, '\0');
-        if (Long.bitCount(fromDebtor) / Long.BYTES + Long.bitCount(fromCreditor) / Long.BYTES != 1
+        if (Words.oneIfNotZero(reporter ^ debtor) == Words.oneIfNotZero(reporter ^ creditor)
                 || (Words.markDigitsAndCapitals(debtor) & Words.markDigitsAndCapitals(creditor)) != ALL
                 || Words.markBetween(currency, 'A', 'Z') != 0x808080) {
             return false;

@@ -26,6 +26,7 @@ import io.quorate.api.Values;
  */
 public final class Settlement implements Job {
     private static final int LONGEST_LINE_BYTES = 65_536;
+    private static final long ODD_MULTIPLIER = 0x9E3779B97F4A7C15L;
     /** After every set, as "REJECTED" is after every date. */
     private static final Bytes REJECTED = Bytes.of(new byte[] {(byte) 0xFF});
 
@@ -33,9 +34,14 @@ public final class Settlement implements Job {
     public Plan plan(Parameters parameters) {
         return Plan.map(Parse::new)
                 .longestLine(LONGEST_LINE_BYTES)
-                .reduce(Round.of(Match::new).combinedBy(() -> Settlement::mergeReports))
+                .reduce(Round.of(Match::new).partitionedBy(Settlement::partition).combinedBy(() -> Settlement::mergeReports))
                 .reduce(Round.of(Net::new).inPartitions(1))
                 .writtenAs(Format.KEY_LINES);
+    }
+
+    /** A key's first word already depends on all the others, so one more product spreads it as well as a hash. */
+    private static int partition(Bytes key, int partitions) {
+        return key.length() == REJECTED.length() ? 0 : (int) ((((key.longAt(0) * ODD_MULTIPLIER) >>> 32) * partitions) >>> 32);
     }
 
     /** However often a line was sent again, a map hands on one record for it. */
@@ -44,8 +50,6 @@ public final class Settlement implements Job {
     }
 
     private static final class Parse implements Mapper {
-        private static final long ODD_MULTIPLIER = 0x9E3779B97F4A7C15L;
-
         private final ReportParser parser = new ReportParser();
         private final BytesBuilder key = new BytesBuilder();
         private final BytesBuilder value = new BytesBuilder();
@@ -57,12 +61,17 @@ public final class Settlement implements Job {
                 rejected++;
                 return;
             }
-            // Sorting is quickest when keys differ early, and UUIDs that hold a time do not. Given the second
-            // word the first can be undone, so distinct UUIDs stay distinct.
-            long scrambled = (parser.uetrHigh() ^ (parser.uetrLow() * ODD_MULTIPLIER)) * ODD_MULTIPLIER;
+            // Sorting is quickest when keys differ early, and UUIDs that hold a time do not. Given the other
+            // words the first can be undone, so distinct payments stay distinct.
+            long others = stir(parser.uetrLow()) + stir(stir(parser.setHigh()) + parser.setLow());
+            long scrambled = stir(parser.uetrHigh() ^ others);
             key.clear().appendLong(scrambled).appendLong(parser.uetrLow());
             key.appendLong(parser.setHigh()).appendLong(parser.setLow());
             context.emit(key, value.clear().appendLong(parser.report()));
+        }
+
+        private static long stir(long word) {
+            return (word ^ word >>> 32) * ODD_MULTIPLIER;
         }
 
         @Override

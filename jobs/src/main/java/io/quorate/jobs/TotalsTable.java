@@ -13,6 +13,9 @@ final class TotalsTable {
     /** The set's two words, then its totals. */
     private static final int ROW_LENGTH = 2 + SetTotals.FIELDS;
 
+    /** Payments wait to be added together, so that the cache misses on their rows overlap. */
+    private static final int BATCH_PAYMENTS = 64;
+
     private static final long ODD_MULTIPLIER = 0x9E3779B97F4A7C15L;
 
     /** In the order first seen, which puts the busy sets close together. */
@@ -22,7 +25,37 @@ final class TotalsTable {
 
     private int rowsLength;
 
+    /** Set after set, each as its two words and a payment's reports. */
+    private final long[] batch = new long[3 * BATCH_PAYMENTS];
+
+    private int batchLength;
+
+    @SuppressWarnings("UnusedVariable") // Keeps the compiler from dropping the loads.
+    private long prefetched;
+
     void add(long setHigh, long setLow, long reports) {
+        batch[batchLength++] = setHigh;
+        batch[batchLength++] = setLow;
+        batch[batchLength++] = reports;
+        if (batchLength == batch.length) {
+            addBatch();
+        }
+    }
+
+    private void addBatch() {
+        long sum = 0;
+        for (int index = 0; index < batchLength; index += 3) {
+            int totals = slots[firstSlot(batch[index], batch[index + 1])];
+            sum += rows[Math.max(0, totals - 2)] + rows[totals + SetTotals.FIELDS - 1];
+        }
+        prefetched = sum;
+        for (int index = 0; index < batchLength; index += 3) {
+            addNow(batch[index], batch[index + 1], batch[index + 2]);
+        }
+        batchLength = 0;
+    }
+
+    private void addNow(long setHigh, long setLow, long reports) {
         if (rowsLength == rows.length) {
             grow();
         }
@@ -37,10 +70,11 @@ final class TotalsTable {
     }
 
     boolean isFull() {
-        return rowsLength == MAX_SETS * ROW_LENGTH;
+        return rowsLength > (MAX_SETS - BATCH_PAYMENTS) * ROW_LENGTH;
     }
 
     void drainTo(Context context) {
+        addBatch();
         BytesBuilder set = new BytesBuilder();
         BytesBuilder totals = new BytesBuilder();
         for (int row = 0; row < rowsLength; row += ROW_LENGTH) {
@@ -52,11 +86,15 @@ final class TotalsTable {
         rowsLength = 0;
     }
 
-    private int findSlot(long setHigh, long setLow) {
+    private int firstSlot(long setHigh, long setLow) {
         long product = setHigh * ODD_MULTIPLIER + setLow;
         long hash = (product ^ (product >>> 32)) * ODD_MULTIPLIER;
+        return (int) (hash >>> 40) & (slots.length - 1);
+    }
+
+    private int findSlot(long setHigh, long setLow) {
         int mask = slots.length - 1;
-        int slot = (int) (hash >>> 40) & mask;
+        int slot = firstSlot(setHigh, setLow);
         while (slots[slot] != 0 && (rows[slots[slot] - 2] != setHigh || rows[slots[slot] - 1] != setLow)) {
             slot = (slot + 1) & mask;
         }

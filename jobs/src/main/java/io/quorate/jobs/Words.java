@@ -39,8 +39,18 @@ final class Words {
         return join(word & (0x0F * ONES), 10);
     }
 
-    static long parseHex(long word) {
-        return join((word & (0x0F * ONES)) + 9 * letters(word), 16);
+    /** Four numbers of two digits, each in 16 bits. */
+    static long parseDecimalPairs(long word) {
+        return joinPairs(word & (0x0F * ONES), 10);
+    }
+
+    /** Each digit's value in the low half of its byte. */
+    static long hexDigits(long word) {
+        return (word & (0x0F * ONES)) + 9 * letters(word);
+    }
+
+    static long oneIfNotZero(long word) {
+        return (word | -word) >>> 63;
     }
 
     static long parseBase36(long word) {
@@ -52,9 +62,13 @@ final class Words {
         return (word >>> 6) & ONES;
     }
 
+    private static long joinPairs(long digits, long base) {
+        return ((digits >>> 8) & EVEN_BYTES) * base + (digits & EVEN_BYTES);
+    }
+
     /** Joins eight digits into pairs, the pairs into fours, and those into the number. */
     private static long join(long digits, long base) {
-        long pairs = ((digits >>> 8) & EVEN_BYTES) * base + (digits & EVEN_BYTES);
+        long pairs = joinPairs(digits, base);
         long fours = ((pairs >>> 16) & EVEN_PAIRS) * (base * base) + (pairs & EVEN_PAIRS);
         return (fours >>> 32) * (base * base * base * base) + (fours & 0xFFFFFFFFL);
     }

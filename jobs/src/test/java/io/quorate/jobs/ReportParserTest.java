@@ -126,10 +126,15 @@ class ReportParserTest {
                 .isEqualTo(expected);
     }
 
+    private static String digitsInOrder(long alternating) {
+        String digits = HexFormat.of().toHexDigits(alternating);
+        return digits.replaceAll("(.).", "$1") + digits.replaceAll(".(.)", "$1");
+    }
+
     private String parsed() {
         BytesBuilder set = new BytesBuilder();
         NettingSet.print(parser.setHigh(), parser.setLow(), set);
-        return HexFormat.of().toHexDigits(parser.uetrHigh()) + HexFormat.of().toHexDigits(parser.uetrLow()) + " " + set
+        return digitsInOrder(parser.uetrHigh()) + digitsInOrder(parser.uetrLow()) + " " + set
                 + " " + parser.report();
     }
 }
