@@ -22,9 +22,7 @@ public final class WordCount implements Job {
         Bytes word = new Bytes();
         return (line, context) -> {
             for (int start = 0, end = 0; start < line.length(); start = ++end) {
-                while (end < line.length() && !isSpace(line.byteAt(end))) {
-                    end++;
-                }
+                end = findSpace(line, start);
                 if (end > start) {
                     context.emit(word.viewPart(line, start, end), Counts.ONE);
                 }
@@ -36,6 +34,22 @@ public final class WordCount implements Job {
         Counts counts = new Counts();
         BytesBuilder total = new BytesBuilder();
         return (word, values, context) -> context.emit(word, total.clear().appendDecimal(counts.sum(values)));
+    }
+
+    /** Returns the line's length if there is none. Eight bytes at a time, since a word's end cannot be predicted. */
+    private static int findSpace(Bytes line, int start) {
+        int position = start;
+        for (; position <= line.length() - Long.BYTES; position += Long.BYTES) {
+            long word = line.longAt(position);
+            long spaces = Words.markEqual(word, ' ') | Words.markBetween(word, '\t', '\r');
+            if (spaces != 0) {
+                return position + Long.numberOfLeadingZeros(spaces) / Byte.SIZE;
+            }
+        }
+        while (position < line.length() && !isSpace(line.byteAt(position))) {
+            position++;
+        }
+        return position;
     }
 
     private static boolean isSpace(byte character) {

@@ -37,6 +37,13 @@ class Cursor {
     }
 
     private void readLongLengths() {
+        if (keyLength < 0 && valueLength >= 0 && array[start + 2] >= 0) {
+            // A key of under 16 KiB and a short value, as when lines are sorted.
+            keyLength = (keyLength & 0x7F) | valueLength << 7;
+            valueLength = array[start + 2];
+            keyOffset = start + 3;
+            return;
+        }
         keyLength = Records.readVarint(array, start);
         int position = start + Records.varintSize(keyLength);
         valueLength = Records.readVarint(array, position);
