@@ -44,8 +44,23 @@ final class SetTotals {
         }
     }
 
+    /** Adds up partial totals, and appends them as one. */
+    void writeSum(Values partials, BytesBuilder value) {
+        addUp(partials);
+        write(sum, 0, value);
+    }
+
     /** Adds up partial totals, and appends {@code ,settled,gross_a_to_b,gross_b_to_a,net,unmatched,cancelled}. */
     void printSum(Values partials, BytesBuilder line) {
+        addUp(partials);
+        line.append(',').appendDecimal(sum[SETTLED]);
+        print(sum[A_TO_B + 1], sum[A_TO_B], line);
+        print(sum[B_TO_A + 1], sum[B_TO_A], line);
+        print(sum[A_TO_B + 1] - sum[B_TO_A + 1], sum[A_TO_B] - sum[B_TO_A], line);
+        line.append(',').appendDecimal(sum[UNMATCHED]).append(',').appendDecimal(sum[CANCELLED]);
+    }
+
+    private void addUp(Values partials) {
         Arrays.fill(sum, 0);
         while (partials.next()) {
             reader.of(partials.value());
@@ -55,11 +70,6 @@ final class SetTotals {
             carry(sum, A_TO_B);
             carry(sum, B_TO_A);
         }
-        line.append(',').appendDecimal(sum[SETTLED]);
-        print(sum[A_TO_B + 1], sum[A_TO_B], line);
-        print(sum[B_TO_A + 1], sum[B_TO_A], line);
-        print(sum[A_TO_B + 1] - sum[B_TO_A + 1], sum[A_TO_B] - sum[B_TO_A], line);
-        line.append(',').appendDecimal(sum[UNMATCHED]).append(',').appendDecimal(sum[CANCELLED]);
     }
 
     private static void carry(long[] rows, int gross) {

@@ -18,8 +18,11 @@ import io.quorate.api.Values;
  * <p>One set can hold a third of a night, so round one is keyed by payment, which spreads evenly. Each of its
  * tasks hands on a partial total for every set that it saw, and round two adds these up.
  *
+ * <p>Round two is one task, and its input grows with sets times partitions. With thousands of partitions, {@code -D
+ * subtotal-partitions=64} puts a round before it that shares the adding among so many tasks. The result is the same.
+ *
  * <pre>
- * to round one  | uetr (16) | NettingSet (16) |  ->  | Reports (8) |
+ * to round one  | uetr, scrambled (16) | NettingSet (16) |  ->  | Reports (8) |
  * to round two  | NettingSet (16) |              ->  | SetTotals |
  * to both       | 0xFF |                         ->  | rejected lines (varint) |
  * </pre>
@@ -32,11 +35,12 @@ public final class Settlement implements Job {
 
     @Override
     public Plan plan(Parameters parameters) {
-        return Plan.map(Parse::new)
+        Plan matched = Plan.map(Parse::new)
                 .longestLine(LONGEST_LINE_BYTES)
-                .reduce(Round.of(Match::new).partitionedBy(Settlement::partition).combinedBy(() -> Settlement::mergeReports))
-                .reduce(Round.of(Net::new).inPartitions(1))
-                .writtenAs(Format.KEY_LINES);
+                .reduce(Round.of(Match::new).partitionedBy(Settlement::partition).combinedBy(() -> Settlement::mergeReports));
+        int subtotalPartitions = Math.toIntExact(parameters.getLong("subtotal-partitions", 0));
+        Plan subtotalled = subtotalPartitions == 0 ? matched : matched.reduce(Round.of(Subtotal::new).inPartitions(subtotalPartitions));
+        return subtotalled.reduce(Round.of(Net::new).inPartitions(1)).writtenAs(Format.KEY_LINES);
     }
 
     /** A key's first word already depends on all the others, so one more product spreads it as well as a hash. */
@@ -107,6 +111,22 @@ public final class Settlement implements Job {
         @Override
         public void finish(Context context) {
             totals.drainTo(context);
+        }
+    }
+
+    private static final class Subtotal implements Reducer {
+        private final SetTotals totals = new SetTotals();
+        private final BytesBuilder value = new BytesBuilder();
+
+        @Override
+        public void reduce(Bytes key, Values values, Context context) {
+            value.clear();
+            if (key.length() == REJECTED.length()) {
+                value.appendVarint(new Counts().sum(values));
+            } else {
+                totals.writeSum(values, value);
+            }
+            context.emit(key, value);
         }
     }
 

@@ -3,6 +3,8 @@ package io.quorate.jobs;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.quorate.api.Job;
+import io.quorate.api.Parameters;
 import io.quorate.generator.Night;
 import io.quorate.generator.NightFile;
 import io.quorate.generator.NightKind;
@@ -14,6 +16,7 @@ import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.UUID;
 import net.jqwik.api.ForAll;
@@ -55,6 +58,27 @@ class SettlementTest {
         assertThat(run.outputBytes(0)).isBetween(NIGHT_BYTES / 5L, NIGHT_BYTES / 3L);
         for (int partition = 0; partition < 8; partition++) {
             assertThat(run.inputBytes(1, partition)).isBetween(mean * 9 / 10, mean * 11 / 10);
+        }
+    }
+
+    @Test
+    void aRoundOfSubtotalsLeavesTheLastTaskLessToReadAndChangesNoResult() throws Exception {
+        Night night = Night.of(NightKind.DIRTY, NIGHT_BYTES, 7);
+        Job subtotalling = ignored -> new Settlement().plan(new Parameters(Map.of("subtotal-partitions", "5")));
+        LocalRun run = new LocalRun(subtotalling, files(night), 200, 1 << 20);
+        assertThat(Arrays.mismatch(run.result(), night.answer())).isEqualTo(-1);
+        assertThat(run.outputBytes(2)).isLessThan(run.outputBytes(1) / 2);
+    }
+
+    @Test
+    void spreadsOneUetrThatIsUsedInManySets() throws Exception {
+        StringBuilder lines = new StringBuilder();
+        for (int bank = 10_000_000; bank < 10_020_000; bank++) {
+            lines.append(line(1, "AAAAAAAA", "AAAAAAAA", "" + bank, 5, "2027-01-05", "NEW")).append('\n');
+        }
+        LocalRun run = new LocalRun(new Settlement(), List.of(bytes(lines.toString())), 8, 1 << 30);
+        for (int partition = 0; partition < 8; partition++) {
+            assertThat(run.inputBytes(1, partition)).isLessThan(run.outputBytes(0) / 7);
         }
     }
 

@@ -1,5 +1,6 @@
 package io.quorate.jobs;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -16,6 +17,19 @@ class WordCountTest {
         assertThat(new String(run.result(), UTF_8).lines())
                 .containsExactlyInAnyOrder("to\t2000", "be\t2001", "or\t1000", "not\t1000", "Müller\t1");
         assertThat(new LocalRun(new CountWords(), files, 3, 5000).result()).isEqualTo(run.result());
+    }
+
+    @Test
+    void onlyAsciiWhiteSpaceEndsAWordWhereverItStands() throws Exception {
+        for (char character = 0; character < 256; character++) {
+            StringBuilder text = new StringBuilder();
+            for (int place = 1; place < 20; place++) {
+                text.append("a".repeat(place)).append(character).append("a".repeat(20 - place)).append('\n');
+            }
+            LocalRun run = new LocalRun(new WordCount(), List.of(text.toString().getBytes(ISO_8859_1)), 1, 1 << 20);
+            boolean splits = " \t\n\u000b\f\r".indexOf(character) >= 0;
+            assertThat(new String(run.result(), ISO_8859_1).split("\n")).hasSize(19).allMatch(line -> line.endsWith(splits ? "\t2" : "\t1"));
+        }
     }
 
     @Test
