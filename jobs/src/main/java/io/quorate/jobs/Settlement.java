@@ -37,15 +37,21 @@ public final class Settlement implements Job {
     public Plan plan(Parameters parameters) {
         Plan matched = Plan.map(Parse::new)
                 .longestLine(LONGEST_LINE_BYTES)
-                .reduce(Round.of(Match::new).partitionedBy(Settlement::partition).combinedBy(() -> Settlement::mergeReports));
+                .reduce(Round.of(Match::new)
+                        .partitionedBy(Settlement::partition)
+                        .combinedBy(() -> Settlement::mergeReports));
         int subtotalPartitions = Math.toIntExact(parameters.getLong("subtotal-partitions", 0));
-        Plan subtotalled = subtotalPartitions == 0 ? matched : matched.reduce(Round.of(Subtotal::new).inPartitions(subtotalPartitions));
+        Plan subtotalled = subtotalPartitions == 0
+                ? matched
+                : matched.reduce(Round.of(Subtotal::new).inPartitions(subtotalPartitions));
         return subtotalled.reduce(Round.of(Net::new).inPartitions(1)).writtenAs(Format.KEY_LINES);
     }
 
     /** A key's first word already depends on all the others, so one more product spreads it as well as a hash. */
     private static int partition(Bytes key, int partitions) {
-        return key.length() == REJECTED.length() ? 0 : (int) ((((key.longAt(0) * ODD_MULTIPLIER) >>> 32) * partitions) >>> 32);
+        return key.length() == REJECTED.length()
+                ? 0
+                : (int) ((((key.longAt(0) * ODD_MULTIPLIER) >>> 32) * partitions) >>> 32);
     }
 
     /** However often a line was sent again, a map hands on one record for it. */

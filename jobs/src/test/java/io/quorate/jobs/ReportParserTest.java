@@ -134,7 +134,6 @@ class ReportParserTest {
     private String parsed() {
         BytesBuilder set = new BytesBuilder();
         NettingSet.print(parser.setHigh(), parser.setLow(), set);
-        return digitsInOrder(parser.uetrHigh()) + digitsInOrder(parser.uetrLow()) + " " + set
-                + " " + parser.report();
+        return digitsInOrder(parser.uetrHigh()) + digitsInOrder(parser.uetrLow()) + " " + set + " " + parser.report();
     }
 }

@@ -74,7 +74,8 @@ class SettlementTest {
     void spreadsOneUetrThatIsUsedInManySets() throws Exception {
         StringBuilder lines = new StringBuilder();
         for (int bank = 10_000_000; bank < 10_020_000; bank++) {
-            lines.append(line(1, "AAAAAAAA", "AAAAAAAA", "" + bank, 5, "2027-01-05", "NEW")).append('\n');
+            lines.append(line(1, "AAAAAAAA", "AAAAAAAA", "" + bank, 5, "2027-01-05", "NEW"))
+                    .append('\n');
         }
         LocalRun run = new LocalRun(new Settlement(), List.of(bytes(lines.toString())), 8, 1 << 30);
         for (int partition = 0; partition < 8; partition++) {

@@ -24,11 +24,16 @@ class WordCountTest {
         for (char character = 0; character < 256; character++) {
             StringBuilder text = new StringBuilder();
             for (int place = 1; place < 20; place++) {
-                text.append("a".repeat(place)).append(character).append("a".repeat(20 - place)).append('\n');
+                text.append("a".repeat(place))
+                        .append(character)
+                        .append("a".repeat(20 - place))
+                        .append('\n');
             }
             LocalRun run = new LocalRun(new WordCount(), List.of(text.toString().getBytes(ISO_8859_1)), 1, 1 << 20);
             boolean splits = " \t\n\u000b\f\r".indexOf(character) >= 0;
-            assertThat(new String(run.result(), ISO_8859_1).split("\n")).hasSize(19).allMatch(line -> line.endsWith(splits ? "\t2" : "\t1"));
+            assertThat(new String(run.result(), ISO_8859_1).split("\n"))
+                    .hasSize(19)
+                    .allMatch(line -> line.endsWith(splits ? "\t2" : "\t1"));
         }
     }
 

@@ -29,6 +29,7 @@ final class KeyGroups implements Values {
     private int partition;
     /** How often the value of the record that the run is at has yet to be shown. */
     private int copiesLeft;
+
     private Next next = Next.NONE;
 
     KeyGroups(Run run, Blame blame) {

@@ -81,7 +81,12 @@ public final class LoadedJob {
         Partitioner partitioner = firstPartitioner(dataset, resources);
         Task task = new Task(resources, files);
         try {
-            Collector collector = new Collector(task, partitioner, partitions.get(0), plan.rounds().get(0).combiner().isPresent(), resources.memoryBytes());
+            Collector collector = new Collector(
+                    task,
+                    partitioner,
+                    partitions.get(0),
+                    plan.rounds().get(0).combiner().isPresent(),
+                    resources.memoryBytes());
             JobRunner.map(plan, dataset, List.of(split), collector);
             SegmentWriter.Origin origin = new SegmentWriter.Origin(
                     taskNumber, Tamper.Point.MAP_OUTPUT, collector.counters(), Collections.emptySortedMap());
@@ -108,7 +113,12 @@ public final class LoadedJob {
             SegmentReader reader = new SegmentReader(task, partition, resources.memoryBytes() * 3 / 4);
             Run records = reader.readAll(input);
             long leftBytes = resources.memoryBytes() - reader.heldBytes() - task.mergeBytes();
-            Collector collector = new Collector(task, next.partitioner(), partitions.get(round), next.combiner().isPresent(), leftBytes);
+            Collector collector = new Collector(
+                    task,
+                    next.partitioner(),
+                    partitions.get(round),
+                    next.combiner().isPresent(),
+                    leftBytes);
             JobRunner.reduce(plan.rounds().get(round - 1), records, collector);
             SegmentWriter.Origin origin = new SegmentWriter.Origin(
                     taskNumber, Tamper.Point.REDUCE_OUTPUT, collector.counters(), reader.consumed());

@@ -53,7 +53,12 @@ final class OrderCodes {
             return 0;
         }
         int equalBytes = Arrays.mismatch(
-                left.array, left.keyOffset + offset, left.valueOffset(), right.array, right.keyOffset + offset, right.valueOffset());
+                left.array,
+                left.keyOffset + offset,
+                left.valueOffset(),
+                right.array,
+                right.keyOffset + offset,
+                right.valueOffset());
         return equalBytes < 0 ? (left.keyLength - offset) / DIGIT_BYTES + 1 : equalBytes / DIGIT_BYTES;
     }
 

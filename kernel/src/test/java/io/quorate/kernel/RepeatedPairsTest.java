@@ -101,7 +101,8 @@ class RepeatedPairsTest {
 
     private static List<Pair> combineByHand(List<Pair> pairs, int valuesRead) {
         Map<String, List<String>> byKey = new TreeMap<>();
-        pairs.forEach(pair -> byKey.computeIfAbsent(pair.key(), key -> new ArrayList<>()).add(pair.value()));
+        pairs.forEach(pair ->
+                byKey.computeIfAbsent(pair.key(), key -> new ArrayList<>()).add(pair.value()));
         List<Pair> combined = new ArrayList<>();
         byKey.forEach((key, values) -> {
             String joined = values.stream().sorted().limit(valuesRead).collect(joining(")(", "(", ")"));
