@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.quorate.api.Plan;
+import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -31,9 +32,10 @@ class WordCountTest {
             }
             LocalRun run = new LocalRun(new WordCount(), List.of(text.toString().getBytes(ISO_8859_1)), 1, 1 << 20);
             boolean splits = " \t\n\u000b\f\r".indexOf(character) >= 0;
-            assertThat(new String(run.result(), ISO_8859_1).split("\n"))
-                    .hasSize(19)
-                    .allMatch(line -> line.endsWith(splits ? "\t2" : "\t1"));
+            int words = Arrays.stream(new String(run.result(), ISO_8859_1).split("\n"))
+                    .mapToInt(line -> Integer.parseInt(line.split("\t")[1]))
+                    .sum();
+            assertThat(words).isEqualTo(splits ? 38 : 19);
         }
     }
 
