@@ -35,7 +35,7 @@ key of the main job. The property tests use a combiner that is neither associati
 
 The price is that records are buffered and spilled uncombined. Word count on Zipf-distributed text costs 31 core-seconds per GB (one
 warm run, busy machine), two thirds of it after the mapper has finished: sorting and combining repeats. Counting *identical* pairs in the sort buffer would
-be invisible to jobs and should remove much of that. It has not been built.
+be invisible to jobs and should remove much of that. It was built later: see [kernel-speed.md](kernel-speed.md).
 
 ## No gap between the digest and the use
 

@@ -30,7 +30,7 @@ bytes, and go on into the value. One warm run from each of two passes:
 | radix sort on the longs | no | 1.12, 1.26 |
 | **radix sort on the longs** | **yes** | **0.83, 0.87** |
 
-Fetching the sorted records from all over memory is now the largest part of the sort. An address has 28 bits, so a buffer spills at
+Fetching the sorted records from all over memory was then the largest part of the sort; [kernel-speed.md](kernel-speed.md) tells how that was removed. An address has 28 bits, so a buffer spills at
 256 MiB whatever memory it has; a 667 MB split of the main job makes 183 MB.
 
 **A wrong guess.** The profiler put more samples in the JDK's `mismatch` than anywhere else, so we wrote a comparison that goes a word at a time

@@ -58,4 +58,4 @@ Round one's output grows with sets times partitions, about 30 bytes each, and on
 We had expected round two to be negligible. It was not, because its keys are equal across all segments, which was the first merge's worst case;
 see [sort-and-segments.md](sort-and-segments.md). At the target, every partition sees nearly every set: some 5 GB for the last task,
 and by the last row's rate 40 to 50 s on one core. That is an estimate, and about 5% of the 15 minutes. If it matters, a middle round
-keyed by set would take it away for one more `reduce` in the plan.
+keyed by set would take it away for one more `reduce` in the plan. That round was added later, as an option: see [kernel-speed.md](kernel-speed.md).
