@@ -41,3 +41,6 @@ The last is silent while nothing is missing, and the same request serves a broke
 - That opened another hole: a liar could replay a correct site's old, signed votes to push out its right one. So of a batch that is
   handed on, only the votes that open with a reveal in the same message count. `TallyTest` holds both cases.
 - Comparing only the *number* of settled tasks misses two sites that were each shown a different withheld vote; hence the fingerprint.
+- We assumed that a standby which is asked to break a tie has both votes. On two cores, a test that pauses the standby showed otherwise:
+  its link to one active site was dialled afresh, it compared its result with the loser's vote alone, announced a dispute, and so called in
+  the second standby too. A tie-breaker now announces a dispute only once it has every active site's vote.

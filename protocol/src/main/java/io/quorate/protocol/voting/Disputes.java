@@ -46,7 +46,7 @@ final class Disputes {
         }
         List<String> opponents =
                 voter.opponents(task).stream().filter(lineup::heeds).toList();
-        if (!opponents.isEmpty()) {
+        if (!opponents.isEmpty() && !lacksAVoteOfTheTie(task)) {
             findings.ofTask(
                     task,
                     "is disputed: the result of site " + self + " does not open the vote of site "
@@ -56,6 +56,11 @@ final class Disputes {
             lineup.disputesOf(self).set(task);
             follow(task);
         }
+    }
+
+    /** A tie-breaker's dispute calls in the next standby, and the vote that it has missed may be the one that opens. */
+    private boolean lacksAVoteOfTheTie(int task) {
+        return !lineup.heeds(self) && !tally.ballot(task).voters().containsAll(job.active());
     }
 
     void announcedBy(String peer, int task) {

@@ -78,6 +78,18 @@ class LiarScenarioTest {
     }
 
     @Test
+    void aTieBreakerThatMissedOneOfTheVotesDoesNotCallInTheNextStandby() {
+        Liar liar = scenario.site("b").turnByzantine();
+        liar.withheld.add(Liar.Withheld.VOTES);
+        liar.victims = List.of("c");
+        scenario.strikeOnce("a", 1, Defect.FLIPS_BITS);
+        scenario.run(scenario.job("night"));
+
+        assertThat(scenario.tasksRunAt("c")).contains(1);
+        assertThat(scenario.tasksRunAt("d")).isEmpty();
+    }
+
+    @Test
     void aSiteThatOnlyEchoesItsPeerCannotGetThatPeersFlipCertified() {
         scenario.site("a").turnByzantine().echoes = true;
         scenario.afflictAll("a", Defect.NEVER_FINISHES);
