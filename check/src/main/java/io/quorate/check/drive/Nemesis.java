@@ -19,7 +19,7 @@ record Nemesis(Session session, Lab lab, Auditor auditor, Supplier supplier) {
     /** @return false if the sites were not restored, after which another fault would be one too many */
     boolean play(Episode episode) {
         long startMillis = System.currentTimeMillis();
-        boolean exempt = episode.losesData() || episode.has("lie");
+        boolean exempt = episode.isOutsideTrafficBound();
         long bytesBefore = exempt ? lab.linkBytes() : 0;
         Job running = auditor.probe(episode.sites(), session.patience());
         for (Step step : episode.steps()) {

@@ -61,6 +61,20 @@ final class Schedule {
             "lie $s --how echo",
             "lie $s --how wrong-bytes");
 
+    /** One site at a time, but each job meets several. These are played alone, since they end with another site down. */
+    private static final List<String> WANDERING = List.of(
+            "cut $s; heal; cut $1; heal; cut $2",
+            "cut $s --one-way; heal; pause $1; resume $1; partition $2 $s,$3",
+            "kill $s; restart $s --wait; kill $1; restart $1 --wait; kill $2",
+            "kill $s:coordinator; restart $s --wait; kill $1:coordinator; restart $1 --wait; pause $2",
+            "corrupt $s --at map --rate 1; heal; corrupt $1 --at reduce --rate 1; heal; cut $2",
+            "kill $s:engine; kill $1:engine; kill $2:engine; kill $3:engine; cut $s");
+
+    /** Longer than the two minutes after which the others stop counting on a silent site's copies. */
+    private static final int LONG_OUTAGE_MILLIS = 140_000;
+
+    private static final List<String> LONG_OUTAGE = List.of("kill $s", "cut $s", "pause $s", "cut $s --one-way");
+
     /** A correct site may have bad machines, so these come on top of the f faulty sites. */
     private static final List<String> BAD_MACHINE = List.of(
             "corrupt $m --at map --count 2",
@@ -85,11 +99,17 @@ final class Schedule {
             "lie $s --how echo; corrupt $1 --at map --rate 1; pause $2",
             "lie $s --how forge; corrupt $1 --at reduce --rate 1; corrupt $2 --at reduce --rate 1",
             "kill $1; wipe $s",
-            "pause $1; rollback $s");
+            "pause $1; rollback $s",
+            "partition $s,$1 $2,$3; heal; partition $s,$2 $1,$3; heal; partition $s,$3 $1,$2",
+            "kill $s:coordinator; kill $1:coordinator; restart $s; kill $2:coordinator; restart $1;"
+                    + " kill $3:coordinator; restart $2; kill $s:coordinator; restart $3",
+            "lie $s --how equivocate; kill $1:coordinator; restart $1; cut $2; kill $3:coordinator; restart $3",
+            "snapshot $s; partition $1 $2,$3; rollback $s; heal; partition $s,$1 $2,$3",
+            "cut $1; wipe $s; kill $2:coordinator; restart $2; kill $s:coordinator; restart $s");
 
     record Step(int delayMillis, String command) {
         boolean isFault() {
-            return Stream.of("restart", "resume", "snapshot").noneMatch(command::startsWith);
+            return Stream.of("restart", "resume", "heal", "snapshot").noneMatch(command::startsWith);
         }
     }
 
@@ -103,9 +123,15 @@ final class Schedule {
             return has("wipe", "rollback", "damage");
         }
 
+        /** A liar's bytes, catching up and rescues are outside the traffic bound, and the links cannot tell them apart. */
+        boolean isOutsideTrafficBound() {
+            return losesData() || has("lie") || holdMillis == LONG_OUTAGE_MILLIS;
+        }
+
         /** Two sites are dark for everyone. A partition does not count, since a client could carry messages across. */
         boolean leavesNoQuorum() {
             return beyondF
+                    && !has("restart", "resume", "heal")
                     && steps.stream()
                                     .filter(step -> step.command.matches("(kill|pause|cut) .*"))
                                     .count()
@@ -122,6 +148,7 @@ final class Schedule {
     private final int machinesPerSite;
     private final Deque<String> within = new ArrayDeque<>();
     private final Deque<String> beyond = new ArrayDeque<>();
+    private final Deque<String> wandering = new ArrayDeque<>();
     private int dealt;
 
     Schedule(Random random, List<String> sites, int workers) {
@@ -133,10 +160,16 @@ final class Schedule {
     Episode next() {
         List<String> order = new ArrayList<>(sites);
         Collections.shuffle(order, random);
-        boolean beyondF = dealt++ % 4 == 1;
+        int number = dealt++;
+        boolean beyondF = number % 4 == 1;
+        boolean isLong = number % 24 == 7;
         List<Step> steps = new ArrayList<>();
         if (beyondF) {
             steps.addAll(play(deal(beyond, BEYOND_F), order));
+        } else if (isLong) {
+            steps.addAll(play(LONG_OUTAGE.get(random.nextInt(LONG_OUTAGE.size())), order));
+        } else if (number % 8 == 2) {
+            steps.addAll(play(deal(wandering, WANDERING), order));
         } else {
             if (random.nextBoolean()) {
                 List<String> another = List.of(order.get(1), order.get(0), order.get(2), order.get(3));
@@ -151,7 +184,7 @@ final class Schedule {
                 .filter(site -> steps.stream()
                         .anyMatch(step -> step.command.matches("\\S+ " + site + "\\b.*|\\S+ " + site + "\\d.*")))
                 .toList();
-        return new Episode(beyondF, touched, steps, 1_000 + random.nextInt(6_000));
+        return new Episode(beyondF, touched, steps, isLong ? LONG_OUTAGE_MILLIS : 1_000 + random.nextInt(6_000));
     }
 
     private String deal(Deque<String> deck, List<String> cards) {
