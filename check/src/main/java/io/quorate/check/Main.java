@@ -111,7 +111,11 @@ public final class Main implements Callable<Integer> {
             // The lab's logs and stores are kept only where there is something to explain.
             MoreFiles.deleteRecursively(folder.resolve("lab"), RecursiveDeleteOption.ALLOW_INSECURE);
         }
-        return !judgement.isWhole() ? 1 : judgement.isBroken() ? 5 : 0;
+        if (!judgement.isWhole()) {
+            return 1;
+        }
+        boolean meantToTestAll = judged == null && !attach && !duration.isZero();
+        return judgement.isBroken() ? 5 : meantToTestAll && judgement.leavesUntested() ? 1 : 0;
     }
 
     private Path record() throws IOException {

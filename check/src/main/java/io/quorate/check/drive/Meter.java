@@ -3,6 +3,7 @@ package io.quorate.check.drive;
 import static com.google.common.util.concurrent.Uninterruptibles.sleepUninterruptibly;
 
 import io.quorate.check.data.Dataset;
+import io.quorate.check.data.Specifications;
 import io.quorate.check.data.Specifications.BuiltIn;
 import io.quorate.check.record.Event.Metered;
 import io.quorate.check.record.Event.Specification;
@@ -29,6 +30,22 @@ final class Meter {
             "damage $s --input $input --how flip",
             LOSE_OUTPUT);
 
+    /** The last three reach code that small jobs never run. A bug there is the same at all sites, and so wins the vote. */
+    private enum Shape {
+        PADDED(8),
+        SETTLEMENT(160),
+        SORT(48),
+        HUNDREDS_OF_MAPS(24),
+        REPEATED_PAIRS(32),
+        SPILLING(8);
+
+        private final long inputMebibytes;
+
+        Shape(long inputMebibytes) {
+            this.inputMebibytes = inputMebibytes;
+        }
+    }
+
     private final Session session;
     private final Lab lab;
     private final Supplier supplier;
@@ -54,12 +71,9 @@ final class Meter {
 
     /** The first job meets no fault, and every other one does. */
     void measure(int number) {
-        Dataset dataset = supplier.generate(List.of(8L, 160L, 48L).get(number % 3) << 20);
-        Specification specification = switch (number % 3) {
-            case 0 -> session.specifications().marked(dataset, Map.of("padding", "1000"), 5, 1 << 20);
-            case 1 -> session.specifications().builtIn(dataset, BuiltIn.SETTLEMENT, 8, 8 << 20);
-            default -> session.specifications().builtIn(dataset, BuiltIn.SORT, 6, 4 << 20);
-        };
+        Shape shape = Shape.values()[number % Shape.values().length];
+        Dataset dataset = supplier.generate(shape.inputMebibytes << 20);
+        Specification specification = specify(shape, dataset);
         Client client = session.client("meter");
         client.put(dataset.name(), dataset);
         String id = session.ledger().newJob(dataset, List.of(specification)).id();
@@ -70,6 +84,10 @@ final class Meter {
             Collections.sort(sites);
         }
         String card = number == 0 ? "" : FAULTS.get(random.nextInt(FAULTS.size()));
+        if (shape == Shape.SPILLING) {
+            // That this strikes is the only sign from outside that the job did spill.
+            card = "corrupt $s --at spill --count 1";
+        }
         String fault = card.replace("$s", sites.get(0)).replace("$id", id).replace("$input", dataset.name());
 
         long before = lab.linkBytes();
@@ -77,9 +95,14 @@ final class Meter {
         if (card.startsWith("corrupt") || card.contains("$input")) {
             lab.strike(fault);
         }
+        boolean goesDark = card.matches("(cut|kill|pause) .*");
+        if (goesDark) {
+            // Or the job could be over before the command has started.
+            lab.tend("slow " + sites.get(0) + " --speed 0.1");
+        }
         List<String> how = List.of("--detach", "--prefer", sites.get(0) + "," + sites.get(1));
         client.submit(id, specification, session.patience(), how);
-        if (card.matches("(cut|kill|pause) .*")) {
+        if (goesDark) {
             lab.strike(fault);
         }
         client.await(id, session.patience());
@@ -97,5 +120,17 @@ final class Meter {
             lab.releaseMachines();
             sleepUninterruptibly(AFTERMATH);
         }
+    }
+
+    private Specification specify(Shape shape, Dataset dataset) {
+        Specifications make = session.specifications();
+        return switch (shape) {
+            case PADDED -> make.marked(dataset, Map.of("padding", "1000"), 5, 1 << 20);
+            case SETTLEMENT -> make.builtIn(dataset, BuiltIn.SETTLEMENT, 8, 8 << 20);
+            case SORT -> make.builtIn(dataset, BuiltIn.SORT, 6, 4 << 20);
+            case HUNDREDS_OF_MAPS -> make.builtIn(dataset, BuiltIn.SETTLEMENT, 3, 1 << 16);
+            case REPEATED_PAIRS -> make.builtIn(dataset, BuiltIn.WORDCOUNT, 4, 8 << 20);
+            case SPILLING -> make.marked(dataset, Map.of("padding", "10000"), 2, 8 << 20);
+        };
     }
 }

@@ -57,6 +57,10 @@ public final class Judgement {
                 .anyMatch(verdict -> !verdict.violations().isEmpty());
     }
 
+    public boolean leavesUntested() {
+        return verdicts.values().stream().anyMatch(verdict -> verdict.tests() == 0);
+    }
+
     /** False if the run was cut short, when jobs that were still running look as if they hung. */
     public boolean isWhole() {
         return !history.all(End.class).isEmpty();
@@ -102,6 +106,8 @@ public final class Judgement {
         counts.put(
                 "messagesSearched",
                 history.all(Tap.class).stream().mapToLong(Tap::messages).sum());
+        counts.put("linkBytesUnderLoad", history.all(Traffic.class).stream().mapToLong(Traffic::linkBytes).sum());
+        counts.put("ofThemOutsideTheBound", history.stretches.stream().mapToLong(Stretch::exemptBytes).sum());
         return counts;
     }
 

@@ -19,6 +19,7 @@ final class TrafficRules {
     static void bounded(History history, Verdict verdict) {
         for (Metered metered : history.all(Metered.class)) {
             long bound = bound(history, metered.id());
+            verdict.expect(netBytes(metered) > 0, () -> "the links counted nothing, so they show nothing: " + metered);
             verdict.expect(
                     netBytes(metered) <= bound,
                     () -> "%s sent %,d bytes, and may send %,d: %s"

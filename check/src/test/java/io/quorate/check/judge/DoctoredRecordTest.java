@@ -169,6 +169,12 @@ class DoctoredRecordTest {
     }
 
     @Test
+    void linksThatCountNothing() {
+        first("Metered", any -> true).addProperty("linkBytes", 0);
+        assertBroken(Promise.TRAFFIC, "counted nothing");
+    }
+
+    @Test
     void tooMuchTrafficUnderLoad() {
         first("Traffic", any -> true).addProperty("linkBytes", 17_000_000);
         assertBroken(Promise.TRAFFIC, "under load");
