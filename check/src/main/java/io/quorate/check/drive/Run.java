@@ -58,7 +58,8 @@ public final class Run {
         Thread onInterrupt = new Thread(down);
         Runtime.getRuntime().addShutdownHook(onInterrupt);
         try (Recorder recorder = new Recorder(folder)) {
-            List<String> up = List.of("lab", "up", "--tap", "--cores", "4", "--heap", "1G", "--workers", "" + options.workers());
+            List<String> up =
+                    List.of("lab", "up", "--tap", "--cores", "4", "--heap", "1G", "--workers", "" + options.workers());
             CommandLine.Result started = commandLine.run(up, LAB_START_LIMIT, Ending.HUNG);
             if (started.exit() != 0) {
                 throw new IOException("the lab did not start: " + started.errors());

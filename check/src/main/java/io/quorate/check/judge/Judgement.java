@@ -106,8 +106,14 @@ public final class Judgement {
         counts.put(
                 "messagesSearched",
                 history.all(Tap.class).stream().mapToLong(Tap::messages).sum());
-        counts.put("linkBytesUnderLoad", history.all(Traffic.class).stream().mapToLong(Traffic::linkBytes).sum());
-        counts.put("ofThemOutsideTheBound", history.stretches.stream().mapToLong(Stretch::exemptBytes).sum());
+        counts.put(
+                "linkBytesUnderLoad",
+                history.all(Traffic.class).stream()
+                        .mapToLong(Traffic::linkBytes)
+                        .sum());
+        counts.put(
+                "ofThemOutsideTheBound",
+                history.stretches.stream().mapToLong(Stretch::exemptBytes).sum());
         return counts;
     }
 

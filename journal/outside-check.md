@@ -1,0 +1,75 @@
+# Checking the promises from outside
+
+The system's own tests were written by those who wrote the system, and share their blind spots. `quorate lab check` was
+written without reading any of its source: only the documents, the command line and the job API's signatures.
+[docs/promises.md](../docs/promises.md) lists the promises and what counts as breaking each. This entry has the choices, the
+counts, the failures, and what was not checked.
+
+## Choices
+
+**Record first, judge afterwards.** The clients decide nothing. So a run can be judged again, and a real record can be doctored to
+show that each verdict fails. Receipts are in the record whole; parts and taps are too large, and are kept as digests and sightings.
+
+**Through the command line, not the Java client.** Each call costs about 1.5 core-seconds of JVM start, so eight clients make only
+three or four calls a second on eight cores. In return a client can really be killed, and exit codes are checked too.
+
+**A fault stands until the jobs have ended.** With a schedule that heals by the clock, a job that hangs under one fault finishes at the
+healing, and passes. Here an auditor waits for every job so far before a fault within f is healed. It only waits for a job that is
+known to be bound, since submitting it again might be what wakes it. The price is fewer faults: about one in 18 s of a run.
+
+**Traffic is counted with one job alone.** The links cannot tell jobs apart, and the sites' own figures are what is being checked.
+
+**The leak is a real one.** `lab lie a --how leak` sends one stored segment to the peers. The first attempt to see it caught passed
+instead: `a` was a standby, and had no segment. The first large job now prefers `a`. With the leak, that job's traffic rose from
+0.08% to 0.38%, so the bound alone would have missed it; the marker was found in all three peers' taps.
+
+## Runs in the lab
+
+Each seed had a virtual machine of 8 cores to itself, with four sites, 80 ms and 200 Mbit/s.
+
+The first run, on `b5708ed`, had 20 seeds, 7,896 jobs and 640 faults in 3.3 hours. Every verdict held.
+
+## On separate machines
+
+Four sites of three virtual machines (a head, and two with a Spark worker and a DataNode), HDFS, 80 ms and 200 Mbit/s between
+sites, and eight clients on a thirteenth machine (`--attach`, seed 201). Journals and HDFS were on disks that drop unsynced
+writes at a loss of power; a file written without a sync just before it came back empty or not at all on all twelve.
+
+**The first run, on `6ed72b2`, lost every acknowledged result.** After power was cut at all sites, no NameNode would start: its first
+image, written by Hadoop's formatting almost four minutes earlier, was 0 bytes long. Hadoop does not sync it, and the documents said that it
+did. Edits, blocks and journals had survived. No kill in the lab could have shown this. `3fdc0f8` syncs the image. The same fault
+awaits any provider whose own HDFS was formatted shortly before it loses power.
+
+The same seed and schedule on `8fe959d`, which has the fix, and then the rest of the schedule:
+
+| Fault | For | Jobs begun and committed meanwhile | Seen |
+|---|---|---|---|
+| Site a partitioned from everyone | 45 s | 30 | |
+| a, b partitioned from c, d | 35 s | 0 | Refusals with a reason |
+| Nothing that c sends arrives | 35 s | 23 | |
+| Power lost at all 12 machines, under 0.7 s after an acknowledgement | | | Ready 18 s after the start. The last 24 results were fetched while every worker corrupted every map, so none can have been recomputed |
+| A worker of b destroyed, for good | 30 s until the next | 9 | |
+| The head of d destroyed, then replaced by an empty one | 83 s | 43 | Ready 28 s after its start |
+| Power lost everywhere again, under 0.9 s after an acknowledgement | | | The last 24 results were fetched |
+| All of site a destroyed, for good, just after an acknowledgement | 260 s | 174 | Then all 548 results were fetched without it |
+
+That is 613 jobs and 3,226 calls in 16 minutes. The seven verdicts that can be seen there held, even with all of the time counted as
+within f. Traffic and messages were not observed on these machines.
+
+## What the check missed, and what it does not cover
+
+- **It missed a certified wrong answer.** On the first run's commit, jobs with the same jar shared static fields, so one could use
+  another's `--file` table. A review found it (`74dc02f`). The checker's job has no static state and ships no file, and still has neither.
+- A review of the checker found that no job of the first run had more than 26 maps, spilled, or was known to repeat many pairs; that
+  a dead link counter would have passed; and that 3 of 11 outages struck a large job after it had ended. The second run mends these, and
+  adds wandering faults, crash storms and a long outage. Nothing was loosened.
+- **Most bytes under load are not judged**: those of episodes with a lie, lost data or the long outage, since liars, catching up and
+  rescues are outside the bound and the links cannot tell them from the rest. A single wipe moved up to 86 MB, which by hand matches the
+  rescue of output whose dataset had been removed.
+- Only n = 4 and f = 1; HDFS only on the separate machines; inputs of at most 160 MiB. The marker would not be seen if a leak were compressed or encrypted.
+- Lies are those that the lab can tell. The rest is in the second table of [docs/promises.md](../docs/promises.md).
+
+Where the documents fell short: none says what `wordcount` takes for a word, or what the built-in jobs' output looks like, so the
+oracle follows an example and the data has only spaces. None said when a wiped site stops counting among the f for its *output*; the
+check waits for f+1 copies on disk, and "ready" has since been defined to mean that. A refusal beyond f named the healthy sites as
+silent too; that is mended. The verifier, written from [receipts.md](../docs/receipts.md) alone, accepted real receipts at its first try.
