@@ -59,3 +59,8 @@ it had read their messages, take over, and blame them all.
 - A takeover of a small job could finish between two heartbeats, and `status` then left out the very site that had signed the receipt.
   The tests on real processes found it, twice in 24 outages. A takeover, a deadlock and a step aside are now announced at once, which
   also takes up to half a second off the time to replace a site that returns garbage.
+- A real job that had been stalled for ten minutes by three bad sites took 85 s to finish after they were mended, for 41 small maps. A
+  probe that succeeded did release the stuck tasks, but each had given the same wrong result twice, which sent it straight back to wait
+  for a probe of its own: one task every 2 s, or two days for a night. The simulated scene had 16 maps and a limit of a minute, and
+  passed. A released task now always gets one attempt, and a scene of 200 maps holds that. The stall itself was as cheap as planned: 72
+  core-seconds and 1.06 MB on the links in ten minutes for all four sites, against 83 and 1.03 MB at the idle rate just before.

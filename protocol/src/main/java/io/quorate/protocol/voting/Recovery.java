@@ -114,7 +114,8 @@ final class Recovery {
     void agreed(int task) {
         disputed.clear(task);
         if (stuck.get(task) && results.matches(task)) {
-            releaseStuck();
+            // This site may have been right all along, so it takes a probe of its own to release the rest.
+            probes.reset();
         }
         stuck.clear(task);
         results.state(task).resetRedos();
@@ -191,8 +192,9 @@ final class Recovery {
             // Voted. If too few others fail alike, the cause may be here, and may pass.
             redo(task, false);
         } else if (disputed.get(task) && !awaitsTieBreak(task)) {
-            // After the same result twice, it is the other site's turn to change its mind.
-            redo(task, state.timesAlike() < 2);
+            // After the same result twice, it is the other site's turn to change its mind,
+            // unless a probe has just shown that this site is mended.
+            redo(task, state.timesAlike() < 2 || state.redos() == 0);
         }
     }
 

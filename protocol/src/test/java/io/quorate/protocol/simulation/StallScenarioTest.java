@@ -53,6 +53,24 @@ class StallScenarioTest {
     }
 
     @Test
+    void aMendedSiteRedoesAllItsStuckTasksAtOnceNotOneForEachProbe() {
+        World.Shape oneMachine = World.Shape.of(1, 1);
+        Scenario plain = new Scenario(oneMachine, 200);
+        long faultFreeMillis = plain.run(plain.job("night"));
+
+        Scenario stalled = new Scenario(oneMachine, 200);
+        Stream.of("a", "b", "d").forEach(site -> stalled.afflictAll(site, Defect.REPEATS_ERROR));
+        FakeJob job = stalled.submit(stalled.job("night"));
+        stalled.pass(10 * faultFreeMillis);
+        long repairedAtMillis = stalled.nowMillis();
+        stalled.engine("d").machines().forEach(Machine::repair);
+        stalled.awaitCommit(job);
+
+        // The wait for the next probe, and then one run.
+        assertThat(stalled.nowMillis() - repairedAtMillis).isLessThan(30_000 + faultFreeMillis * 3 / 2);
+    }
+
+    @Test
     void twoWrongSitesAreOutvotedWhileTwoOthersAgree() {
         Stream.of("a", "b").forEach(site -> scenario.afflictAll(site, Defect.REPEATS_ERROR));
 
