@@ -64,3 +64,6 @@ it had read their messages, take over, and blame them all.
   for a probe of its own: one task every 2 s, or two days for a night. The simulated scene had 16 maps and a limit of a minute, and
   passed. A released task now always gets one attempt, and a scene of 200 maps holds that. The stall itself was as cheap as planned: 72
   core-seconds and 1.06 MB on the links in ten minutes for all four sites, against 83 and 1.03 MB at the idle rate just before.
+- That fix released the stuck tasks only if the peer's vote was there before the probe's result. Two sites that are mended together
+  probe in step, and their votes cross: with tasks of equal length, a simulated job of 12 s took 219 s. A probe that changed the site's
+  result now releases them when the task is agreed, and the job takes 30 s, counting the wait for the first probe.

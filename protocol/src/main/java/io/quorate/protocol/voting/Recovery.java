@@ -41,6 +41,9 @@ final class Recovery {
     private final BitSet awaitingTieBreak = new BitSet();
     private final BitSet paused = new BitSet();
     private final BitSet stuck = new BitSet();
+    /** The stuck tasks whose last probe gave a new result, which no peer had voted for yet. */
+    private final BitSet changedByProbe = new BitSet();
+
     private final PriorityQueue<Reminder> reminders =
             new PriorityQueue<>(Comparator.comparingLong(Reminder::atMillis).thenComparingInt(Reminder::task));
     private final Backoff probes = new Backoff(FIRST_PROBE_MILLIS, MAX_PROBE_MILLIS);
@@ -114,9 +117,15 @@ final class Recovery {
     void agreed(int task) {
         disputed.clear(task);
         if (stuck.get(task) && results.matches(task)) {
-            // This site may have been right all along, so it takes a probe of its own to release the rest.
-            probes.reset();
+            if (changedByProbe.get(task)) {
+                // Sites that were mended together probe in step, so each has its result before the other's vote.
+                releaseStuck();
+            } else {
+                // This site may have been right all along, so it takes a probe of its own to release the rest.
+                probes.reset();
+            }
         }
+        changedByProbe.clear(task);
         stuck.clear(task);
         results.state(task).resetRedos();
         review(task);
@@ -131,6 +140,8 @@ final class Recovery {
             remind(task, TROUBLE_PAUSE_MILLIS);
         } else if (stuck.get(task) && (endsTrouble || results.matches(task))) {
             releaseStuck();
+        } else {
+            changedByProbe.set(task, stuck.get(task) && results.state(task).timesAlike() == 1);
         }
     }
 

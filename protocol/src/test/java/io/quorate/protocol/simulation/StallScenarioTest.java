@@ -71,6 +71,23 @@ class StallScenarioTest {
     }
 
     @Test
+    void soDoTwoSitesThatAreMendedTogetherAndProbeInStep() {
+        World.Shape tenMachines = World.Shape.of(1, 10);
+        Scenario plain = new Scenario(tenMachines, 200);
+        long faultFreeMillis = plain.run(plain.job("night"));
+
+        Scenario stalled = new Scenario(tenMachines, 200);
+        Stream.of("a", "b", "c", "d").forEach(site -> stalled.afflictAll(site, Defect.FLIPS_BITS));
+        FakeJob job = stalled.submit(stalled.job("night"));
+        stalled.pass(600_000);
+        long repairedAtMillis = stalled.nowMillis();
+        Stream.of("a", "b").forEach(site -> stalled.engine(site).machines().forEach(Machine::repair));
+        stalled.awaitCommit(job);
+
+        assertThat(stalled.nowMillis() - repairedAtMillis).isLessThan(30_000 + faultFreeMillis * 3 / 2);
+    }
+
+    @Test
     void twoWrongSitesAreOutvotedWhileTwoOthersAgree() {
         Stream.of("a", "b").forEach(site -> scenario.afflictAll(site, Defect.REPEATS_ERROR));
 
