@@ -74,3 +74,14 @@ and `model/check` stays at two rounds for those cases. It takes 77 s, running tw
 One mistake is worth recording. The planted bug "no eras" first came out safe, because in that variant the model let a wiped site
 report rounds that it could no longer know. A planted bug that is not caught is a finding about the model, so `model/check` fails
 on it. Unlocking by a polka of the same round cannot be planted there at all, because the model drops the void prevotes that it needs.
+
+## Two seeds of the last million
+
+Both left a name unbound, or a site catching up, beside a site that had gone dark for good. Neither gave a wrong answer.
+
+- **46356.** A wiped site doubted a name, and was restarted while the only peer with that name open was down. The doubt came back from
+  the journal without its instance, and only instances were looked at, so the site reported at once that it had caught up. The simulation
+  then took another site away, and the doubt could never be settled. Such a doubt now holds the report back for the same ten seconds as any other.
+- **148025** still fails at the commit where it was found. A rollback went unexposed, because the only peer that had the site's last vote answered late. A later
+  start exposed it, and the site then rightly waited for all three peers. By the documented rule it still counted among the f, so the dark
+  site was a second fault; the simulation stops counting a rollback once the names that were open are bound. The test was left as it is.

@@ -89,8 +89,9 @@ final class Instances {
         return byName.tailMap(name, false).values().stream().filter(Instance::isOpen);
     }
 
-    Stream<Instance> inDoubt() {
-        return byName.values().stream().filter(Instance::isInDoubt);
+    /** Also those without an instance: after a restart, only the peers that had the name open can bring that back. */
+    Stream<String> doubtedNames() {
+        return doubts.keySet().stream().sorted();
     }
 
     void offer(String name, Value value, long nowMillis) {

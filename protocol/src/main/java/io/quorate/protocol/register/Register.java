@@ -172,7 +172,7 @@ public final class Register {
             return catchUp.status();
         }
         return "it may have voted on %s before its journal was lost, and waits for a decision, or for %d peers to finish that round"
-                .formatted(pressingDoubt().map(Instance::name).orElse("an open name"), site.peersAfterLoss());
+                .formatted(pressingDoubt().orElse("an open name"), site.peersAfterLoss());
     }
 
     public Optional<Decision> decision(String name) {
@@ -257,11 +257,12 @@ public final class Register {
         }
     }
 
-    private Optional<Instance> pressingDoubt() {
+    private Optional<String> pressingDoubt() {
         boolean isEarly = nowMillis - votingSinceMillis < UNWITNESSED_DOUBT_MILLIS;
         return instances
-                .inDoubt()
-                .filter(instance -> isEarly || instance.isWitnessed())
+                .doubtedNames()
+                .filter(name -> isEarly
+                        || instances.find(name).filter(Instance::isWitnessed).isPresent())
                 .findFirst();
     }
 

@@ -54,6 +54,23 @@ class CatchUpTest {
     }
 
     @Test
+    void aRestartDoesNotHideADoubtOnANameThatOnlyASilentPeerHasOpen() {
+        String name = network.nameProposedBy("a");
+        network.hold(packet -> packet.message().hasStanding());
+        a.offer(name, "v");
+        d.wipe();
+        network.run(3_000);
+        assertThat(d.register().catchUpStatus()).contains("may have voted on " + name);
+
+        a.crash();
+        d.start();
+        network.run(3_000);
+        assertThat(d.register().catchUpStatus()).contains("may have voted on " + name);
+        network.run(10_000);
+        assertThat(d.isCaughtUp()).isTrue();
+    }
+
+    @Test
     void anOldDiskIsExposedByTheSitesOwnVoteAndStaysExposed() {
         SortedMap<String, ByteString> backup = new TreeMap<>(a.journal);
         decide("job/later");
