@@ -16,7 +16,7 @@ import java.util.TreeMap;
 
 /** Carries out episodes: strikes, lets the auditor ask for what is owed, and restores the sites. */
 record Nemesis(Session session, Lab lab, Auditor auditor, Supplier supplier) {
-    /** @return false if the sites were not restored, after which another fault would be one too many */
+    /** Returns false if the sites were not restored, after which another fault would be one too many */
     boolean play(Episode episode) {
         long startMillis = System.currentTimeMillis();
         boolean exempt = episode.isOutsideTrafficBound();

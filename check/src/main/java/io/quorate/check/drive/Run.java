@@ -33,7 +33,7 @@ public final class Run {
     private static final Duration DATASET_INTERVAL = Duration.ofSeconds(30);
     private static final Duration LAB_START_LIMIT = Duration.ofMinutes(11);
 
-    /** @param standingFault a lab command given before anything else, to show that the check notices; may be null */
+    /** The standing fault, if not null, is a lab command given first, to show that the check notices. */
     public record Options(
             long seed, Duration duration, int clients, int workers, int largeJobs, String standingFault) {}
 

@@ -8,6 +8,8 @@ import java.util.Optional;
 /** One line of a run's record. Events say what was done and seen; none of them holds an opinion. Times are epoch millis. */
 public sealed interface Event {
     /**
+     * What held for the whole run.
+     *
      * @param federation the text of federation.toml, as it was before any fault
      * @param patienceMillis how long "eventually" may take
      */
