@@ -15,7 +15,7 @@ three or four calls a second on eight cores. In return a client can really be ki
 
 **A fault stands until the jobs have ended.** With a schedule that heals by the clock, a job that hangs under one fault finishes at the
 healing, and passes. Here an auditor waits for every job so far before a fault within f is healed. It only waits for a job that is
-known to be bound, since submitting it again might be what wakes it. The price is fewer faults: about one in 18 s of a run.
+known to be bound, since submitting it again might be what wakes it. The price is fewer faults: one in 18 to 25 s of a run.
 
 **Traffic is counted with one job alone.** The links cannot tell jobs apart, and the sites' own figures are what is being checked.
 
@@ -27,7 +27,25 @@ instead: `a` was a standby, and had no segment. The first large job now prefers 
 
 Each seed had a virtual machine of 8 cores to itself, with four sites, 80 ms and 200 Mbit/s.
 
-The first run, on `b5708ed`, had 20 seeds, 7,896 jobs and 640 faults in 3.3 hours. Every verdict held.
+**Every verdict held on every seed.** No rule was loosened or replaced.
+
+| | First run | Second run |
+|---|---|---|
+| Commit | `b5708ed` | `6fd96e0` |
+| Seeds: embedded; with two Spark workers a site | 101-112; 113-120 | 301-312; 313-320 |
+| Options | `--duration 390s --large 3` | `--duration 450s --large 6` |
+| Hours, summed over the seeds | 3.3 | 4.3 |
+| Jobs: committed, cancelled, failed on purpose | 7,335, 207, 354 | 8,675, 209, 447 |
+| Calls; of them killed | 35,302; 1,755 | 42,445; 2,027 |
+| Downloads checked against oracle and receipt | 11,748 | 14,049 |
+| Faults, with the closing kills; episodes beyond f | 640; 63 | 613; 46 |
+| Jobs held to the 1% itself; their traffic | 60; 0.08% to 0.33% | 100; 0.009% to 0.32% |
+| Messages searched for the marker | 1.8 million | 1.9 million |
+| Longest call within f | 21 s | 16 s |
+
+The second run's 20 jobs of hundreds of tiny maps fall under the floor, and sent up to 289 KB, which is 4.6% of their intermediate
+data. Seed 117's record was copied while it was being written, so only its verdicts and counts survive. The short run of `mvn verify`
+took six and a half minutes on two cores that it shared with other work, and passed.
 
 ## On separate machines
 
@@ -63,7 +81,7 @@ within f. Traffic and messages were not observed on these machines.
 - A review of the checker found that no job of the first run had more than 26 maps, spilled, or was known to repeat many pairs; that
   a dead link counter would have passed; and that 3 of 11 outages struck a large job after it had ended. The second run mends these, and
   adds wandering faults, crash storms and a long outage. Nothing was loosened.
-- **Most bytes under load are not judged**: those of episodes with a lie, lost data or the long outage, since liars, catching up and
+- **Most bytes under load are not judged** (2.54 of 2.71 GB in the second run): those of episodes with a lie, lost data or the long outage, since liars, catching up and
   rescues are outside the bound and the links cannot tell them from the rest. A single wipe moved up to 86 MB, which by hand matches the
   rescue of output whose dataset had been removed.
 - Only n = 4 and f = 1; HDFS only on the separate machines; inputs of at most 160 MiB. The marker would not be seen if a leak were compressed or encrypted.

@@ -121,3 +121,13 @@ something changes, or once a heartbeat. What is left is flat: no method has more
 So a million seeds take about 20,500 core-seconds. Three one-off variants found nothing more: 3,000 seeds with up to 400 s of
 chaos and tasks of up to 40 s, 8,000 that all had liars with most of their lies on, and 10,000 of lost disks and damage only.
 On two cores of the busy machine the build's seeds took 44 s, the planted bugs 44 s and the scenarios 13 s.
+
+## The million seeds
+
+Seeds 0 to 1,000,001 were run twice, each time on six virtual machines of 8 cores: 4.6 billion events in 5,200 simulated hours.
+No seed gave a wrong answer or broke any other rule of safety. The failures are of completion, and [catch-up.md](catch-up.md) explains both.
+
+| Commit | Core-seconds | Failed |
+|---|---|---|
+| `6fd96e0` | 17,039 | 46356 and 148025 |
+| `4f6e6ec`, with the fix for 46356 | 15,435 | 148025, which **is still open** |
