@@ -47,6 +47,9 @@ The second run's 20 jobs of hundreds of tiny maps fall under the floor, and sent
 data. Seed 117's record was copied while it was being written, so only its verdicts and counts survive. The short run of `mvn verify`
 took six and a half minutes on two cores that it shared with other work, and passed.
 
+A third run followed the last fixes, on `4f6e6ec`: seeds 401-404 embedded and 405-406 with workers, `--duration 330s --large 6`.
+It had 2,197 jobs, 169 faults and 30 jobs held to the 1%, in 1.2 hours. Every verdict held.
+
 ## On separate machines
 
 Four sites of three virtual machines (a head, and two with a Spark worker and a DataNode), HDFS, 80 ms and 200 Mbit/s between
