@@ -8,6 +8,7 @@ import io.quorate.acceptance.harness.Finished;
 import io.quorate.acceptance.harness.JobJar;
 import io.quorate.acceptance.harness.Lab;
 import io.quorate.acceptance.jobs.Gated;
+import io.quorate.acceptance.jobs.Quitting;
 import io.quorate.acceptance.jobs.Tariff;
 import io.quorate.acceptance.jobs.Throwing;
 import java.nio.file.Path;
@@ -153,6 +154,15 @@ class JobsIT {
                 .isEqualTo(first.resultDigest());
         assertThat(lab.result("outlives")).isEqualTo("a\nb\n");
         assertRefused("was removed", "submit late --input brief --job sort");
+    }
+
+    @Test
+    @Execution(CONCURRENT)
+    void aJobThatExitsWhileItIsPlannedCannotPassForCommitted() {
+        Finished ended = lab.run(
+                        "submit quits --input words --jar %s --class %s", JobJar.PATH, Quitting.class.getName())
+                .expect(70);
+        assertThat(ended.err()).contains("System.exit");
     }
 
     private static void assertRefused(String words, String line, Object... arguments) {

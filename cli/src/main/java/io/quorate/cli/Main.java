@@ -45,7 +45,7 @@ import picocli.CommandLine.ScopeType;
         })
 public final class Main {
     /** Not among the documented codes, so that no script takes a bug of ours for a failed job. */
-    private static final int INTERNAL_ERROR = 70;
+    static final int INTERNAL_ERROR = 70;
 
     @Option(
             names = "--home",

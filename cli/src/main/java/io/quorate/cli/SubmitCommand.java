@@ -89,6 +89,12 @@ final class SubmitCommand extends Subcommand {
 
     @Override
     int run(Client client, Terminal terminal) {
+        try (ExitGuard unused = new ExitGuard(terminal)) {
+            return submit(client, terminal);
+        }
+    }
+
+    private int submit(Client client, Terminal terminal) {
         long startNanos = System.nanoTime();
         Accepted accepted = client.submit(
                 request(),

@@ -29,9 +29,19 @@ public final class Inputs {
 
     /** Every file under the root, at any depth, in order of path. Empty if there is no such folder. */
     public List<StoredFile> list(String root) throws IOException {
-        return volume.list(StorePaths.checkRoot(root)).stream()
-                .sorted(Comparator.comparing(StoredFile::path))
-                .toList();
+        return inOrder(volume.list(StorePaths.checkRoot(root)));
+    }
+
+    /**
+     * The files that are to become a dataset. A link that leads nowhere may stand for a whole bank's payments, and
+     * may do so at every site alike, so it is refused with an {@link IllegalArgumentException} that names it.
+     */
+    public List<StoredFile> listDelivered(String root) throws IOException {
+        return inOrder(volume.listWithoutGaps(StorePaths.checkRoot(root)));
+    }
+
+    private static List<StoredFile> inOrder(List<StoredFile> files) {
+        return files.stream().sorted(Comparator.comparing(StoredFile::path)).toList();
     }
 
     /** A missing file opens too, and fails when it is read. */

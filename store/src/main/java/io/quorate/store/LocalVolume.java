@@ -23,6 +23,7 @@ import java.nio.file.attribute.BasicFileAttributes;
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
+import java.util.function.Consumer;
 
 /**
  * A {@code file://} store. Hadoop's own local file system will not do: it cannot sync a folder, it
@@ -82,6 +83,18 @@ final class LocalVolume implements Volume {
 
     @Override
     public List<StoredFile> list(String folder) throws IOException {
+        return list(folder, unusedOddity -> {});
+    }
+
+    @Override
+    public List<StoredFile> listWithoutGaps(String folder) throws IOException {
+        return list(folder, oddity -> {
+            throw new IllegalArgumentException(base.relativize(oddity)
+                    + " is neither a file nor a folder, nor a link to one; mend it or remove it");
+        });
+    }
+
+    private List<StoredFile> list(String folder, Consumer<Path> notAFile) throws IOException {
         Path top = base.resolve(folder);
         List<StoredFile> found = new ArrayList<>();
         if (!Files.isDirectory(top)) {
@@ -95,6 +108,8 @@ final class LocalVolume implements Volume {
                             top.relativize(file).toString(),
                             attributes.size(),
                             attributes.lastModifiedTime().toMillis()));
+                } else {
+                    notAFile.accept(file);
                 }
                 return FileVisitResult.CONTINUE;
             }

@@ -32,6 +32,11 @@ interface Volume extends Closeable {
     /** Every file at any depth, by its path relative to the folder, in no order. Empty if there is no folder. */
     List<StoredFile> list(String folder) throws IOException;
 
+    /** As {@link #list}, but refuses a folder that holds what a listing passes over, such as a broken link. */
+    default List<StoredFile> listWithoutGaps(String folder) throws IOException {
+        return list(folder);
+    }
+
     /** Removes a file or a whole folder, if there is one. */
     void delete(String path) throws IOException;
 

@@ -67,6 +67,18 @@ class StoreTest {
     }
 
     @Test
+    void aDeliveryWithABrokenLinkIsRefusedRatherThanTakenWithoutThatFile() throws IOException {
+        Path delivery = Files.createDirectories(folder.resolve("inbox"));
+        Files.write(delivery.resolve("first-bank"), BYTES);
+        Files.createSymbolicLink(delivery.resolve("second-bank"), folder.resolve("nowhere"));
+        try (Store local = Store.open(folder.toUri().toString(), Map.of())) {
+            assertThatThrownBy(() -> local.inputs().listDelivered("inbox"))
+                    .isInstanceOf(IllegalArgumentException.class)
+                    .hasMessageContaining("inbox/second-bank");
+        }
+    }
+
+    @Test
     void wrongBytesUnderAGoodBlobsNameDoNotHarmIt() throws IOException {
         ByteString digest = store.blobs().put(ByteString.copyFrom(BYTES));
         try (Upload upload = store.blobs().upload(digest)) {

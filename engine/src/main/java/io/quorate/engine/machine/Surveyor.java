@@ -23,7 +23,7 @@ final class Surveyor {
     Report perform(SurveyStep step) {
         try {
             if (step instanceof SurveyStep.ListFiles list) {
-                return new Report.Listed(store.inputs().list(list.root()));
+                return new Report.Listed(store.inputs().listDelivered(list.root()));
             }
             if (step instanceof SurveyStep.Hash hash) {
                 return hash(hash);
