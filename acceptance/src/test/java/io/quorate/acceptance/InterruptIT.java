@@ -21,4 +21,15 @@ class InterruptIT {
         assertThat(up.await().exitCode()).isNotZero();
         assertThat(lab.processes()).isEmpty();
     }
+
+    @Test
+    void anInterruptedDemoLeavesNeitherAProcessNorItsFolder() {
+        Lab lab = Lab.unstarted("interrupted demo");
+        Command demo = lab.start("demo");
+        Lab.awaitUntil("the sites are starting", () -> lab.processes().size() >= 4);
+        demo.process().destroy();
+        assertThat(demo.await().exitCode()).isNotZero();
+        assertThat(lab.processes()).isEmpty();
+        assertThat(lab.home()).isEmptyDirectory();
+    }
 }

@@ -27,7 +27,11 @@ import picocli.CommandLine.Parameters;
         name = "quorate lab check",
         sortOptions = false,
         description = "Checks every promise from outside, under load and faults, in a lab of its own.",
-        footer = "%nExits 0 if no promise was broken, 5 if one was, and 1 if the check itself could not finish.")
+        footer = {
+            "%nExits 0 if no promise was broken, 5 if one was, and 1 if the check itself could not finish.",
+            "%nExamples:",
+            "  quorate lab check --duration 10m --seed 7"
+        })
 public final class Main implements Callable<Integer> {
     private static final Pattern TIME = Pattern.compile("([0-9]{1,9})(ms|s|m|h)");
     private static final Map<String, Long> UNIT_MILLIS = Map.of("ms", 1L, "s", 1_000L, "m", 60_000L, "h", 3_600_000L);

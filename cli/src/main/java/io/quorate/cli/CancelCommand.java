@@ -7,7 +7,10 @@ import java.util.List;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Parameters;
 
-@Command(name = "cancel", description = "Cancels a job, unless it has ended. Its ID stays taken.")
+@Command(
+        name = "cancel",
+        description = "Cancels a job, unless it has ended. Its ID stays taken.",
+        footer = {"%nExamples:", "  quorate cancel settle-0104"})
 final class CancelCommand extends Subcommand {
     @Parameters(paramLabel = "ID")
     String id;

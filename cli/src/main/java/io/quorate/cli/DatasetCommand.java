@@ -5,6 +5,7 @@ import com.google.gson.JsonObject;
 import io.quorate.client.Client;
 import io.quorate.client.Dataset;
 import io.quorate.client.Holding;
+import io.quorate.transport.Units;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -15,6 +16,7 @@ import picocli.CommandLine.Parameters;
 @Command(
         name = "dataset",
         description = "Puts, adopts, lists, shows and removes datasets.",
+        footer = {"%nExamples:", "  quorate dataset put night-0104 /data/banks", "  quorate dataset list"},
         subcommands = {
             DatasetCommand.Put.class,
             DatasetCommand.Adopt.class,
@@ -30,7 +32,11 @@ final class DatasetCommand {
         String name;
 
         // One link carries 2 TB in a day. Sites that are dark end the wait within seconds, whatever this is.
-        @Option(names = "--timeout", paramLabel = "TIME", converter = Units.Time.class, description = "Default: 24h.")
+        @Option(
+                names = "--timeout",
+                paramLabel = "TIME",
+                converter = Converters.Time.class,
+                description = "Default: 24h.")
         Duration timeout = Duration.ofDays(1);
 
         abstract Holding bind(Client client);
@@ -46,13 +52,16 @@ final class DatasetCommand {
                     document,
                     List.of("dataset " + name + ": "
                             + Units.count(holding.dataset().files(), "file") + ", "
-                            + Units.bytes(holding.dataset().totalBytes()) + ", held by "
+                            + Units.describeBytes(holding.dataset().totalBytes()) + ", held by "
                             + String.join(", ", holding.holders())));
             return DONE;
         }
     }
 
-    @Command(name = "put", description = "Uploads the files under DIR. Repeating it refills a site that lost them.")
+    @Command(
+            name = "put",
+            description = "Uploads the files under DIR. Repeating it refills a site that lost them.",
+            footer = {"%nExamples:", "  quorate dataset put night-0104 /data/banks"})
     static final class Put extends Bind {
         @Parameters(index = "1", paramLabel = "DIR")
         Path folder;
@@ -63,7 +72,10 @@ final class DatasetCommand {
         }
     }
 
-    @Command(name = "adopt", description = "Takes files already delivered under PATH in each site's store.")
+    @Command(
+            name = "adopt",
+            description = "Takes files already delivered under PATH in each site's store.",
+            footer = {"%nExamples:", "  quorate dataset adopt night-0104 delivered/2027-01-04"})
     static final class Adopt extends Bind {
         @Parameters(index = "1", paramLabel = "PATH", description = "Relative to the top of each store.")
         String root;
@@ -74,14 +86,17 @@ final class DatasetCommand {
         }
     }
 
-    @Command(name = "list", description = "Lists the datasets.")
+    @Command(
+            name = "list",
+            description = "Lists the datasets.",
+            footer = {"%nExamples:", "  quorate dataset list"})
     static final class ListAll extends Subcommand {
         @Override
         int run(Client client, Terminal terminal) {
             Table table = new Table().row("NAME", "FILES", "SIZE");
             JsonArray documents = new JsonArray();
             for (Dataset dataset : client.datasets()) {
-                table.row(dataset.name(), dataset.files(), Units.bytes(dataset.totalBytes()));
+                table.row(dataset.name(), dataset.files(), Units.describeBytes(dataset.totalBytes()));
                 documents.add(document(dataset));
             }
             terminal.result(Json.object("datasets", documents), table.lines());
@@ -89,7 +104,10 @@ final class DatasetCommand {
         }
     }
 
-    @Command(name = "show", description = "Describes a dataset, and says which sites hold it now.")
+    @Command(
+            name = "show",
+            description = "Describes a dataset, and says which sites hold it now.",
+            footer = {"%nExamples:", "  quorate dataset show night-0104 --json"})
     static final class Show extends Subcommand {
         @Parameters(paramLabel = "NAME")
         String name;
@@ -101,7 +119,7 @@ final class DatasetCommand {
             Table table = new Table()
                     .row("dataset", name)
                     .row("files", dataset.files())
-                    .row("size", Units.bytes(dataset.totalBytes()) + " (" + dataset.totalBytes() + " bytes)")
+                    .row("size", Units.describeBytes(dataset.totalBytes()) + " (" + dataset.totalBytes() + " bytes)")
                     .row("root", dataset.root())
                     .row("manifest", dataset.manifestDigest())
                     .row("held by", String.join(", ", holding.holders()));
@@ -115,7 +133,8 @@ final class DatasetCommand {
 
     @Command(
             name = "rm",
-            description = "Removes a dataset. Its name stays taken; its files stay while a job needs them.")
+            description = "Removes a dataset. Its name stays taken; its files stay while a job needs them.",
+            footer = {"%nExamples:", "  quorate dataset rm night-0104"})
     static final class Remove extends Subcommand {
         @Parameters(paramLabel = "NAME")
         String name;

@@ -2,13 +2,15 @@ package io.quorate.cli;
 
 import io.quorate.client.Happening;
 import io.quorate.client.JobStatus;
+import io.quorate.transport.Units;
 import java.util.ArrayList;
 import java.util.List;
 import picocli.CommandLine.Command;
 
 @Command(
         name = "explain",
-        description = "Tells in plain words what went wrong in a job, where, and what was run again.")
+        description = "Tells in plain words what went wrong in a job, where, and what was run again.",
+        footer = {"%nExamples:", "  quorate explain settle-0104"})
 final class ExplainCommand extends LogsCommand {
 
     @Override

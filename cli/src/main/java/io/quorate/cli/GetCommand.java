@@ -5,7 +5,10 @@ import java.nio.file.Path;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Parameters;
 
-@Command(name = "get", description = "Downloads a job's result, checking every byte: parts, _RECEIPT, then _SUCCESS.")
+@Command(
+        name = "get",
+        description = "Downloads a job's result, checking every byte: parts, _RECEIPT, then _SUCCESS.",
+        footer = {"%nExamples:", "  quorate get settle-0104 result"})
 final class GetCommand extends Subcommand {
     @Parameters(index = "0", paramLabel = "ID")
     String id;

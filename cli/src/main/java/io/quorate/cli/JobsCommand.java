@@ -7,7 +7,10 @@ import io.quorate.client.Untrusted;
 import io.quorate.protocol.wire.Specification;
 import picocli.CommandLine.Command;
 
-@Command(name = "jobs", description = "Lists the jobs.")
+@Command(
+        name = "jobs",
+        description = "Lists the jobs.",
+        footer = {"%nExamples:", "  quorate jobs", "  quorate jobs --json | jq -r '.jobs[].id'"})
 final class JobsCommand extends Subcommand {
     private static final int SHOWN_DIGEST_CHARACTERS = 16;
 

@@ -4,6 +4,7 @@ import com.google.gson.JsonObject;
 import io.quorate.client.Client;
 import io.quorate.client.Happening;
 import io.quorate.client.JobStatus;
+import io.quorate.transport.Units;
 import java.util.ArrayList;
 import java.util.List;
 import picocli.CommandLine.Command;
@@ -11,7 +12,8 @@ import picocli.CommandLine.Parameters;
 
 @Command(
         name = "logs",
-        description = "Prints what the sites noted of a job, and the failing task's input and stack trace.")
+        description = "Prints what the sites noted of a job, and the failing task's input and stack trace.",
+        footer = {"%nExamples:", "  quorate logs settle-0104"})
 class LogsCommand extends Subcommand {
     @Parameters(paramLabel = "ID")
     String id;
@@ -41,8 +43,8 @@ class LogsCommand extends Subcommand {
 
     static List<String> timeline(List<Happening> incidents) {
         Table table = new Table();
-        incidents.forEach(each ->
-                table.row(Units.seconds(each.after()), "[" + String.join(",", each.sites()) + "]", each.text()));
+        incidents.forEach(each -> table.row(
+                Units.describeSeconds(each.after()), "[" + String.join(",", each.sites()) + "]", each.text()));
         return table.lines();
     }
 }

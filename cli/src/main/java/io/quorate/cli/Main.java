@@ -25,11 +25,14 @@ import picocli.CommandLine.ScopeType;
         footer = {
             "  lab      Runs several providers on this host, and breaks them: see `quorate lab --help`.",
             "  demo     Starts a lab, runs a job through a corruption and an outage, and verifies it.",
+            "%nExamples:",
+            "  quorate dataset put night-0104 /data/banks",
+            "  quorate submit settle-0104 --input night-0104 --job settlement",
+            "  quorate get settle-0104 result",
             "",
             "Exit codes: 0 done, 1 the job failed or was cancelled, 2 bad usage or unknown name,",
             "3 the name is bound to something else, 4 no answer in time, 5 verification failed."
         },
-        usageHelpWidth = 110,
         subcommands = {
             DatasetCommand.class,
             SubmitCommand.class,
@@ -41,11 +44,14 @@ import picocli.CommandLine.ScopeType;
             LogsCommand.class,
             ExplainCommand.class,
             GetCommand.class,
-            VerifyCommand.class
+            VerifyCommand.class,
+            CompletionCommand.class
         })
 public final class Main {
     /** Not among the documented codes, so that no script takes a bug of ours for a failed job. */
     static final int INTERNAL_ERROR = 70;
+
+    private static final int HELP_COLUMNS = 110;
 
     @Option(
             names = "--home",
@@ -88,11 +94,14 @@ public final class Main {
         System.exit(exitCode);
     }
 
+    CommandLine commandLine() {
+        return new CommandLine(this).setExpandAtFiles(false).setUsageHelpWidth(HELP_COLUMNS);
+    }
+
     int run(String... arguments) {
-        return new CommandLine(this)
+        return commandLine()
                 .setOut(new PrintWriter(out, true, UTF_8))
                 .setErr(new PrintWriter(err, true, UTF_8))
-                .setExpandAtFiles(false)
                 .setParameterExceptionHandler((problem, unused) -> badUsage(problem, arguments))
                 .setExecutionExceptionHandler((problem, unusedCommand, unusedResult) -> failed(problem))
                 .execute(arguments);

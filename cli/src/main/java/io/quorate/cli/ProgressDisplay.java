@@ -1,6 +1,7 @@
 package io.quorate.cli;
 
 import io.quorate.client.JobStatus;
+import io.quorate.transport.Units;
 import java.io.PrintStream;
 import java.time.Duration;
 import java.util.HashSet;
@@ -45,7 +46,7 @@ final class ProgressDisplay implements AutoCloseable {
             err.print(ERASE_LINE + bar(status) + " " + elapsed.toSeconds() + " s  " + figures);
             err.flush();
         } else if (!figures.equals(lastFigures) && elapsed.compareTo(nextPlainLine) >= 0) {
-            err.println(Units.seconds(elapsed) + ": " + figures);
+            err.println(Units.describeSeconds(elapsed) + ": " + figures);
             lastFigures = figures;
             nextPlainLine = elapsed.plus(BETWEEN_PLAIN_LINES);
         }

@@ -12,6 +12,7 @@ import io.quorate.protocol.wire.MachineView;
 import io.quorate.protocol.wire.OutputCustody;
 import io.quorate.protocol.wire.PeerView;
 import io.quorate.protocol.wire.SiteView;
+import io.quorate.transport.Units;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -22,6 +23,7 @@ import picocli.CommandLine.Parameters;
 @Command(
         name = "sites",
         description = "Shows each site's health, machines and losses.",
+        footer = {"%nExamples:", "  quorate sites"},
         subcommands = SitesCommand.Release.class)
 final class SitesCommand extends Subcommand {
     /** Four times the machines of the largest site planned for, and a bound on what a liar can make us print. */
@@ -147,7 +149,10 @@ final class SitesCommand extends Subcommand {
         return items.subList(0, Math.min(MAX_ITEMS, items.size()));
     }
 
-    @Command(name = "release", description = "Ends a machine's quarantine.")
+    @Command(
+            name = "release",
+            description = "Ends a machine's quarantine.",
+            footer = {"%nExamples:", "  quorate sites release a2"})
     static final class Release extends Subcommand {
         @Parameters(paramLabel = "MACHINE")
         String machine;

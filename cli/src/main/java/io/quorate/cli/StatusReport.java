@@ -5,6 +5,7 @@ import com.google.gson.JsonObject;
 import io.quorate.client.Failure;
 import io.quorate.client.JobStatus;
 import io.quorate.client.Outcome;
+import io.quorate.transport.Units;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -47,8 +48,8 @@ final class StatusReport {
                 .row("disputes", status.disputes())
                 .row(
                         "traffic",
-                        Units.bytes(status.crossSiteBytes()) + " between sites, for "
-                                + Units.bytes(status.intermediateBytes()) + " of intermediate data");
+                        Units.describeBytes(status.crossSiteBytes()) + " between sites, for "
+                                + Units.describeBytes(status.intermediateBytes()) + " of intermediate data");
         status.counters().forEach((name, value) -> table.row("counter", name + " = " + value));
         status.warnings().forEach(warning -> table.row("warning", warning));
         return table.lines();

@@ -8,6 +8,7 @@ import io.quorate.client.JobRequest;
 import io.quorate.client.JobStatus;
 import io.quorate.client.QuorateException;
 import io.quorate.protocol.model.TaskLayout;
+import io.quorate.transport.Units;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -22,6 +23,11 @@ import picocli.CommandLine.Parameters;
 @Command(
         name = "submit",
         description = "Submits a job and waits for its verified result. Safe to repeat.",
+        footer = {
+            "%nExamples:",
+            "  quorate submit settle-0104 --input night-0104 --job settlement --deadline 4h",
+            "  quorate submit mine-1 --input books --jar mine.jar --class com.example.Mine -D limit=10 --detach"
+        },
         sortOptions = false)
 final class SubmitCommand extends Subcommand {
     /** For binding the ID when no timeout is given: long enough for sites to restart. */
@@ -51,7 +57,7 @@ final class SubmitCommand extends Subcommand {
     @Option(
             names = "--split-size",
             paramLabel = "SIZE",
-            converter = Units.Size.class,
+            converter = Converters.Size.class,
             description = "Input for each map.")
     Optional<Long> splitBytes = Optional.empty();
 
@@ -70,7 +76,7 @@ final class SubmitCommand extends Subcommand {
     @Option(
             names = "--deadline",
             paramLabel = "TIME",
-            converter = Units.Time.class,
+            converter = Converters.Time.class,
             description = "Starts a standby at the last moment that still meets this time.")
     Optional<Duration> deadline = Optional.empty();
 
@@ -83,7 +89,7 @@ final class SubmitCommand extends Subcommand {
     @Option(
             names = "--timeout",
             paramLabel = "TIME",
-            converter = Units.Time.class,
+            converter = Converters.Time.class,
             description = "Stops waiting, not the job. Default: never.")
     Optional<Duration> timeout = Optional.empty();
 

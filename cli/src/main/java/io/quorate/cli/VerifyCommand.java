@@ -4,6 +4,7 @@ import io.quorate.client.Client;
 import io.quorate.client.Outcome;
 import io.quorate.client.ResultFolder;
 import io.quorate.protocol.wire.Part;
+import io.quorate.transport.Units;
 import java.nio.file.Path;
 import java.util.List;
 import picocli.CommandLine.Command;
@@ -12,7 +13,8 @@ import picocli.CommandLine.ParentCommand;
 
 @Command(
         name = "verify",
-        description = "Checks a downloaded result against its receipt and the federation's keys, offline.")
+        description = "Checks a downloaded result against its receipt and the federation's keys, offline.",
+        footer = {"%nExamples:", "  quorate verify result"})
 final class VerifyCommand implements Runnable {
     @ParentCommand
     Main main;
@@ -39,7 +41,8 @@ final class VerifyCommand implements Runnable {
                         "bytes", bytes,
                         "witnesses", outcome.witnesses()),
                 List.of(folder + " is verified: job " + outcome.job().getId() + ", "
-                        + Units.count(outcome.parts().size(), "part") + ", " + Units.bytes(bytes) + ", certified by "
+                        + Units.count(outcome.parts().size(), "part") + ", " + Units.describeBytes(bytes)
+                        + ", certified by "
                         + String.join(", ", outcome.witnesses()) + ", result "
                         + outcome.resultDigest().orElseThrow()));
     }

@@ -9,7 +9,10 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
-@Command(name = "wait", description = "Waits for a job's outcome, and verifies its receipt.")
+@Command(
+        name = "wait",
+        description = "Waits for a job's outcome, and verifies its receipt.",
+        footer = {"%nExamples:", "  quorate wait settle-0104 --timeout 30m"})
 final class WaitCommand extends Subcommand {
     @Parameters(paramLabel = "ID")
     String id;
@@ -17,7 +20,7 @@ final class WaitCommand extends Subcommand {
     @Option(
             names = "--timeout",
             paramLabel = "TIME",
-            converter = Units.Time.class,
+            converter = Converters.Time.class,
             description = "Stops waiting, not the job. Default: never.")
     Duration timeout = Client.FOREVER;
 

@@ -8,11 +8,9 @@ import io.quorate.client.JobState;
 import io.quorate.client.JobStatus;
 import java.io.ByteArrayOutputStream;
 import java.io.PrintStream;
-import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.TreeMap;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -53,16 +51,6 @@ class MainTest {
                         .get("exitCode")
                         .getAsInt())
                 .isEqualTo(2);
-    }
-
-    @Test
-    void readsSizesAndTimes() {
-        assertThat(Stream.of("4096", "64M", "8G", "1.5k").map(new Units.Size()::convert))
-                .containsExactly(4096L, 64L << 20, 8L << 30, 1536L);
-        assertThat(Stream.of("80ms", "90s", "5m", "0")
-                        .map(new Units.Time()::convert)
-                        .map(Duration::toMillis))
-                .containsExactly(80L, 90_000L, 300_000L, 0L);
     }
 
     @Test

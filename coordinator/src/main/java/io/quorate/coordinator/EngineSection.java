@@ -2,6 +2,7 @@ package io.quorate.coordinator;
 
 import io.quorate.coordinator.engine.EngineSettings;
 import io.quorate.transport.Settings;
+import io.quorate.transport.Units;
 import java.io.File;
 import java.net.URI;
 import java.nio.file.Path;
@@ -51,7 +52,7 @@ final class EngineSection {
             arguments.add("-XX:+UseParallelGC");
         }
         OPENED.forEach(name -> arguments.add("--add-opens=java.base/" + name + "=ALL-UNNAMED"));
-        engine.optional("heap", Units::heap).ifPresent(heap -> arguments.add("-Xmx" + heap));
+        engine.optional("heap", EngineSection::heap).ifPresent(heap -> arguments.add("-Xmx" + heap));
         return Stream.of(arguments, options, List.of("-cp", classpath, MAIN_CLASS))
                 .flatMap(List::stream)
                 .toList();
@@ -69,13 +70,22 @@ final class EngineSection {
         engine.optionalNumber("cores", 1).ifPresent(cores -> properties.put("cores", cores.toString()));
         engine.optional("master", text -> text).ifPresent(master -> properties.put("master", master));
         engine.optional("machine", text -> text).ifPresent(machine -> properties.put("machine", machine));
-        engine.optional("executor_heap", Units::heap).ifPresent(heap -> properties.put("memory", heap));
-        engine.optional("task_limit", Units::millis)
+        engine.optional("executor_heap", EngineSection::heap).ifPresent(heap -> properties.put("memory", heap));
+        engine.optional("task_limit", Units::positiveMillis)
                 .ifPresent(millis -> properties.put("task.limit.seconds", String.valueOf((millis + 999) / 1_000)));
         properties.put("executor.classpath", classpath(engine, "executor_classpath"));
         properties.put("executor.java.options", String.join(" ", engine.texts("executor_jvm_options")));
         properties.values().removeIf(String::isEmpty);
         return properties;
+    }
+
+    /** In the form that both the JVM and Spark read. */
+    private static String heap(String text) {
+        long megabytes = Units.bytes(text) >> 20;
+        if (megabytes == 0) {
+            throw new IllegalArgumentException("write a size such as 512M or 8G, not '" + text + "'");
+        }
+        return megabytes % 1024 == 0 ? megabytes / 1024 + "g" : megabytes + "m";
     }
 
     private static String classpath(Settings engine, String key) {

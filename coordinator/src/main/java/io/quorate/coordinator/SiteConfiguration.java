@@ -8,6 +8,7 @@ import io.quorate.transport.FederationFile;
 import io.quorate.transport.Identity;
 import io.quorate.transport.Settings;
 import io.quorate.transport.SiteEntry;
+import io.quorate.transport.Units;
 import java.net.InetSocketAddress;
 import java.net.URI;
 import java.nio.file.Path;
@@ -86,10 +87,10 @@ record SiteConfiguration(
 
     private static Timing timing(Settings settings) {
         Timing timing = new Timing(
-                settings.optional("heartbeat", Units::millis).orElse(Timing.DEFAULT.heartbeatMillis()),
-                settings.optional("silence", Units::millis).orElse(Timing.DEFAULT.silenceMillis()),
-                settings.optional("allowance", Units::millis).orElse(Timing.DEFAULT.allowanceMillis()),
-                settings.optional("scrub", Units::millis).orElse(Timing.DEFAULT.scrubMillis()));
+                settings.optional("heartbeat", Units::positiveMillis).orElse(Timing.DEFAULT.heartbeatMillis()),
+                settings.optional("silence", Units::positiveMillis).orElse(Timing.DEFAULT.silenceMillis()),
+                settings.optional("allowance", Units::positiveMillis).orElse(Timing.DEFAULT.allowanceMillis()),
+                settings.optional("scrub", Units::positiveMillis).orElse(Timing.DEFAULT.scrubMillis()));
         if (timing.silenceMillis() < 2 * timing.heartbeatMillis()) {
             throw settings.refuse("silence", "must be at least two heartbeats, or healthy peers will seem silent");
         }

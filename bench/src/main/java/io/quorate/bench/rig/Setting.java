@@ -1,6 +1,6 @@
 package io.quorate.bench.rig;
 
-import io.quorate.lab.plan.Units;
+import io.quorate.transport.Units;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;

@@ -8,10 +8,10 @@ import io.quorate.lab.data.Damage;
 import io.quorate.lab.data.Delivery;
 import io.quorate.lab.data.Generation;
 import io.quorate.lab.plan.LabPlan;
-import io.quorate.lab.plan.Units;
 import io.quorate.lab.site.Lab;
 import io.quorate.lab.site.SiteSetup;
 import io.quorate.protocol.model.Names;
+import io.quorate.transport.Units;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -27,7 +27,12 @@ import picocli.CommandLine.Parameters;
 final class DataCommands {
     private DataCommands() {}
 
-    @Command(description = "Deliver a made-up night of payments to every site, and adopt it as a dataset.")
+    @Command(
+            description = "Deliver a made-up night of payments to every site, and adopt it as a dataset.",
+            footer = {
+                "%nExamples:",
+                "  quorate lab generate night --size 1G --night quarter-end --expected expected.csv"
+            })
     static void generate(
             @Mixin Home home,
             @Parameters(paramLabel = "NAME") String name,
@@ -67,7 +72,9 @@ final class DataCommands {
                 String.join(", ", holding.holders()));
     }
 
-    @Command(description = "Put the files under DIR under PATH in each site's store, for 'dataset adopt'.")
+    @Command(
+            description = "Put the files under DIR under PATH in each site's store, for 'dataset adopt'.",
+            footer = {"%nExamples:", "  quorate lab deliver ./books inbox/books --to a,b,c"})
     static void deliver(
             @Mixin Home home,
             @Parameters(paramLabel = "DIR") Path folder,
@@ -82,7 +89,9 @@ final class DataCommands {
         new Delivery(lab.home(), sites).deliver(folder, path);
     }
 
-    @Command(description = "Spoil a file of a dataset or of a job's output in one site's store.")
+    @Command(
+            description = "Spoil a file of a dataset or of a job's output in one site's store.",
+            footer = {"%nExamples:", "  quorate lab damage a --input night --how flip"})
     static void damage(
             @Mixin Home home,
             @Parameters(paramLabel = "SITE") String name,

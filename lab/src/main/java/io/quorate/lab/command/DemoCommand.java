@@ -1,7 +1,7 @@
 package io.quorate.lab.command;
 
 import io.quorate.lab.demo.Demo;
-import io.quorate.lab.plan.Units;
+import io.quorate.transport.Units;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -13,7 +13,9 @@ import picocli.CommandLine.Option;
 final class DemoCommand {
     private DemoCommand() {}
 
-    @Command(description = "Settle a night of payments through a corruption and an outage, in a lab of its own.")
+    @Command(
+            description = "Settle a night of payments through a corruption and an outage, in a lab of its own.",
+            footer = {"%nExamples:", "  quorate demo", "  quorate demo --workers 2"})
     static void demo(
             @Mixin Home home,
             @Option(names = "--workers", defaultValue = "0", paramLabel = "N", description = "Spark workers per site.")

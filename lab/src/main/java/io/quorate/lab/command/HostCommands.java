@@ -8,8 +8,8 @@ import io.quorate.lab.hosts.Bundle;
 import io.quorate.lab.hosts.HostRunner;
 import io.quorate.lab.hosts.HostSetup;
 import io.quorate.lab.hosts.NightShare;
-import io.quorate.lab.plan.Units;
 import io.quorate.lab.site.Waiting;
+import io.quorate.transport.Units;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -24,22 +24,30 @@ import picocli.CommandLine.Parameters;
 final class HostCommands {
     private HostCommands() {}
 
-    @Command(description = "Once, on every host, before the first start of any: write the sites' first journals.")
+    @Command(
+            description = "Once, on every host, before the first start of any: write the sites' first journals.",
+            footer = {"%nExamples:", "  host found node0"})
     static void found(@Parameters(paramLabel = "HOST") String host) throws IOException, InterruptedException {
         new HostRunner(setup(host)).found();
     }
 
-    @Command(description = "Start whatever of this host's share is down.")
+    @Command(
+            description = "Start whatever of this host's share is down.",
+            footer = {"%nExamples:", "  host start node0"})
     static void start(@Parameters(paramLabel = "HOST") String host) throws IOException, InterruptedException {
         new HostRunner(setup(host)).start();
     }
 
-    @Command(description = "Kill this host's share. Its data stays.")
+    @Command(
+            description = "Kill this host's share. Its data stays.",
+            footer = {"%nExamples:", "  host stop node0"})
     static void stop(@Parameters(paramLabel = "HOST") String host) throws IOException, InterruptedException {
         new HostRunner(setup(host)).stop();
     }
 
-    @Command(description = "Show this host's processes and injected faults. Exits 0 if it is ready.")
+    @Command(
+            description = "Show this host's processes and injected faults. Exits 0 if it is ready.",
+            footer = {"%nExamples:", "  host status node0 --wait"})
     static int status(
             @Parameters(paramLabel = "HOST") String host,
             @Option(names = "--wait", description = "Until it is ready, for ten minutes at most.") boolean wait)
@@ -62,19 +70,25 @@ final class HostCommands {
         return obstacle.isEmpty() ? 0 : LabException.TIMED_OUT;
     }
 
-    @Command(description = "Take back this host's orders to misbehave.")
+    @Command(
+            description = "Take back this host's orders to misbehave.",
+            footer = {"%nExamples:", "  host heal node0"})
     static void heal(@Parameters(paramLabel = "HOST") String host) throws IOException {
         setup(host).faults().heal();
     }
 
-    @Command(description = "Write this host's share of a made-up night into its site's store.")
+    @Command(
+            description = "Write this host's share of a made-up night into its site's store.",
+            footer = {"%nExamples:", "  host generate node0 --size 8G"})
     static void generate(@Parameters(paramLabel = "HOST") String host, @Mixin NightOptions options)
             throws IOException, InterruptedException {
         long bytes = new NightShare(setup(host), options.night(), options.root()).write();
         System.out.println("wrote " + Units.describeBytes(bytes) + " under " + options.root());
     }
 
-    @Command(description = "On any one machine, after all have generated: bind the night to a name.")
+    @Command(
+            description = "On any one machine, after all have generated: bind the night to a name.",
+            footer = {"%nExamples:", "  host adopt night --size 8G --expected expected.csv"})
     static void adopt(
             @Parameters(paramLabel = "NAME") String name,
             @Mixin NightOptions options,

@@ -18,7 +18,13 @@ final class InjectionCommands {
 
     private InjectionCommands() {}
 
-    @Command(description = "Flip one bit in each task that is hit.")
+    @Command(
+            description = "Flip one bit in each task that is hit.",
+            footer = {
+                "%nExamples:",
+                "  quorate lab corrupt a --at map",
+                "  quorate lab corrupt b2 --at reduce --rate 0.1"
+            })
     static void corrupt(
             @Mixin Home home,
             @Parameters(paramLabel = "TARGET", description = TARGET) String target,
@@ -39,7 +45,9 @@ final class InjectionCommands {
         home.orders().toMachines(target, machine -> new Fault.Corrupt(machine, at, limit, chance, tasks.toFilter()));
     }
 
-    @Command(description = "Fail the target's writes as a full disk would, until heal.")
+    @Command(
+            description = "Fail the target's writes as a full disk would, until heal.",
+            footer = {"%nExamples:", "  quorate lab fill a --only store"})
     static void fill(
             @Mixin Home home,
             @Parameters(paramLabel = "TARGET", description = TARGET) String target,
@@ -50,7 +58,9 @@ final class InjectionCommands {
         home.orders().toMachines(target, machine -> new Fault.Fill(machine, disks));
     }
 
-    @Command(description = "Run the target's tasks at a share of their speed, until heal.")
+    @Command(
+            description = "Run the target's tasks at a share of their speed, until heal.",
+            footer = {"%nExamples:", "  quorate lab slow b --speed 0.5"})
     static void slow(
             @Mixin Home home,
             @Parameters(paramLabel = "TARGET", description = TARGET) String target,
@@ -60,7 +70,9 @@ final class InjectionCommands {
         home.orders().toMachines(target, machine -> new Fault.Slow(machine, fraction("--speed", speed)));
     }
 
-    @Command(description = "Make a site attack the others with its own key, until heal.")
+    @Command(
+            description = "Make a site attack the others with its own key, until heal.",
+            footer = {"%nExamples:", "  quorate lab lie a --how equivocate"})
     static void lie(
             @Mixin Home home,
             @Parameters(paramLabel = "SITE") String site,

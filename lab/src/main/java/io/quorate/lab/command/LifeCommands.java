@@ -2,10 +2,10 @@ package io.quorate.lab.command;
 
 import io.quorate.lab.plan.Json;
 import io.quorate.lab.plan.LabPlan;
-import io.quorate.lab.plan.Units;
 import io.quorate.lab.plan.Wishes;
 import io.quorate.lab.site.Lab;
 import io.quorate.lab.site.LabStatus;
+import io.quorate.transport.Units;
 import java.io.IOException;
 import java.util.stream.Collectors;
 import picocli.CommandLine.Command;
@@ -16,7 +16,9 @@ import picocli.CommandLine.Option;
 final class LifeCommands {
     private LifeCommands() {}
 
-    @Command(description = "Start the sites, or restart them with their data. Returns when all are ready.")
+    @Command(
+            description = "Start the sites, or restart them with their data. Returns when all are ready.",
+            footer = {"%nExamples:", "  quorate lab up", "  quorate lab up --workers 2 --store hdfs --rtt 80ms"})
     static void up(@Mixin Home home, @Mixin Wishes wishes) throws IOException, InterruptedException {
         long startNanos = System.nanoTime();
         Lab lab = home.lab();
@@ -31,12 +33,16 @@ final class LifeCommands {
                 lab.home().root());
     }
 
-    @Command(description = "Stop every process of the lab. Its data stays.")
+    @Command(
+            description = "Stop every process of the lab. Its data stays.",
+            footer = {"%nExamples:", "  quorate lab down"})
     static void down(@Mixin Home home) throws IOException, InterruptedException {
         home.lab().down();
     }
 
-    @Command(description = "Show the sites, their processes and faults, and the bytes on the links.")
+    @Command(
+            description = "Show the sites, their processes and faults, and the bytes on the links.",
+            footer = {"%nExamples:", "  quorate lab status --json"})
     static void status(@Mixin Home home, @Option(names = "--json", description = "One JSON document.") boolean json)
             throws IOException {
         LabStatus status = LabStatus.of(home.lab());

@@ -2,7 +2,7 @@ package io.quorate.lab.command;
 
 import io.quorate.generator.Night;
 import io.quorate.generator.NightKind;
-import io.quorate.lab.plan.Units;
+import io.quorate.transport.Units;
 import picocli.CommandLine.Option;
 
 /** The options that say which night is meant. Every host must be given the same. */

@@ -18,7 +18,9 @@ import picocli.CommandLine.Parameters;
 final class PackCommand {
     private PackCommand() {}
 
-    @Command(description = "Turn a list of separate machines into a folder that stands a federation up on them.")
+    @Command(
+            description = "Turn a list of separate machines into a folder that stands a federation up on them.",
+            footer = {"%nExamples:", "  quorate lab pack hosts.txt bundle"})
     static void pack(
             @Parameters(paramLabel = "HOSTS", description = "Lines of: site host cores /data /scratch /logs")
                     Path hosts,

@@ -7,6 +7,7 @@ import io.quorate.generator.NightKind;
 import io.quorate.lab.LabException;
 import io.quorate.lab.data.Damage;
 import io.quorate.transport.ConfigurationException;
+import io.quorate.transport.Units;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Optional;
@@ -35,7 +36,13 @@ public final class Root {
     // The launcher gives "lab check" to a module of its own, which knows nothing of this one.
     @Command(
             description = "Stand-in providers on this host, with shaped links and faults.",
-            footer = "  check      Check every promise from outside, under load and faults.")
+            footer = {
+                "  check      Check every promise from outside, under load and faults.",
+                "%nExamples:",
+                "  quorate lab up",
+                "  quorate lab corrupt a --at map",
+                "  quorate lab down"
+            })
     private static final class LabGroup {}
 
     public static CommandLine commandLine() {
@@ -97,7 +104,7 @@ public final class Root {
         if (e instanceof QuorateException failure) {
             return report(failure.getMessage(), failure.kind().exitCode());
         }
-        if (e instanceof ConfigurationException) {
+        if (e instanceof ConfigurationException || e instanceof Units.BadQuantity) {
             return report(e.getMessage(), LabException.USAGE);
         }
         if (e instanceof IOException) {

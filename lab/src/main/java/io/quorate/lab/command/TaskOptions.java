@@ -2,8 +2,8 @@ package io.quorate.lab.command;
 
 import io.quorate.faults.control.TaskFilter;
 import io.quorate.lab.LabException;
-import io.quorate.lab.plan.Units;
 import io.quorate.protocol.model.Names;
+import io.quorate.transport.Units;
 import java.util.Optional;
 import picocli.CommandLine.Option;
 

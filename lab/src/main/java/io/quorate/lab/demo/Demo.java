@@ -14,13 +14,13 @@ import io.quorate.generator.NightKind;
 import io.quorate.lab.LabException;
 import io.quorate.lab.data.Generation;
 import io.quorate.lab.plan.LabPlan;
-import io.quorate.lab.plan.Units;
 import io.quorate.lab.plan.Wishes;
 import io.quorate.lab.site.DownUnlessKept;
 import io.quorate.lab.site.Folders;
 import io.quorate.lab.site.Lab;
 import io.quorate.lab.site.LabStatus;
 import io.quorate.lab.site.Mishaps;
+import io.quorate.transport.Units;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.PrintStream;
@@ -47,7 +47,9 @@ public final class Demo {
     }
 
     public void run(int workers, long sizeBytes) throws IOException, InterruptedException {
-        try (DownUnlessKept unused = new DownUnlessKept(lab.processes())) {
+        try (DownUnlessKept down = new DownUnlessKept(lab.processes());
+                GoneIfInterrupted unused =
+                        new GoneIfInterrupted(down, lab.home().root())) {
             tell("Starting four providers in " + lab.home().root());
             LabPlan plan = lab.up(Wishes.forWorkers(workers));
             tell("Sites " + String.join(", ", plan.siteNames()) + " are ready, " + plan.roundTripMillis()

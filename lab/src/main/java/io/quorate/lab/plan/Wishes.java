@@ -3,6 +3,7 @@ package io.quorate.lab.plan;
 import com.google.common.base.Splitter;
 import io.quorate.lab.LabException;
 import io.quorate.lab.plan.SitePlan.StoreKind;
+import io.quorate.transport.Units;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;

@@ -1,0 +1,34 @@
+package io.quorate.cli;
+
+import io.quorate.transport.Units;
+import java.time.Duration;
+import java.util.function.ToLongFunction;
+import picocli.CommandLine.ITypeConverter;
+import picocli.CommandLine.TypeConversionException;
+
+/** {@link Units} for options. */
+final class Converters {
+    private Converters() {}
+
+    static final class Size implements ITypeConverter<Long> {
+        @Override
+        public Long convert(String text) {
+            return read(text, Units::bytes);
+        }
+    }
+
+    static final class Time implements ITypeConverter<Duration> {
+        @Override
+        public Duration convert(String text) {
+            return Duration.ofMillis(read(text, Units::millis));
+        }
+    }
+
+    private static long read(String text, ToLongFunction<String> parser) {
+        try {
+            return parser.applyAsLong(text);
+        } catch (Units.BadQuantity e) {
+            throw new TypeConversionException(e.getMessage());
+        }
+    }
+}
