@@ -11,19 +11,32 @@ import java.util.TreeMap;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** One pass over an ended job's stored parts. */
+/** One pass over a job's stored parts. */
 final class OutputScrub {
     private static final Logger LOG = LoggerFactory.getLogger(OutputScrub.class);
+
+    private record Findings(BitSet intact, List<Outputs.Copy> useless) {}
 
     private OutputScrub() {}
 
     /** Returns the parts that have a good copy. */
     static BitSet run(Outputs outputs, Scrub scrub) throws IOException {
-        BitSet intact = new BitSet();
         if (scrub.getPartsCount() == 0) {
             outputs.deleteAll(scrub.getJobId());
-            return intact;
+            return new BitSet();
         }
+        Findings findings = examine(outputs, scrub);
+        findings.useless().forEach(copy -> deleteIfPossible(outputs, copy));
+        return findings.intact();
+    }
+
+    /** The same, but deletes nothing: while a job runs, its engine may still be writing. */
+    static BitSet check(Outputs outputs, Scrub scrub) throws IOException {
+        return examine(outputs, scrub).intact();
+    }
+
+    private static Findings examine(Outputs outputs, Scrub scrub) throws IOException {
+        BitSet intact = new BitSet();
         SortedMap<Integer, List<Outputs.Copy>> named = new TreeMap<>();
         List<Outputs.Copy> useless = new ArrayList<>();
         for (Outputs.Copy copy : outputs.list(scrub.getJobId())) {
@@ -52,8 +65,7 @@ final class OutputScrub {
                 useless.addAll(damaged);
             }
         }
-        useless.forEach(copy -> deleteIfPossible(outputs, copy));
-        return intact;
+        return new Findings(intact, useless);
     }
 
     /** A disk that has turned read-only still holds its good copies. */

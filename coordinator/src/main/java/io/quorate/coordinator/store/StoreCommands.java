@@ -47,6 +47,9 @@ final class StoreCommands {
                 case SCRUB ->
                     event.setIntactParts(ByteString.copyFrom(
                             OutputScrub.run(store.outputs(), command.getScrub()).toByteArray()));
+                case CHECK_PARTS ->
+                    event.setIntactParts(ByteString.copyFrom(OutputScrub.check(store.outputs(), command.getCheckParts())
+                            .toByteArray()));
                 case READ ->
                     reader.read(command.getRead()).map(event::setPiece).orElseGet(() -> event.setIntact(false));
                 case WRITE -> event.setIntact(writer.write(command.getWrite()));

@@ -25,6 +25,7 @@ public final class StoreWorker implements AutoCloseable {
     private final StoreCommands commands;
     // Apart, so that a job's checks never queue behind a long scrub. One writer keeps pieces in order.
     private final ExecutorService checking = pool("store-check", 4);
+    private final ExecutorService vouching = pool("store-vouch", 4);
     private final ExecutorService reading = pool("store-read", 4);
     private final ExecutorService writing = pool("store-write", 1);
     private final ExecutorService tidying = pool("store-scrub", 2);
@@ -42,6 +43,7 @@ public final class StoreWorker implements AutoCloseable {
     public void perform(StoreCommand command) {
         ExecutorService pool = switch (command.getKindCase()) {
             case CHECK_BLOB, CHECK_INPUT, KIND_NOT_SET -> checking;
+            case CHECK_PARTS -> vouching;
             case READ -> reading;
             case WRITE, ABANDON -> writing;
             case SCRUB, PURGE -> tidying;
@@ -55,7 +57,7 @@ public final class StoreWorker implements AutoCloseable {
 
     @Override
     public void close() {
-        List.of(checking, reading, writing, tidying).forEach(ExecutorService::shutdownNow);
+        List.of(checking, vouching, reading, writing, tidying).forEach(ExecutorService::shutdownNow);
     }
 
     Store store() {

@@ -15,10 +15,13 @@ import io.quorate.protocol.wire.DamagedInput;
 import io.quorate.protocol.wire.JobBinding;
 import io.quorate.protocol.wire.Ledger;
 import io.quorate.protocol.wire.Proposal;
+import io.quorate.protocol.wire.Scrub;
 import io.quorate.protocol.wire.Specification;
+import io.quorate.protocol.wire.StoreCommand;
 import io.quorate.protocol.wire.StoreEvent;
 import io.quorate.protocol.wire.Surveyed;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -27,6 +30,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 
 /**
  * Decides everything about one site's files: which blobs, datasets and output it holds, how it gets
@@ -158,6 +162,17 @@ public final class Custody {
     public boolean requireBlobs(List<ByteString> digests, long nowMillis) {
         site.agenda().setTime(nowMillis);
         return blobs.require(digests);
+    }
+
+    /** For a running job's statement. The answer is empty if the store failed. */
+    public void checkParts(Scrub parts, Consumer<Optional<BitSet>> then) {
+        site.call(
+                StoreCommand.newBuilder().setCheckParts(parts),
+                event -> then.accept(
+                        event.hasIntactParts()
+                                ? Optional.of(
+                                        BitSet.valueOf(event.getIntactParts().toByteArray()))
+                                : Optional.empty()));
     }
 
     public void blobStored(ByteString digest) {

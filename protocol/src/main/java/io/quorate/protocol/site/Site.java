@@ -23,10 +23,13 @@ import io.quorate.protocol.wire.JobView;
 import io.quorate.protocol.wire.PeerMessage;
 import io.quorate.protocol.wire.PeerView;
 import io.quorate.protocol.wire.Proposal;
+import io.quorate.protocol.wire.Scrub;
 import io.quorate.protocol.wire.SiteView;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Consumer;
 
 /**
  * Joins a site's three state machines: the {@link Register} binds names, {@link Jobs} votes on
@@ -301,6 +304,11 @@ public final class Site implements SiteCore {
         @Override
         public Set<String> recomputingJobs() {
             return custody.openEngineJobs();
+        }
+
+        @Override
+        public void checkParts(Scrub parts, Consumer<Optional<BitSet>> then) {
+            custody.checkParts(parts, then);
         }
 
         @Override

@@ -41,6 +41,7 @@ final class Job {
     private final Recovery recovery;
     private final StatementBook statements;
     private final Announcer announcer;
+    private final PartCheck parts;
     private final Voter voter;
     private final VoteIntake intake;
     private final Lineup lineup;
@@ -71,7 +72,8 @@ final class Job {
         recovery = new Recovery(job, context.federation(), clock, tally, results, engine, findings);
         statements = new StatementBook(context, job);
         announcer = new Announcer(context, job, clock, tally, log);
-        voter = new Voter(context, job, clock, tally, results, statements, announcer);
+        parts = new PartCheck(job, clock, site.surroundings());
+        voter = new Voter(context, job, clock, tally, results, statements, announcer, parts);
         intake = new VoteIntake(context, job, tally, log);
         lineup = new Lineup(job, site.presence());
         exchange = new Exchange(context, job, clock, tally, lineup, announcer);
@@ -136,6 +138,10 @@ final class Job {
         if (attempt.hasTrouble()) {
             onTrouble(attempt, hadTrouble);
         } else {
+            if (!attempt.getRepeated()) {
+                parts.computed(task);
+                results.computedAnew(attempt);
+            }
             takeStance(task);
         }
         recovery.answered(attempt, hadTrouble);
@@ -273,6 +279,7 @@ final class Job {
 
     void advance(long nowMillis, boolean engineAttached) {
         clock.advanceTo(nowMillis);
+        parts.takeAnswer().ifPresent(this::onPartsChecked);
         statementsChanged |= voter.state(recovery.isDone());
         if (!lineup.heedsStandbys() && (claims.hasTakenOver() || lineup.isAnActiveSiteAbsent() || backstop.isStuck())) {
             disputes.heedStandbys();
@@ -293,6 +300,14 @@ final class Job {
         JobRecord.Builder record = claims.record();
         tally.conflict().ifPresent(record::setConflict);
         log.save(record.build());
+    }
+
+    private void onPartsChecked(PartCheck.Answer answer) {
+        answer.lost().stream().forEach(task -> {
+            results.partLost(task);
+            recovery.review(task);
+        });
+        statementsChanged |= voter.stateResult(answer);
     }
 
     private void standBy() {

@@ -22,6 +22,7 @@ final class LocalResults {
     private final BitSet matching = new BitSet();
     private final int[] matchingInRound;
     private final BitSet confirmed = new BitSet();
+    private final BitSet lostParts = new BitSet();
     private final SortedMap<String, Long> counters = new TreeMap<>();
 
     LocalResults(TaskLayout layout, Tally tally, Findings findings) {
@@ -77,9 +78,24 @@ final class LocalResults {
         }
         setMatching(
                 task,
-                votable(task)
-                        .filter(attempt -> attempt.getResult().equals(agreed.get()))
-                        .isPresent());
+                !lostParts.get(task)
+                        && votable(task)
+                                .filter(attempt -> attempt.getResult().equals(agreed.get()))
+                                .isPresent());
+    }
+
+    /** The store no longer has the task's part, whatever the engine remembers of it. */
+    void partLost(int task) {
+        lostParts.set(task);
+        setMatching(task, false);
+        findings.ofTask(task, "has lost its part in this site's store.");
+    }
+
+    /** The engine has really run the task, and not only repeated a report. */
+    void computedAnew(Attempt attempt) {
+        if (tally.agreed(attempt.getTask()).equals(Optional.of(attempt.getResult()))) {
+            lostParts.clear(attempt.getTask());
+        }
     }
 
     private void setMatching(int task, boolean matches) {
@@ -98,13 +114,11 @@ final class LocalResults {
         return matchingInRound[round] == layout.size(round);
     }
 
-    /** The tasks that this site has at some time computed with the agreed result from the agreed input. */
+    /** The tasks that this site has at some time computed with the agreed result from the agreed input, less the lost parts. */
     BitSet confirmed() {
-        return (BitSet) confirmed.clone();
-    }
-
-    int confirmedCount() {
-        return confirmed.cardinality();
+        BitSet tasks = (BitSet) confirmed.clone();
+        tasks.andNot(lostParts);
+        return tasks;
     }
 
     void forgetOutputs() {
@@ -118,7 +132,7 @@ final class LocalResults {
 
     /** Empty unless every task is confirmed. */
     List<Counter> counterTotals() {
-        if (confirmedCount() < layout.tasks()) {
+        if (confirmed.cardinality() < layout.tasks()) {
             return List.of();
         }
         return counters.entrySet().stream()

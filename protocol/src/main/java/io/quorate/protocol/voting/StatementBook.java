@@ -12,6 +12,7 @@ import io.quorate.protocol.wire.Committed;
 import io.quorate.protocol.wire.Failed;
 import io.quorate.protocol.wire.FailureStatement;
 import io.quorate.protocol.wire.JobResult;
+import io.quorate.protocol.wire.Part;
 import io.quorate.protocol.wire.Proposal;
 import io.quorate.protocol.wire.ResultStatement;
 import io.quorate.protocol.wire.Signed;
@@ -53,6 +54,11 @@ final class StatementBook {
         this.resultDigest = Digests.of(result);
     }
 
+    /** Only when every task is agreed. */
+    List<Part> parts() {
+        return result.getPartsList();
+    }
+
     /** False unless the statement is genuine and says more than its signer's last. */
     boolean addResult(Signed signed) {
         Optional<ResultStatement> opened =
@@ -90,7 +96,7 @@ final class StatementBook {
                 || task < onFailure.get(site).statement().getTask();
     }
 
-    /** Signs for the confirmed reduces, unless that adds nothing. A part is stored before its attempt is reported. */
+    /** Signs for the confirmed reduces, whose parts the store has just shown, unless that adds nothing. */
     Optional<Signed> signResult(BitSet confirmed) {
         Signed signed = context.signer()
                 .sign(statementOf(

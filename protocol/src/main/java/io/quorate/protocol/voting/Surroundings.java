@@ -3,9 +3,12 @@ package io.quorate.protocol.voting;
 import com.google.protobuf.ByteString;
 import io.quorate.protocol.wire.DamagedInput;
 import io.quorate.protocol.wire.Proposal;
+import io.quorate.protocol.wire.Scrub;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Consumer;
 
 /** What running jobs need from the rest of the site: its files, and the register. */
 public interface Surroundings {
@@ -25,6 +28,9 @@ public interface Surroundings {
 
     /** The ended jobs that the engine is running to restore their output. */
     Set<String> recomputingJobs();
+
+    /** Answers later with the parts of which the store has a good copy, or with nothing if the store failed. */
+    void checkParts(Scrub parts, Consumer<Optional<BitSet>> then);
 
     void offerOutcome(Proposal outcome);
 }

@@ -3,7 +3,9 @@ package io.quorate.protocol.voting;
 import io.quorate.protocol.core.Context;
 import io.quorate.protocol.voting.VoteBatches.Sealed;
 import io.quorate.protocol.wire.Attempt;
+import io.quorate.protocol.wire.Signed;
 import io.quorate.protocol.wire.TaskResult;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 
@@ -16,8 +18,9 @@ final class Voter {
     private final LocalResults results;
     private final StatementBook statements;
     private final Announcer announcer;
+    private final PartCheck parts;
     private final Backoff partialStatements = new Backoff(2_000, 30_000);
-    private int statedTasks;
+    private BitSet stated = new BitSet();
 
     Voter(
             Context context,
@@ -26,7 +29,8 @@ final class Voter {
             Tally tally,
             LocalResults results,
             StatementBook statements,
-            Announcer announcer) {
+            Announcer announcer,
+            PartCheck parts) {
         this.self = context.self();
         this.job = job;
         this.clock = clock;
@@ -34,6 +38,7 @@ final class Voter {
         this.results = results;
         this.statements = statements;
         this.announcer = announcer;
+        this.parts = parts;
     }
 
     void vote(int task) {
@@ -67,6 +72,7 @@ final class Voter {
     }
 
     /**
+     * Signs for a failure at once, and has the store checked if there is more to say of the result.
      * Returns whether a new statement was signed.
      *
      * @param done the site has nothing left to run; until then it states its progress only now and then
@@ -75,15 +81,22 @@ final class Voter {
         if (!tally.failures().isEmpty()) {
             return stateFailure();
         }
-        if (!tally.isAllAgreed()
-                || tally.conflict().isPresent()
-                || results.confirmedCount() == statedTasks
-                || !(done || partialStatements.isDue(clock.millis()))) {
-            return false;
+        if (tally.isAllAgreed()
+                && tally.conflict().isEmpty()
+                && parts.mayAsk()
+                && (done || partialStatements.isDue(clock.millis()))
+                && !results.confirmed().equals(stated)) {
+            partialStatements.startWait(clock.millis());
+            parts.ask(results.confirmed(), statements.parts());
         }
-        partialStatements.startWait(clock.millis());
-        statedTasks = results.confirmedCount();
-        var signed = statements.signResult(results.confirmed());
+        return false;
+    }
+
+    /** Signs for what the store has just been seen to hold. Returns whether that said anything new. */
+    boolean stateResult(PartCheck.Answer answer) {
+        stated = (BitSet) answer.asked().clone();
+        stated.andNot(answer.lost());
+        Optional<Signed> signed = tally.conflict().isEmpty() ? statements.signResult(stated) : Optional.empty();
         signed.ifPresent(announcer::stateResult);
         return signed.isPresent();
     }

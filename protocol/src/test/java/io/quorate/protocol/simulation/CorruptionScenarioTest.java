@@ -171,6 +171,40 @@ class CorruptionScenarioTest {
     }
 
     @ParameterizedTest
+    @CsvSource({"rots, 1000", "vanishes, 1000", "vanishes, 1000000000000"})
+    void aPartLostWhileATakeoverRunsIsComputedAgainBeforeItIsVouchedFor(String fate, long bytesPerPart) {
+        FakeJob job = scenario.submit(scenario.job("night").writing(1_000_000, bytesPerPart));
+        scenario.awaitAttempts("b", Scenario.FIRST_FINAL);
+        scenario.pass(500);
+        scenario.world.network().cut(scenario.site("b"));
+        scenario.awaitAttempts("a", Scenario.TASKS);
+        if (fate.equals("rots")) {
+            scenario.site("a").store().rotParts();
+        } else {
+            scenario.site("a").store().loseParts();
+        }
+        scenario.await(() -> scenario.hasEnded(job));
+
+        assertThat(scenario.world.oracle().acknowledgedParts())
+                .hasSize(2)
+                .allMatch(scenario.site("a").store()::holds)
+                .allMatch(scenario.site("c").store()::holds);
+        assertThat(scenario.tasksRerunAt("a")).containsExactly(Scenario.FIRST_FINAL, Scenario.FIRST_FINAL + 1);
+    }
+
+    @Test
+    void aSiteWhoseStoreCannotBeReadAtTheEndSignsNothing() {
+        scenario.engine("b").pacePercent = 120;
+        FakeJob job = scenario.submit(scenario.job("night"));
+        scenario.awaitAttempts("a", Scenario.TASKS);
+        scenario.site("a").store().failing = true;
+
+        assertThat(scenario.outcome(job).getCommitted().getStatementsList().stream()
+                        .map(each -> each.getSigner()))
+                .containsExactly("b", "c");
+    }
+
+    @ParameterizedTest
     @ValueSource(longs = {1_000, 1_000_000_000})
     void scrubbingRestoresRottenOutputByCopyingOrRecomputing(long bytesPerPart) {
         scenario.run(scenario.job("night").writing(1_000_000, bytesPerPart));

@@ -101,6 +101,10 @@ final class FakeStore {
         parts.clear();
     }
 
+    void loseParts() {
+        parts.clear();
+    }
+
     void wipe() {
         input.wipe();
         blobs.clear();
@@ -139,6 +143,7 @@ final class FakeStore {
                                 world.datasetOf(command.getCheckInput().getManifestDigest())))
                         : event.setError("the manifest is missing");
             case SCRUB -> event.setIntactParts(scrub(command.getScrub()));
+            case CHECK_PARTS -> event.setIntactParts(check(command.getCheckParts()));
             case READ -> read(command.getRead());
             case WRITE -> write(command.getWrite());
             case ABANDON -> {
@@ -150,27 +155,34 @@ final class FakeStore {
         };
     }
 
-    private ByteString scrub(Scrub scrub) {
-        Set<StoredPart> wanted = new HashSet<>();
+    private ByteString check(Scrub scrub) {
         BitSet trusted = BitSet.valueOf(scrub.getTrustedParts().toByteArray());
         BitSet intact = new BitSet();
         for (int index = 0; index < scrub.getPartsCount(); index++) {
-            StoredPart part = StoredPart.newBuilder()
-                    .setJobId(scrub.getJobId())
-                    .setIndex(index)
-                    .setPart(scrub.getParts(index))
-                    .build();
-            wanted.add(part);
+            StoredPart part = partOf(scrub, index);
             intact.set(index, pretends || parts.contains(part) || (trusted.get(index) && rotten.contains(part)));
         }
+        return ByteString.copyFrom(intact.toByteArray());
+    }
+
+    private static StoredPart partOf(Scrub scrub, int index) {
+        return StoredPart.newBuilder()
+                .setJobId(scrub.getJobId())
+                .setIndex(index)
+                .setPart(scrub.getParts(index))
+                .build();
+    }
+
+    private ByteString scrub(Scrub scrub) {
         for (StoredPart part : Set.copyOf(parts)) {
-            if (part.getJobId().equals(scrub.getJobId()) && !wanted.contains(part)) {
+            boolean wanted = part.getIndex() < scrub.getPartsCount() && part.equals(partOf(scrub, part.getIndex()));
+            if (part.getJobId().equals(scrub.getJobId()) && !wanted) {
                 parts.remove(part);
                 everWritten.remove(part);
                 world.oracle().deleted(node, part);
             }
         }
-        return ByteString.copyFrom(intact.toByteArray());
+        return check(scrub);
     }
 
     private StoreEvent.Builder read(ReadPiece read) {
