@@ -9,24 +9,27 @@ import io.quorate.transport.Units;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 @Command(
         name = "dataset",
-        description = "Puts, adopts, lists, shows and removes datasets.",
+        description = "Makes, lists, shows and removes datasets.",
         footer = {"%nExamples:", "  quorate dataset put night-0104 /data/banks", "  quorate dataset list"},
         subcommands = {
             DatasetCommand.Put.class,
+            HashCommand.class,
             DatasetCommand.Adopt.class,
+            DatasetCommand.FromJob.class,
             DatasetCommand.ListAll.class,
             DatasetCommand.Show.class,
             DatasetCommand.Remove.class
         })
 final class DatasetCommand {
 
-    /** What put and adopt share. */
+    /** What the commands that bind a dataset share. */
     abstract static class Bind extends Subcommand {
         @Parameters(index = "0", paramLabel = "NAME")
         String name;
@@ -83,6 +86,28 @@ final class DatasetCommand {
         @Override
         Holding bind(Client client) {
             return client.adopt(name, root, timeout);
+        }
+    }
+
+    @Command(
+            name = "from-job",
+            description = "Makes a committed job's output a dataset, for the next job to read.",
+            footer = {"%nExamples:", "  quorate dataset from-job totals-0104 settle-0104"})
+    static final class FromJob extends Bind {
+        @Parameters(index = "1", paramLabel = "ID")
+        String jobId;
+
+        @Option(
+                names = "--through",
+                paramLabel = "DIR",
+                description =
+                        "Keeps the output here, as get does, so that a repeat need not download it again. Default: a temporary folder.")
+        Optional<Path> folder = Optional.empty();
+
+        @Override
+        Holding bind(Client client) {
+            return folder.map(kept -> client.datasetFromJob(name, jobId, kept, timeout))
+                    .orElseGet(() -> client.datasetFromJob(name, jobId, timeout));
         }
     }
 

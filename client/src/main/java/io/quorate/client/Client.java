@@ -1,6 +1,8 @@
 package io.quorate.client;
 
 import com.google.common.collect.Comparators;
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.grpc.Deadline;
 import io.quorate.protocol.model.Names;
@@ -13,12 +15,14 @@ import io.quorate.transport.FederationFile;
 import io.quorate.transport.Identity;
 import io.quorate.transport.wire.Nothing;
 import io.quorate.transport.wire.ReleaseRequest;
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /**
  * A federation, seen from outside. The client asks all sites at once, never waits for a dark one, and
@@ -99,6 +103,39 @@ public final class Client implements AutoCloseable {
     @CanIgnoreReturnValue
     public Holding adopt(String name, String root, Duration timeout) {
         return datasets.adopt(datasetName(name), root, Patience.after(timeout));
+    }
+
+    /**
+     * Has each site hash what has arrived under this path since it last did, and binds nothing. Called through the
+     * day, it leaves {@link #adopt} only the last files.
+     */
+    public Hashing hash(String root, Duration timeout) {
+        return datasets.hash(root, Patience.after(timeout));
+    }
+
+    /**
+     * Binds a committed job's parts as a dataset. They pass through a temporary folder on this machine to the sites
+     * that do not hold them, so nothing crosses between sites. The dataset is a copy, and outlives the output.
+     */
+    @CanIgnoreReturnValue
+    public Holding datasetFromJob(String name, String jobId, Duration timeout) {
+        try {
+            Path folder = Files.createTempDirectory("quorate-output");
+            try {
+                return datasetFromJob(name, jobId, folder, timeout);
+            } finally {
+                MoreFiles.deleteRecursively(folder, RecursiveDeleteOption.ALLOW_INSECURE);
+            }
+        } catch (IOException e) {
+            throw QuorateException.refused("keep the output of job " + jobId + " in a temporary folder", e);
+        }
+    }
+
+    /** The same through a folder that stays, as from {@link #get}. A repeat downloads only what that lacks. */
+    @CanIgnoreReturnValue
+    public Holding datasetFromJob(String name, String jobId, Path folder, Duration timeout) {
+        Supplier<LocalDataset> parts = () -> LocalDataset.ofResult(folder, get(jobId, folder));
+        return datasets.put(datasetName(name), parts, Optional.of(jobId), Patience.after(timeout));
     }
 
     /** In order of name, without the removed ones. */

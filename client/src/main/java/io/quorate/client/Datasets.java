@@ -3,7 +3,6 @@ package io.quorate.client;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.ByteString;
 import io.grpc.Deadline;
-import io.grpc.StatusRuntimeException;
 import io.quorate.protocol.evidence.RequestRules;
 import io.quorate.protocol.model.Digests;
 import io.quorate.protocol.model.Names;
@@ -23,13 +22,11 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
+import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 
 /** Binds, finds and removes datasets. */
 final class Datasets {
-    /** A path of 4 KiB, a digest and a length. */
-    private static final long MAX_MANIFEST_BYTES_PER_FILE = 4_200;
-
     /** Up to some 100 KB, a manifest is asked of all sites at once, so that a dark one costs nothing. */
     private static final long FILES_OF_A_SMALL_MANIFEST = 2_000;
 
@@ -44,8 +41,13 @@ final class Datasets {
     }
 
     Holding put(String name, Path folder, Deadline deadline) {
+        return put(name, () -> LocalDataset.read(folder), Optional.empty(), deadline);
+    }
+
+    /** @param jobId the job whose parts the files are, if they are */
+    Holding put(String name, Supplier<LocalDataset> files, Optional<String> jobId, Deadline deadline) {
         CompletableFuture<Optional<Dataset>> earlier = sites.meanwhile(() -> earlier(name, deadline));
-        LocalDataset local = LocalDataset.read(folder);
+        LocalDataset local = files.get();
         Optional<Dataset> bound = Sites.join(earlier);
         if (bound.isPresent()) {
             requireSame(bound.get(), local.manifestDigest());
@@ -53,31 +55,39 @@ final class Datasets {
                 return adopt(name, bound.get().root(), deadline);
             }
         }
-        Surveys surveys = new Surveys(sites, local.root());
-        Function<Site, Surveys.Survey> errand = site -> {
-            Optional<Surveys.Survey> intact = bound.flatMap(unused -> intactCopy(surveys, site, local));
-            return intact.orElseGet(() -> {
-                local.uploadTo(site);
-                return surveys.ask(site);
-            });
-        };
-        Surveys.Agreement agreement = surveys.collect(errand, "dataset " + name, deadline);
+        Surveys surveys = new Surveys(sites, local.root(), Surveys.Reading.EVERY_FILE);
+        Delivery delivery = new Delivery(local, jobId, surveys);
+        // The only point of putting a bound dataset is to refill the others, so that is waited for.
+        LongSupplier refilled = bound.isPresent() ? delivery::sentBytes : () -> 0;
+        Surveys.Agreement agreement = surveys.collect(delivery::to, refilled, "dataset " + name, deadline);
         if (!agreement.manifestDigest().equals(local.manifestDigest())) {
             throw QuorateException.refused(
-                    "the sites see other files than those in " + folder + "; did they change? Repeat this");
+                    "the sites see other files than those in " + local.folder() + "; did they change? Repeat this");
         }
         return bind(name, local.root(), agreement, deadline);
     }
 
+    /** A name that is bound already is adopted again to refill a site, which must then read all that it holds. */
     Holding adopt(String name, String path, Deadline deadline) {
+        String root = rootAt(path);
+        Surveys surveys = new Surveys(
+                sites,
+                root,
+                earlier(name, deadline).isPresent() ? Surveys.Reading.EVERY_FILE : Surveys.Reading.NEW_FILES);
+        return bind(name, root, surveys.collect(surveys::ask, () -> 0, "dataset " + name, deadline), deadline);
+    }
+
+    Hashing hash(String path, Deadline deadline) {
+        return new Surveys(sites, rootAt(path), Surveys.Reading.NEW_FILES).hashEverywhere(deadline);
+    }
+
+    private static String rootAt(String path) {
         String root = path.replaceFirst("/+$", "");
         if (!RequestRules.isSaneRoot(root)) {
             throw QuorateException.refused(
                     "'" + path + "' is not a path inside the stores; write it from their top, like inbox/night-0104");
         }
-        earlier(name, deadline);
-        Surveys surveys = new Surveys(sites, root);
-        return bind(name, root, surveys.collect(surveys::ask, "dataset " + name, deadline), deadline);
+        return root;
     }
 
     List<Dataset> list(Deadline deadline) {
@@ -128,7 +138,7 @@ final class Datasets {
         Transfer.Wanted wanted = new Transfer.Wanted(
                 DownloadRequest.newBuilder().setBlob(digest).build(),
                 digest,
-                dataset.getFiles() * MAX_MANIFEST_BYTES_PER_FILE);
+                dataset.getFiles() * ManifestAtSite.MAX_BYTES_PER_FILE);
         List<String> order = sites.federation().sites();
         int atOnce = dataset.getFiles() <= FILES_OF_A_SMALL_MANIFEST ? order.size() : 1;
         try {
@@ -149,7 +159,6 @@ final class Datasets {
     }
 
     /** Spares an upload that is bound to fail. Should it miss a binding, the register still shows it later. */
-    @CanIgnoreReturnValue
     private Optional<Dataset> earlier(String name, Deadline deadline) {
         Deadline soon = Patience.after(sites.patience().report()).minimum(deadline);
         CompletableFuture<Optional<Register.Proof>> removal =
@@ -161,15 +170,6 @@ final class Datasets {
                     "dataset " + name + " was removed, and a name is bound only once; choose another");
         }
         return binding.map(proof -> Dataset.of(proof.value()));
-    }
-
-    private static Optional<Surveys.Survey> intactCopy(Surveys surveys, Site site, LocalDataset local) {
-        try {
-            return Optional.of(surveys.ask(site))
-                    .filter(found -> found.manifestDigest().equals(local.manifestDigest()));
-        } catch (StatusRuntimeException hasNone) {
-            return Optional.empty();
-        }
     }
 
     private Holding bind(String name, String root, Surveys.Agreement agreement, Deadline deadline) {

@@ -7,8 +7,6 @@ import io.quorate.protocol.model.Hasher;
 import io.quorate.protocol.model.Manifests;
 import io.quorate.protocol.wire.Manifest;
 import io.quorate.protocol.wire.ManifestFile;
-import io.quorate.transport.wire.DatasetFile;
-import io.quorate.transport.wire.UploadPiece;
 import java.io.File;
 import java.io.IOException;
 import java.io.InputStream;
@@ -18,6 +16,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.MessageDigest;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** The files under a folder on the client's disk, hashed. */
@@ -40,6 +39,21 @@ record LocalDataset(Path folder, Manifest manifest, ByteString manifestDigest) {
         if (files.isEmpty()) {
             throw QuorateException.refused(folder + " holds no file, and a dataset needs one; it may be empty");
         }
+        return of(folder, files);
+    }
+
+    /** The parts that {@code get} has left in the folder. */
+    static LocalDataset ofResult(Path folder, Outcome outcome) {
+        List<Path> parts = IntStream.range(0, outcome.parts().size())
+                .mapToObj(index -> folder.resolve(ResultFolder.partName(index)))
+                .toList();
+        LocalDataset local = of(folder, parts);
+        // Checked after the manifest is made, so that the receipt vouches for the bytes that it describes.
+        ResultFolder.requireParts(folder, outcome);
+        return local;
+    }
+
+    private static LocalDataset of(Path folder, List<Path> files) {
         Manifest manifest = Manifests.of(
                 files.parallelStream().map(file -> describe(folder, file)).toList());
         return new LocalDataset(folder, manifest, Digests.sha256(manifest.toByteString()));
@@ -53,21 +67,6 @@ record LocalDataset(Path folder, Manifest manifest, ByteString manifestDigest) {
         return manifest.getFilesList().stream()
                 .mapToLong(ManifestFile::getLengthBytes)
                 .sum();
-    }
-
-    void uploadTo(Site site) {
-        try (Upload upload = new Upload(site)) {
-            upload.send(UploadPiece.newBuilder().setBlob(manifestDigest), manifest.toByteString());
-            for (int index = 0; index < manifest.getFilesCount(); index++) {
-                DatasetFile.Builder target = DatasetFile.newBuilder()
-                        .setManifestDigest(manifestDigest)
-                        .setFile(index);
-                upload.send(
-                        UploadPiece.newBuilder().setDatasetFile(target),
-                        folder.resolve(manifest.getFiles(index).getPath()));
-            }
-            upload.finish();
-        }
     }
 
     private static ManifestFile describe(Path folder, Path file) {

@@ -65,6 +65,17 @@ public final class ResultFolder {
         }
     }
 
+    static void requireParts(Path folder, Outcome outcome) {
+        try {
+            for (int index = 0; index < outcome.parts().size(); index++) {
+                requireContent(
+                        folder, partName(index), Content.of(outcome.parts().get(index)));
+            }
+        } catch (IOException e) {
+            throw QuorateException.refused("read " + folder, e);
+        }
+    }
+
     /** Makes the folder ready for this job's output. It refuses to overwrite anything else. */
     static void prepare(Notary notary, Path folder, Outcome outcome) throws IOException {
         Files.createDirectories(folder);

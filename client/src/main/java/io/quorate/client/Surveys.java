@@ -2,18 +2,22 @@ package io.quorate.client;
 
 import com.google.common.collect.Comparators;
 import com.google.common.collect.Maps;
+import com.google.common.collect.Sets;
 import com.google.protobuf.ByteString;
 import io.grpc.Deadline;
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
 import io.quorate.protocol.model.Digests;
 import io.quorate.protocol.wire.HoldingStatement;
+import io.quorate.protocol.wire.Manifest;
 import io.quorate.protocol.wire.Signed;
 import io.quorate.protocol.wire.SiteView;
 import io.quorate.transport.wire.Nothing;
 import io.quorate.transport.wire.SurveyReply;
 import io.quorate.transport.wire.SurveyRequest;
 import java.time.Duration;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -22,6 +26,8 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 
@@ -38,13 +44,24 @@ final class Surveys {
             SortedMap<String, Signed> statements,
             SortedMap<String, String> others) {}
 
+    /** Whether a site may go by what it remembers of the files that have not changed since it hashed them. */
+    enum Reading {
+        EVERY_FILE,
+        NEW_FILES
+    }
+
+    /** A hundredth of a link of 200 Mbit/s. A site that takes in less is not waited for. */
+    private static final long BRISK_BYTES_PER_SECOND = 256 << 10;
+
     private final Sites sites;
+    private final Reading reading;
     private final String root;
     private final int needed;
     private final Map<String, Deadline> forgiven = new ConcurrentHashMap<>();
     private final Set<String> hopeless = ConcurrentHashMap.newKeySet();
 
-    Surveys(Sites sites, String root) {
+    Surveys(Sites sites, String root, Reading reading) {
+        this.reading = reading;
         this.sites = sites;
         this.root = root;
         this.needed = sites.federation().correctMajority();
@@ -52,8 +69,11 @@ final class Surveys {
 
     /** Has the site hash its files. */
     Survey ask(Site site) {
-        SurveyReply reply =
-                site.files().survey(SurveyRequest.newBuilder().setRoot(root).build());
+        SurveyReply reply = site.files()
+                .survey(SurveyRequest.newBuilder()
+                        .setRoot(root)
+                        .setOnlyNewFiles(reading == Reading.NEW_FILES)
+                        .build());
         return sites.notary()
                 .openFromSite(reply.getStatement(), HoldingStatement.getDefaultInstance())
                 .filter(statement -> reply.getStatement().getSigner().equals(site.name())
@@ -65,12 +85,45 @@ final class Surveys {
                         .asRuntimeException());
     }
 
-    /** Runs the errand, which ends in {@link #ask}, at every site. It may take hours, while enough sites are at work. */
-    Agreement collect(Function<Site, Survey> errand, String subject, Deadline deadline) {
+    /** Has every site that is alive hash its files. They need not agree. */
+    Hashing hashEverywhere(Deadline deadline) {
+        Replies<Survey> replies;
+        try (Canvass<Survey> canvass = sites.canvass(site -> noteFailures(site, this::ask))) {
+            Predicate<Replies<Survey>> enough =
+                    so -> so.asked().stream().filter(so::isSettled).count() >= needed;
+            boolean over = false;
+            while (!over) {
+                over = watch(canvass, enough, so -> true, () -> 0, deadline) || deadline.isExpired();
+            }
+            replies = canvass.replies();
+        }
+        if (replies.answers().isEmpty()) {
+            throw replies.shortfall("the folder " + root, 1, sites.federation());
+        }
+        SortedMap<String, String> differences = differences(replies);
+        SortedMap<String, Hashing.Copy> copies = new TreeMap<>();
+        replies.answers()
+                .forEach((site, survey) -> copies.put(
+                        site,
+                        new Hashing.Copy(
+                                survey.reply().getFiles(),
+                                survey.reply().getTotalBytes(),
+                                survey.reply().getReadBytes(),
+                                Optional.ofNullable(differences.get(site)))));
+        return new Hashing(copies, replies.missing());
+    }
+
+    /**
+     * Runs the errand, which ends in {@link #ask}, at every site. It may take hours, while enough sites are at work.
+     *
+     * @param sentBytes while this grows briskly, the last sites are waited for even though enough others agree
+     */
+    Agreement collect(Function<Site, Survey> errand, LongSupplier sentBytes, String subject, Deadline deadline) {
         try (Canvass<Survey> canvass = sites.canvass(site -> noteFailures(site, errand))) {
             boolean over = false;
             while (!over) {
-                over = watch(canvass, deadline) || deadline.isExpired();
+                over = watch(canvass, so -> agreedIn(so).isPresent(), this::canStillAgree, sentBytes, deadline)
+                        || deadline.isExpired();
             }
             Replies<Survey> replies = canvass.replies();
             return agreement(replies, agreedIn(replies).orElseThrow(() -> failure(replies, subject)));
@@ -78,15 +131,20 @@ final class Surveys {
     }
 
     /** Waits for a while, and sees which sites are alive meanwhile. True if there is no more to wait for. */
-    private boolean watch(Canvass<Survey> canvass, Deadline deadline) {
+    private boolean watch(
+            Canvass<Survey> canvass,
+            Predicate<Replies<Survey>> enough,
+            Predicate<Replies<Survey>> hopeful,
+            LongSupplier sentBytes,
+            Deadline deadline) {
         try (Canvass<SiteView> pings = sites.canvass(site -> site.ask().describeSite(Nothing.getDefaultInstance()))) {
             Supplier<Stream<String>> atWork =
                     () -> pings.replies().answers().keySet().stream().filter(site -> !hopeless.contains(site));
             Replies<Survey> replies = canvass.await(
-                    so -> agreedIn(so).isPresent() || !canStillAgree(so),
+                    enough.or(hopeful.negate()),
                     Patience.after(sites.patience().answer()).minimum(deadline));
-            if (agreedIn(replies).isEmpty()) {
-                if (canStillAgree(replies)) {
+            if (!enough.test(replies)) {
+                if (hopeful.test(replies)) {
                     return atWork.get().count() < needed;
                 }
                 // The refusal is of more use if it tells of every site.
@@ -94,11 +152,19 @@ final class Surveys {
                 return true;
             }
             pings.await(Replies::allHeard, canvass.grace().minimum(deadline));
-            Duration asLongAgain = Comparators.max(sites.patience().straggler(), canvass.elapsed());
-            canvass.await(
-                    so -> atWork.get().allMatch(so::isHeard),
-                    Patience.after(asLongAgain).minimum(deadline));
+            awaitStragglers(canvass, so -> atWork.get().allMatch(so::isHeard), sentBytes, deadline);
             return true;
+        }
+    }
+
+    private void awaitStragglers(
+            Canvass<Survey> canvass, Predicate<Replies<Survey>> allDone, LongSupplier sentBytes, Deadline deadline) {
+        boolean brisk = true;
+        while (brisk && !deadline.isExpired() && !allDone.test(canvass.replies())) {
+            Duration asLongAgain = Comparators.max(sites.patience().straggler(), canvass.elapsed());
+            long bytesBefore = sentBytes.getAsLong();
+            canvass.await(allDone, Patience.after(asLongAgain).minimum(deadline));
+            brisk = sentBytes.getAsLong() - bytesBefore > BRISK_BYTES_PER_SECOND * asLongAgain.toMillis() / 1_000;
         }
     }
 
@@ -142,10 +208,11 @@ final class Surveys {
                 statements.put(site, survey.reply().getStatement());
                 sizes.put(
                         site, List.of(survey.reply().getFiles(), survey.reply().getTotalBytes()));
-            } else {
-                others.put(site, "holds other files: " + describe(survey));
             }
         });
+        differences(replies)
+                .forEach((site, difference) -> others.put(
+                        site, "holds other files: " + describe(replies.answers().get(site)) + ": " + difference));
         List<Long> size = Claims.sharedBy(sizes, sites.federation().witnesses())
                 .orElseThrow(() -> QuorateException.noAnswer("the sites agree on the files, but not on their size"));
         return new Agreement(digest, size.get(0), size.get(1), statements, others);
@@ -157,8 +224,41 @@ final class Surveys {
         }
         SortedMap<String, String> found = replies.missing();
         replies.answers().forEach((site, survey) -> found.put(site, describe(survey)));
+        differences(replies).forEach((site, difference) -> found.put(site, found.get(site) + ": " + difference));
         return QuorateException.refused(subject + " is refused: " + needed + " sites must hold the same files under "
                 + root + " (" + Claims.attributed(found) + "). Deliver the same files to each, then repeat this");
+    }
+
+    /** For each site whose copy is not the most common one, the files that make it differ, by its own word. */
+    private SortedMap<String, String> differences(Replies<Survey> replies) {
+        SortedMap<String, ByteString> digests = digestsIn(replies);
+        ByteString common = Collections.max(
+                digests.values(), Comparator.comparingInt(digest -> Collections.frequency(digests.values(), digest)));
+        if (digests.values().stream().allMatch(common::equals)) {
+            return new TreeMap<>();
+        }
+        List<String> majority =
+                List.copyOf(Maps.filterValues(digests, common::equals).keySet());
+        long files = replies.answers().get(majority.get(0)).reply().getFiles();
+        Replies<Optional<Manifest>> manifests;
+        try (Canvass<Optional<Manifest>> canvass =
+                sites.canvass(digests.keySet(), site -> ManifestAtSite.read(site, digests.get(site.name()), files))) {
+            manifests = canvass.await(
+                    Replies::allHeard, Patience.after(sites.patience().answer()));
+        }
+        Function<String, Optional<Manifest>> manifestOf =
+                site -> manifests.answers().getOrDefault(site, Optional.empty());
+        Optional<Manifest> right =
+                majority.stream().map(manifestOf).flatMap(Optional::stream).findFirst();
+        SortedMap<String, String> differences = new TreeMap<>();
+        for (String site : Sets.difference(digests.keySet(), Set.copyOf(majority))) {
+            differences.put(
+                    site,
+                    right.flatMap(theirs ->
+                                    manifestOf.apply(site).map(copy -> new Differences(theirs, copy).describe()))
+                            .orElse("which ones differ could not be found out"));
+        }
+        return differences;
     }
 
     private static String describe(Survey survey) {

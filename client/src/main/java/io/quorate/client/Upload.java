@@ -12,6 +12,7 @@ import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.function.LongConsumer;
 
 /** One stream of files to one site. It sends no faster than the site reads, so memory stays bounded. */
 final class Upload implements AutoCloseable {
@@ -20,7 +21,15 @@ final class Upload implements AutoCloseable {
 
     private final BlockingClientCall<UploadPiece, Nothing> call;
 
+    private final LongConsumer onSent;
+
     Upload(Site site) {
+        this(site, bytes -> {});
+    }
+
+    /** @param onSent is told the size of each piece that has left */
+    Upload(Site site, LongConsumer onSent) {
+        this.onSent = onSent;
         call = FileServiceGrpc.newBlockingV2Stub(site.channel()).upload();
     }
 
@@ -57,6 +66,7 @@ final class Upload implements AutoCloseable {
         byte[] data = in.readNBytes(PIECE_BYTES);
         do {
             write(piece.setData(UnsafeByteOperations.unsafeWrap(data)).build());
+            onSent.accept(data.length);
             piece = UploadPiece.newBuilder();
             data = in.readNBytes(PIECE_BYTES);
         } while (data.length > 0);

@@ -51,6 +51,53 @@ class DatasetsTest extends WithFakeSites {
     }
 
     @Test
+    void aSiteIsSentOnlyTheFilesThatItLacksOrHasDamaged() throws IOException {
+        for (String name : List.of("lost", "rotten", "sound")) {
+            Files.writeString(input.resolve(name), name);
+        }
+        String root = federation.client().put("second", input, AMPLE).dataset().root();
+        FakeSite site = federation.site("c");
+        site.roots.put(
+                root,
+                Manifests.of(site.roots.get(root).getFilesList().stream()
+                        .filter(file -> !file.getPath().equals("lost"))
+                        .map(file -> file.getPath().equals("rotten")
+                                ? file.toBuilder().clearDigest().build()
+                                : file)
+                        .toList()));
+        site.received.clear();
+
+        assertThat(federation.client().put("second", input, AMPLE).holders()).hasSize(4);
+        assertThat(site.received).containsExactly("lost", "rotten");
+    }
+
+    @Test
+    void aSiteThatWasDarkIsGivenTheDatasetLater() {
+        liar.dark = true;
+        federation.client().put("second", input, AMPLE);
+        liar.dark = false;
+        liar.roots.clear();
+        assertThat(federation.client().put("second", input, AMPLE).holders()).hasSize(4);
+    }
+
+    @Test
+    void hashingNamesTheFilesThatDifferThoughNoMajorityAgreesYet() {
+        deliver(9, 7, 8, 8);
+        federation
+                .site("b")
+                .roots
+                .put(
+                        "inbox",
+                        Manifests.of(List.of(
+                                ManifestFile.newBuilder().setPath("lines.tmp").build())));
+        Hashing hashing = federation.client().hash("inbox", AMPLE);
+        assertThat(hashing.copies().values())
+                .extracting(copy -> copy.difference().orElse("none"))
+                .containsExactly("has other bytes in lines", "lacks lines; has in addition lines.tmp", "none", "none");
+        assertThat(federation.client().datasets()).hasSize(1);
+    }
+
+    @Test
     void putLeavesNoFileOutInSilence() throws IOException {
         Files.createSymbolicLink(input.resolve("bank-7"), input.resolve("not-mounted"));
         assertFails(REFUSED, "bank-7 is neither", () -> federation.client().put("second", input, AMPLE));
@@ -71,7 +118,7 @@ class DatasetsTest extends WithFakeSites {
         deliver(9, 8, 8, 8);
         Holding holding = federation.client().adopt("second", "inbox/", AMPLE);
         assertThat(holding.dataset().totalBytes()).isEqualTo(8);
-        assertThat(holding.others().get("a")).contains("holds other files", "9 bytes");
+        assertThat(holding.others().get("a")).contains("holds other files", "9 bytes", "has other bytes in lines");
     }
 
     @Test

@@ -13,6 +13,7 @@ import io.quorate.protocol.evidence.Evidence;
 import io.quorate.protocol.evidence.RequestRules;
 import io.quorate.protocol.evidence.Verdict;
 import io.quorate.protocol.model.Digests;
+import io.quorate.protocol.model.Manifests;
 import io.quorate.protocol.model.Unpadded;
 import io.quorate.protocol.wire.Decision;
 import io.quorate.protocol.wire.HoldingStatement;
@@ -30,25 +31,32 @@ import io.quorate.transport.wire.FileServiceGrpc;
 import io.quorate.transport.wire.ListRequest;
 import io.quorate.transport.wire.LookupReply;
 import io.quorate.transport.wire.LookupRequest;
+import io.quorate.transport.wire.MissingFilesReply;
+import io.quorate.transport.wire.MissingFilesRequest;
 import io.quorate.transport.wire.Nothing;
 import io.quorate.transport.wire.OfferRequest;
 import io.quorate.transport.wire.SurveyReply;
 import io.quorate.transport.wire.SurveyRequest;
 import io.quorate.transport.wire.UploadPiece;
+import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
 
 /** One site of a {@link FakeFederation}. A test makes it lie by replacing one of its fields. */
 final class FakeSite {
     final Map<ByteString, ByteString> blobs = new ConcurrentHashMap<>();
     final Map<String, ByteString> parts = new ConcurrentHashMap<>();
     final Map<String, Manifest> roots = new ConcurrentHashMap<>();
+    final List<String> received = new CopyOnWriteArrayList<>();
     final AtomicInteger uploads = new AtomicInteger();
     final AtomicInteger offers = new AtomicInteger();
 
@@ -176,6 +184,35 @@ final class FakeSite {
         }
 
         @Override
+        public void missingFiles(MissingFilesRequest request, StreamObserver<MissingFilesReply> out) {
+            ByteString blob = blobs.get(request.getManifestDigest());
+            if (blob == null) {
+                out.onError(Status.NOT_FOUND.withDescription("no manifest").asException());
+                return;
+            }
+            List<ManifestFile> wanted = Unpadded.parse(blob, Manifest.getDefaultInstance())
+                    .orElseThrow()
+                    .getFilesList();
+            List<String> held = roots
+                    .getOrDefault(
+                            RequestRules.UPLOADS + Digests.hex(request.getManifestDigest()),
+                            Manifest.getDefaultInstance())
+                    .getFilesList()
+                    .stream()
+                    .map(ManifestFile::getPath)
+                    .toList();
+            BitSet missing = new BitSet();
+            IntStream.range(0, wanted.size())
+                    .filter(index -> !held.contains(wanted.get(index).getPath()))
+                    .forEach(missing::set);
+            stream(
+                    List.of(MissingFilesReply.newBuilder()
+                            .setFiles(ByteString.copyFrom(missing.toByteArray()))
+                            .build()),
+                    out);
+        }
+
+        @Override
         public StreamObserver<UploadPiece> upload(StreamObserver<Nothing> out) {
             uploads.incrementAndGet();
             return new StreamObserver<>() {
@@ -185,10 +222,17 @@ final class FakeSite {
                         blobs.put(piece.getBlob(), piece.getData());
                     } else if (piece.hasDatasetFile()) {
                         ByteString digest = piece.getDatasetFile().getManifestDigest();
-                        roots.put(
-                                RequestRules.UPLOADS + Digests.hex(digest),
-                                Unpadded.parse(blobs.get(digest), Manifest.getDefaultInstance())
-                                        .orElseThrow());
+                        ManifestFile file = Unpadded.parse(blobs.get(digest), Manifest.getDefaultInstance())
+                                .orElseThrow()
+                                .getFiles(piece.getDatasetFile().getFile());
+                        String root = RequestRules.UPLOADS + Digests.hex(digest);
+                        List<ManifestFile> files =
+                                new ArrayList<>(roots.getOrDefault(root, Manifest.getDefaultInstance())
+                                        .getFilesList());
+                        files.removeIf(old -> old.getPath().equals(file.getPath()));
+                        files.add(file);
+                        roots.put(root, Manifests.of(files));
+                        received.add(file.getPath());
                     }
                 }
 
@@ -211,6 +255,7 @@ final class FakeSite {
                         .asException());
                 return;
             }
+            blobs.put(Digests.sha256(manifest.toByteString()), manifest.toByteString());
             HoldingStatement statement = HoldingStatement.newBuilder()
                     .setRoot(request.getRoot())
                     .setManifestDigest(Digests.sha256(manifest.toByteString()))

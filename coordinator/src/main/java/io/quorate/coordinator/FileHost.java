@@ -18,7 +18,7 @@ import java.util.function.Predicate;
 
 /** What the clients' file service needs of the core and the engine. */
 final class FileHost implements SiteFiles.Host {
-    private final Map<String, CompletableFuture<Surveyed>> surveys = new ConcurrentHashMap<>();
+    private final Map<SurveyFiles, CompletableFuture<Surveyed>> surveys = new ConcurrentHashMap<>();
     private final CoreLoop loop;
     private final Predicate<EngineCommand> engine;
 
@@ -42,13 +42,11 @@ final class FileHost implements SiteFiles.Host {
     }
 
     @Override
-    public CompletableFuture<Surveyed> survey(String root) {
-        CompletableFuture<Surveyed> survey = surveys.computeIfAbsent(root, unused -> new CompletableFuture<>());
-        EngineCommand command = EngineCommand.newBuilder()
-                .setSurvey(SurveyFiles.newBuilder().setRoot(root))
-                .build();
+    public CompletableFuture<Surveyed> survey(SurveyFiles request) {
+        CompletableFuture<Surveyed> survey = surveys.computeIfAbsent(request, unused -> new CompletableFuture<>());
+        EngineCommand command = EngineCommand.newBuilder().setSurvey(request).build();
         if (!engine.test(command)) {
-            fail(root, "the site's engine is not running");
+            fail(request, "the site's engine is not running");
         }
         return survey;
     }
@@ -57,22 +55,26 @@ final class FileHost implements SiteFiles.Host {
     CompletableFuture<Void> relay(Event event) {
         if (event instanceof Event.FromEngine from && from.event().hasSurveyed()) {
             Surveyed surveyed = from.event().getSurveyed();
+            SurveyFiles request = SurveyFiles.newBuilder()
+                    .setRoot(surveyed.getRoot())
+                    .setOnlyNewFiles(surveyed.getOnlyNewFiles())
+                    .build();
             return loop.postAndPerform(event)
-                    .thenRun(() -> take(surveyed.getRoot()).ifPresent(survey -> survey.complete(surveyed)));
+                    .thenRun(() -> take(request).ifPresent(survey -> survey.complete(surveyed)));
         }
         if (event instanceof Event.EngineDetached detached) {
-            List.copyOf(surveys.keySet()).forEach(root -> fail(root, detached.reason()));
+            List.copyOf(surveys.keySet()).forEach(request -> fail(request, detached.reason()));
         }
         return loop.post(event);
     }
 
-    private void fail(String root, String reason) {
-        take(root)
+    private void fail(SurveyFiles request, String reason) {
+        take(request)
                 .ifPresent(survey -> survey.completeExceptionally(
                         Status.UNAVAILABLE.withDescription(reason).asRuntimeException()));
     }
 
-    private Optional<CompletableFuture<Surveyed>> take(String root) {
-        return Optional.ofNullable(surveys.remove(root));
+    private Optional<CompletableFuture<Surveyed>> take(SurveyFiles request) {
+        return Optional.ofNullable(surveys.remove(request));
     }
 }

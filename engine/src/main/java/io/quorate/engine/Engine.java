@@ -147,7 +147,7 @@ final class Engine implements ControlServer.Listener, SparkHost.Listener {
             case KEEP_JOBS ->
                 closeJobs(Predicate.not(Set.copyOf(command.getKeepJobs().getIdsList())::contains));
             case QUARANTINE -> planner.quarantine(command.getQuarantine().getNamesList());
-            case SURVEY -> planner.survey(command.getSurvey().getRoot());
+            case SURVEY -> planner.survey(command.getSurvey());
             case PING ->
                 connection.send(
                         EngineEvent.newBuilder().setPong(command.getPing()).build());
@@ -190,7 +190,8 @@ final class Engine implements ControlServer.Listener, SparkHost.Listener {
 
     /** Loads Spark's task path and connects to the store. The planner's IDs are positive, so it ignores the report. */
     private void warmUp(Machine machine) {
-        spark.launch(List.of(new Assignment(-warmedUp.size(), machine, new SurveyStep.ListFiles("warm-up"))));
+        spark.launch(List.of(new Assignment(
+                -warmedUp.size(), machine, new SurveyStep.ListFiles("warm-up", /* onlyNewFiles= */ false))));
     }
 
     @Override

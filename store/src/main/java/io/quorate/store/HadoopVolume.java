@@ -12,6 +12,7 @@ import java.util.TreeMap;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.BlockLocation;
 import org.apache.hadoop.fs.ChecksumException;
+import org.apache.hadoop.fs.EtagSource;
 import org.apache.hadoop.fs.FSDataInputStream;
 import org.apache.hadoop.fs.FSDataOutputStream;
 import org.apache.hadoop.fs.FileStatus;
@@ -116,9 +117,14 @@ final class HadoopVolume implements Volume {
             if (status.isDirectory()) {
                 list(status.getPath(), path + "/", escaped, found);
             } else {
-                found.add(new StoredFile(path, status.getLen(), status.getModificationTime()));
+                found.add(new StoredFile(path, status.getLen(), status.getModificationTime(), stampOf(status)));
             }
         }
+    }
+
+    /** An object store's times have whole seconds, but its tag changes with every write. */
+    private static String stampOf(FileStatus status) {
+        return status.getModificationTime() + (status instanceof EtagSource tagged ? " " + tagged.getEtag() : "");
     }
 
     @Override

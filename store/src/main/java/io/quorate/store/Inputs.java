@@ -12,6 +12,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.regex.Matcher;
@@ -141,15 +142,22 @@ public final class Inputs {
     private final class FileUpload extends Upload {
         private final String path;
         private final ManifestFile file;
-        private final Draft draft;
+        private Optional<Draft> draft = Optional.empty();
         private final ChunkSums sums = new ChunkSums();
         private final byte[] chunk = new byte[CHUNK_BYTES];
         private long writtenBytes;
 
-        FileUpload(String path, ManifestFile file) throws IOException {
+        FileUpload(String path, ManifestFile file) {
             this.path = path;
             this.file = file;
-            this.draft = new Draft(volume, path);
+        }
+
+        /** Made late, so that a file of one chunk costs no call to the store until {@link #finish}, which many may run at once. */
+        private Draft draft() throws IOException {
+            if (draft.isEmpty()) {
+                draft = Optional.of(new Draft(volume, path));
+            }
+            return draft.get();
         }
 
         @Override
@@ -157,7 +165,9 @@ public final class Inputs {
             if (length > file.getLengthBytes() - writtenBytes) {
                 throw mismatch();
             }
-            draft.write(bytes, offset, length);
+            if (file.getLengthBytes() > CHUNK_BYTES) {
+                draft().write(bytes, offset, length);
+            }
             for (int done = 0; done < length; ) {
                 int filled = (int) (writtenBytes % CHUNK_BYTES);
                 int step = Math.min(CHUNK_BYTES - filled, length - done);
@@ -176,18 +186,23 @@ public final class Inputs {
                 throw mismatch();
             }
             // Not every file system replaces a file in one step, so a good copy is left alone.
-            if (!isAlreadyThere()) {
-                draft.name(path);
+            if (isAlreadyThere()) {
+                return;
             }
+            if (writtenBytes <= CHUNK_BYTES) {
+                draft().write(chunk, 0, (int) writtenBytes);
+            }
+            draft().name(path);
         }
 
         private boolean isAlreadyThere() throws IOException {
             try (Volume.Source existing = volume.open(path)) {
                 ChunkSums found = new ChunkSums();
+                byte[] buffer = new byte[CHUNK_BYTES];
                 for (long at = 0; at <= file.getLengthBytes(); at += CHUNK_BYTES) {
-                    int length = existing.read(at, chunk, 0, CHUNK_BYTES);
+                    int length = existing.read(at, buffer, 0, CHUNK_BYTES);
                     if (length > 0) {
-                        found.addChunk(chunk, 0, length);
+                        found.addChunk(buffer, 0, length);
                     }
                 }
                 existing.sync();
@@ -204,7 +219,9 @@ public final class Inputs {
 
         @Override
         public void close() throws IOException {
-            draft.close();
+            if (draft.isPresent()) {
+                draft.get().close();
+            }
         }
     }
 }

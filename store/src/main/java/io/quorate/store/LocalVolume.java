@@ -107,7 +107,8 @@ final class LocalVolume implements Volume {
                     found.add(new StoredFile(
                             top.relativize(file).toString(),
                             attributes.size(),
-                            attributes.lastModifiedTime().toMillis()));
+                            attributes.lastModifiedTime().toMillis(),
+                            stampOf(file, attributes)));
                 } else {
                     notAFile.accept(file);
                 }
@@ -123,6 +124,16 @@ final class LocalVolume implements Volume {
             }
         });
         return found;
+    }
+
+    /** A delivery may keep the sender's time of modification, as rsync does. Nobody can set the time of change. */
+    private static String stampOf(Path file, BasicFileAttributes attributes) {
+        String stamp = attributes.lastModifiedTime() + " " + attributes.fileKey();
+        try {
+            return stamp + " " + Files.getAttribute(file, "unix:ctime");
+        } catch (IOException | UnsupportedOperationException goneOrNotUnix) {
+            return stamp;
+        }
     }
 
     @Override

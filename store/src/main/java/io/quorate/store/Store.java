@@ -47,6 +47,10 @@ public final class Store implements Closeable {
         return new Inputs(volume);
     }
 
+    public HashMemory hashMemory() {
+        return new HashMemory(volume);
+    }
+
     public Outputs outputs() {
         return new Outputs(volume);
     }

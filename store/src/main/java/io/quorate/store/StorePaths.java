@@ -14,9 +14,10 @@ public final class StorePaths {
     private static final String BLOBS = "blobs";
     private static final String INDEXES = "indexes";
     private static final String OUTPUTS = "outputs";
+    static final String HASHED = "hashed";
     static final String REPAIRS = "repairs";
     static final String UPLOADS = "uploads";
-    private static final List<String> RESERVED = List.of(DRAFTS, BLOBS, INDEXES, OUTPUTS, REPAIRS);
+    private static final List<String> RESERVED = List.of(DRAFTS, HASHED, BLOBS, INDEXES, OUTPUTS, REPAIRS);
 
     private StorePaths() {}
 
@@ -55,6 +56,10 @@ public final class StorePaths {
 
     static String index(ByteString fileDigest) {
         return INDEXES + "/" + hex(fileDigest);
+    }
+
+    static String hashed(String root) {
+        return HASHED + "/" + hex(Digests.sha256(ByteString.copyFromUtf8(root)));
     }
 
     static String repairs(ByteString fileDigest) {

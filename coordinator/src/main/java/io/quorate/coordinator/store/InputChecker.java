@@ -9,11 +9,14 @@ import io.quorate.protocol.wire.DamagedInput;
 import io.quorate.protocol.wire.InputChecked;
 import io.quorate.protocol.wire.Manifest;
 import io.quorate.protocol.wire.ManifestFile;
+import io.quorate.store.HashMemory;
 import io.quorate.store.InputFile;
 import io.quorate.store.Inputs;
 import io.quorate.store.Store;
+import io.quorate.store.StoredFile;
 import java.io.IOException;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.SortedSet;
@@ -25,11 +28,16 @@ final class InputChecker {
     // 256 MiB: more than a split by default, and a fraction of a second to read.
     private static final int CHUNKS_PER_SUSPECT = 4_096;
 
+    // Enough to see a pattern, in one line of `quorate sites`.
+    private static final int MAX_DIFFERING_PATHS = 10;
+
     private final Inputs inputs;
+    private final HashMemory memory;
     private final ManifestCache manifests;
 
     InputChecker(Store store, ManifestCache manifests) {
         this.inputs = store.inputs();
+        this.memory = store.hashMemory();
         this.manifests = manifests;
     }
 
@@ -56,10 +64,19 @@ final class InputChecker {
 
     private void findMissing(String root, Manifest manifest, InputChecked.Builder found) throws IOException {
         Map<String, Long> lengths = new HashMap<>();
-        inputs.list(root).forEach(file -> lengths.put(file.path(), file.lengthBytes()));
+        List<StoredFile> listing = inputs.list(root);
+        listing.forEach(file -> lengths.put(file.path(), file.lengthBytes()));
+        Map<String, ManifestFile> hashed = memory.recall(root, listing);
         Map<ByteString, SortedSet<Long>> repairs = inputs.listRepairs();
         for (ManifestFile file : manifest.getFilesList()) {
             long present = lengths.getOrDefault(file.getPath(), 0L);
+            boolean differs = present < file.getLengthBytes()
+                    || !hashed.getOrDefault(file.getPath(), file).equals(file);
+            if (differs
+                    && !repairs.containsKey(file.getDigest())
+                    && found.getDifferingPathsCount() < MAX_DIFFERING_PATHS) {
+                found.addDifferingPaths(file.getPath());
+            }
             if (present >= file.getLengthBytes()) {
                 continue;
             }

@@ -17,21 +17,28 @@ import io.quorate.protocol.wire.Decision;
 import io.quorate.protocol.wire.HoldingStatement;
 import io.quorate.protocol.wire.JobResult;
 import io.quorate.protocol.wire.Proposal;
+import io.quorate.protocol.wire.SurveyFiles;
 import io.quorate.protocol.wire.Surveyed;
 import io.quorate.store.Blobs;
 import io.quorate.store.Outputs;
 import io.quorate.store.StoreHook;
 import io.quorate.store.StorePaths;
+import io.quorate.store.StoredFile;
+import io.quorate.store.WrongBytesException;
 import io.quorate.transport.wire.BlobDigests;
 import io.quorate.transport.wire.DownloadPiece;
 import io.quorate.transport.wire.DownloadRequest;
 import io.quorate.transport.wire.FileServiceGrpc;
+import io.quorate.transport.wire.MissingFilesReply;
+import io.quorate.transport.wire.MissingFilesRequest;
 import io.quorate.transport.wire.Nothing;
 import io.quorate.transport.wire.PartOfJob;
 import io.quorate.transport.wire.SurveyReply;
 import io.quorate.transport.wire.SurveyRequest;
 import io.quorate.transport.wire.UploadPiece;
+import java.io.FileNotFoundException;
 import java.io.IOException;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -48,7 +55,7 @@ public final class SiteFiles extends FileServiceGrpc.FileServiceImplBase {
     private final Signer signer;
     private final Host host;
     private final Executor syncing = StoreWorker.pool("store-upload", UploadCall.SYNCS_AT_ONCE);
-    private final Map<String, Survey> surveys = new HashMap<>();
+    private final Map<SurveyFiles, Survey> surveys = new HashMap<>();
     private final Cache<String, JobResult> results =
             CacheBuilder.newBuilder().maximumSize(16).build();
 
@@ -59,10 +66,10 @@ public final class SiteFiles extends FileServiceGrpc.FileServiceImplBase {
         CompletableFuture<?> blobStored(ByteString digest);
 
         /** Has the engine hash the root. Completes after the core, too, was given the answer. */
-        CompletableFuture<Surveyed> survey(String root);
+        CompletableFuture<Surveyed> survey(SurveyFiles request);
     }
 
-    private record Survey(long version, CompletableFuture<Surveyed> answer) {}
+    private record Survey(long version, List<StoredFile> listing, CompletableFuture<Surveyed> answer) {}
 
     public SiteFiles(StoreWorker worker, Signer signer, Host host) {
         this.worker = worker;
@@ -89,6 +96,36 @@ public final class SiteFiles extends FileServiceGrpc.FileServiceImplBase {
     }
 
     @Override
+    public void missingFiles(MissingFilesRequest request, StreamObserver<MissingFilesReply> reply) {
+        BitSet missing;
+        try {
+            missing = missingFiles(request);
+        } catch (IOException | RuntimeException failure) {
+            reply.onError(Statuses.of(failure));
+            return;
+        }
+        reply.onNext(MissingFilesReply.newBuilder()
+                .setFiles(ByteString.copyFrom(missing.toByteArray()))
+                .build());
+        reply.onCompleted();
+    }
+
+    private BitSet missingFiles(MissingFilesRequest request) throws IOException {
+        ByteString digest = request.getManifestDigest();
+        String root = StorePaths.uploadRoot(digest);
+        worker.uploads().enter(root);
+        try {
+            MissingFiles files =
+                    new MissingFiles(worker.store(), digest, worker.manifests().read(digest));
+            return request.getJobId().isEmpty() ? files.find() : files.findAfterCopying(request.getJobId());
+        } catch (FileNotFoundException | WrongBytesException | InvalidProtocolBufferException noManifest) {
+            throw Statuses.notFound("this site has no good copy of the dataset's manifest");
+        } finally {
+            worker.uploads().leave(root);
+        }
+    }
+
+    @Override
     public StreamObserver<UploadPiece> upload(StreamObserver<Nothing> reply) {
         return new UploadCall(worker, host, syncing, reply);
     }
@@ -100,7 +137,10 @@ public final class SiteFiles extends FileServiceGrpc.FileServiceImplBase {
                     RequestRules.isSaneRoot(request.getRoot()),
                     "'%s' is not a path inside the store; give one relative to it, such as incoming/night-1",
                     request.getRoot());
-            var unused = surveyOf(StorePaths.checkRoot(request.getRoot()))
+            var unused = surveyOf(SurveyFiles.newBuilder()
+                            .setRoot(StorePaths.checkRoot(request.getRoot()))
+                            .setOnlyNewFiles(request.getOnlyNewFiles())
+                            .build())
                     .thenApply(this::replyTo)
                     .whenComplete((answer, failure) -> {
                         if (failure == null) {
@@ -128,32 +168,49 @@ public final class SiteFiles extends FileServiceGrpc.FileServiceImplBase {
         call.start();
     }
 
-    /** A call shares the survey that is running, unless an upload has changed the folder since that one began. */
-    private CompletableFuture<Surveyed> surveyOf(String root) throws IOException {
-        if (worker.store().inputs().list(root).isEmpty()) {
+    /**
+     * A call shares the survey that is running only if the folder still lists as it did when that one began. Otherwise
+     * an {@code adopt} at the close could be answered by a survey that never saw the last files.
+     */
+    private CompletableFuture<Surveyed> surveyOf(SurveyFiles request) throws IOException {
+        String root = request.getRoot();
+        List<StoredFile> listing = worker.store().inputs().list(root);
+        if (listing.isEmpty()) {
             throw Statuses.notFound("this site's store has no files under " + root);
         }
         worker.uploads().enter(root);
-        CompletableFuture<Surveyed> answer;
+        Survey survey;
         synchronized (surveys) {
             long version = worker.uploads().version(root);
-            Survey last = surveys.get(root);
-            if (last != null && !last.answer().isDone() && last.version() == version) {
-                answer = last.answer();
+            Survey last = surveys.get(request);
+            if (last != null
+                    && !last.answer().isDone()
+                    && last.version() == version
+                    && last.listing().equals(listing)) {
+                survey = last;
             } else {
                 CompletableFuture<?> before = last == null
                         ? CompletableFuture.completedFuture(root)
                         : last.answer().handle((surveyed, failure) -> root);
-                answer = before.thenComposeAsync(ignored -> host.survey(root), syncing);
-                surveys.put(root, new Survey(version, answer));
+                survey =
+                        new Survey(version, listing, before.thenComposeAsync(ignored -> host.survey(request), syncing));
+                surveys.put(request, survey);
             }
         }
-        return answer.whenCompleteAsync((surveyed, failure) -> worker.uploads().leave(root), syncing);
+        return survey.answer()
+                .whenCompleteAsync(
+                        (surveyed, failure) -> {
+                            synchronized (surveys) {
+                                surveys.remove(request, survey);
+                            }
+                            worker.uploads().leave(root);
+                        },
+                        syncing);
     }
 
     private SurveyReply replyTo(Surveyed surveyed) {
         if (!surveyed.getError().isEmpty()) {
-            throw Status.UNAVAILABLE
+            throw Status.DATA_LOSS
                     .withDescription("could not hash " + surveyed.getRoot() + ": " + surveyed.getError())
                     .asRuntimeException();
         }
@@ -164,6 +221,7 @@ public final class SiteFiles extends FileServiceGrpc.FileServiceImplBase {
                         .build()))
                 .setFiles(surveyed.getFiles())
                 .setTotalBytes(surveyed.getTotalBytes())
+                .setReadBytes(surveyed.getTotalBytes() - surveyed.getRememberedBytes())
                 .build();
     }
 

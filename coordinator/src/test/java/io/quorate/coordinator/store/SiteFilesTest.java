@@ -27,6 +27,7 @@ import io.quorate.protocol.wire.Purge;
 import io.quorate.protocol.wire.StoreCommand;
 import io.quorate.protocol.wire.StoreEvent;
 import io.quorate.protocol.wire.StoredItem;
+import io.quorate.protocol.wire.SurveyFiles;
 import io.quorate.protocol.wire.Surveyed;
 import io.quorate.protocol.wire.WritePiece;
 import io.quorate.store.Outputs;
@@ -244,7 +245,7 @@ class SiteFilesTest implements SiteFiles.Host {
     }
 
     @Override
-    public CompletableFuture<Surveyed> survey(String root) {
+    public CompletableFuture<Surveyed> survey(SurveyFiles request) {
         CompletableFuture<Surveyed> answer = new CompletableFuture<>();
         surveys.add(answer);
         return answer;

@@ -6,6 +6,7 @@ import io.quorate.engine.work.SurveyStep.Range;
 import io.quorate.protocol.wire.ManifestFile;
 import io.quorate.store.ChunkSums;
 import io.quorate.store.Store;
+import io.quorate.store.StoredFile;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -23,7 +24,12 @@ final class Surveyor {
     Report perform(SurveyStep step) {
         try {
             if (step instanceof SurveyStep.ListFiles list) {
-                return new Report.Listed(store.inputs().listDelivered(list.root()));
+                long epochMillis = System.currentTimeMillis();
+                List<StoredFile> files = store.inputs().listDelivered(list.root());
+                return new Report.Listed(
+                        files,
+                        epochMillis,
+                        list.onlyNewFiles() ? store.hashMemory().recall(list.root(), files) : Map.of());
             }
             if (step instanceof SurveyStep.Hash hash) {
                 return hash(hash);
@@ -32,8 +38,9 @@ final class Surveyor {
                 ManifestFile file = store.inputs().index(index.path(), index.lengthBytes(), index.ranges());
                 return new Report.Hashed(List.of(file), Map.of());
             }
-            return new Report.ManifestStored(store.blobs()
-                    .put(((SurveyStep.StoreManifest) step).manifest().toByteString()));
+            SurveyStep.StoreManifest last = (SurveyStep.StoreManifest) step;
+            store.hashMemory().remember(last.root(), last.manifest(), last.stamps());
+            return new Report.ManifestStored(store.blobs().put(last.manifest().toByteString()));
         } catch (IllegalArgumentException e) {
             return new Report.SurveyFailed(String.valueOf(e.getMessage()));
         } catch (IOException | RuntimeException e) {

@@ -11,6 +11,7 @@ import io.quorate.protocol.wire.EngineEvent;
 import io.quorate.protocol.wire.Machines;
 import io.quorate.protocol.wire.OpenJob;
 import io.quorate.protocol.wire.RunTasks;
+import io.quorate.protocol.wire.SurveyFiles;
 import io.quorate.protocol.wire.Trouble;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -43,7 +44,7 @@ public final class Planner {
 
     private final Fleet fleet = new Fleet();
     private final Map<String, JobPlan> jobs = new LinkedHashMap<>();
-    private final Map<String, SurveyPlan> surveys = new LinkedHashMap<>();
+    private final Map<SurveyFiles, SurveyPlan> surveys = new LinkedHashMap<>();
     private final Map<Long, Flight> flights = new TreeMap<>();
     private final Map<String, Integer> flightsByExecutor = new HashMap<>();
     /** Whoever was served longest ago comes first. */
@@ -99,13 +100,13 @@ public final class Planner {
         flightsByOwner.remove(jobs.remove(jobId));
     }
 
-    public void survey(String root) {
-        if (!surveys.containsKey(root)) {
+    public void survey(SurveyFiles request) {
+        if (!surveys.containsKey(request)) {
             SurveyPlan plan = new SurveyPlan(
-                    root,
+                    request,
                     answer -> events.add(
                             EngineEvent.newBuilder().setSurveyed(answer).build()));
-            surveys.put(root, plan);
+            surveys.put(request, plan);
             flightsByOwner.put(plan, 0);
         }
     }

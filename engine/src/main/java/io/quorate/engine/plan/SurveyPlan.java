@@ -8,8 +8,10 @@ import io.quorate.engine.work.SurveyStep.Range;
 import io.quorate.engine.work.Work;
 import io.quorate.protocol.model.Manifests;
 import io.quorate.protocol.wire.ManifestFile;
+import io.quorate.protocol.wire.SurveyFiles;
 import io.quorate.protocol.wire.Surveyed;
 import io.quorate.store.ChunkSums;
+import io.quorate.store.HashMemory;
 import io.quorate.store.StoredFile;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -30,19 +32,23 @@ final class SurveyPlan implements Backlog {
     private static final long BYTES_PER_FILE = 2 << 20;
 
     private final String root;
+    private final boolean onlyNewFiles;
     private final Consumer<Surveyed> answer;
     private final Deque<SurveyStep> steps = new ArrayDeque<>();
     private final List<ManifestFile> hashed = new ArrayList<>();
     /** By path and offset, for the files that are partly hashed. */
     private final Map<String, SortedMap<Long, ChunkSums>> ranges = new HashMap<>();
 
+    private final Map<String, String> stamps = new HashMap<>();
+    private long rememberedBytes;
     private int files;
     private boolean answered;
 
-    SurveyPlan(String root, Consumer<Surveyed> answer) {
-        this.root = root;
+    SurveyPlan(SurveyFiles request, Consumer<Surveyed> answer) {
+        this.root = request.getRoot();
+        this.onlyNewFiles = request.getOnlyNewFiles();
         this.answer = answer;
-        steps.add(new SurveyStep.ListFiles(root));
+        steps.add(new SurveyStep.ListFiles(root, onlyNewFiles));
     }
 
     boolean isAnswered() {
@@ -65,13 +71,14 @@ final class SurveyPlan implements Backlog {
             return;
         }
         if (report instanceof Report.Listed listed) {
-            listed(listed.files());
+            listed(listed);
         } else if (report instanceof Report.Hashed some) {
             hashed(some);
         } else if (report instanceof Report.ManifestStored stored) {
             finish(Surveyed.newBuilder()
                     .setManifestDigest(stored.digest())
                     .setFiles(files)
+                    .setRememberedBytes(rememberedBytes)
                     .setTotalBytes(hashed.stream()
                             .mapToLong(ManifestFile::getLengthBytes)
                             .sum()));
@@ -82,12 +89,29 @@ final class SurveyPlan implements Backlog {
         }
     }
 
-    private void listed(List<StoredFile> listing) {
-        files = listing.size();
+    private void listed(Report.Listed listing) {
+        files = listing.files().size();
         if (files == 0) {
             finish(Surveyed.newBuilder().setError("the store has no files under " + root));
             return;
         }
+        List<StoredFile> unknown = new ArrayList<>();
+        for (StoredFile file : listing.files()) {
+            if (HashMemory.isSettled(file, listing.epochMillis())) {
+                stamps.put(file.path(), file.stamp());
+            }
+            if (listing.known().containsKey(file.path())) {
+                hashed.add(listing.known().get(file.path()));
+                rememberedBytes += file.lengthBytes();
+            } else {
+                unknown.add(file);
+            }
+        }
+        planHashing(unknown);
+        storeManifestIfComplete();
+    }
+
+    private void planHashing(List<StoredFile> listing) {
         List<Range> step = new ArrayList<>();
         long cost = 0;
         for (StoredFile file : listing) {
@@ -120,14 +144,18 @@ final class SurveyPlan implements Backlog {
             }
         });
         hashed.addAll(some.files());
+        storeManifestIfComplete();
+    }
+
+    private void storeManifestIfComplete() {
         if (hashed.size() == files) {
-            steps.add(new SurveyStep.StoreManifest(Manifests.of(hashed)));
+            steps.add(new SurveyStep.StoreManifest(root, Manifests.of(hashed), stamps));
         }
     }
 
     private void finish(Surveyed.Builder surveyed) {
         answered = true;
         steps.clear();
-        answer.accept(surveyed.setRoot(root).build());
+        answer.accept(surveyed.setRoot(root).setOnlyNewFiles(onlyNewFiles).build());
     }
 }

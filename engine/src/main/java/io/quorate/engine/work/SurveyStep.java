@@ -4,17 +4,19 @@ import io.quorate.protocol.wire.Manifest;
 import io.quorate.store.ChunkSums;
 import java.io.Serializable;
 import java.util.List;
+import java.util.Map;
 
 /** The steps from a folder of the store to its stored manifest. Each may be run twice without harm. */
 public sealed interface SurveyStep extends Work {
-    record ListFiles(String root) implements SurveyStep {}
+    record ListFiles(String root, boolean onlyNewFiles) implements SurveyStep {}
 
     /** A range that is a whole file is indexed at once. */
     record Hash(String root, List<Range> ranges) implements SurveyStep {}
 
     record Index(String path, long lengthBytes, List<ChunkSums> ranges) implements SurveyStep {}
 
-    record StoreManifest(Manifest manifest) implements SurveyStep {}
+    /** @param stamps by path, of the files whose digests may be remembered */
+    record StoreManifest(String root, Manifest manifest, Map<String, String> stamps) implements SurveyStep {}
 
     record Range(String path, long fileBytes, long offsetBytes, long lengthBytes) implements Serializable {
         public boolean isWholeFile() {

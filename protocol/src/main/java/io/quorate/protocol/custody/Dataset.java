@@ -9,6 +9,7 @@ import io.quorate.protocol.wire.DatasetBinding;
 import io.quorate.protocol.wire.InputChunk;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.SortedSet;
 import java.util.TreeMap;
@@ -19,6 +20,7 @@ final class Dataset {
     private final BindDataset binding;
     private final SortedSet<String> holders = new TreeSet<>();
     private final SortedMap<String, Job> openJobs = new TreeMap<>();
+    private final Set<String> signers;
     private final Runnable onChange;
     private boolean removed;
 
@@ -27,6 +29,7 @@ final class Dataset {
         this.onChange = onChange;
         this.binding = Requests.datasetOf(binding);
         binding.getStatementsList().forEach(statement -> holders.add(statement.getSigner()));
+        signers = Set.copyOf(holders);
     }
 
     String name() {
@@ -60,6 +63,10 @@ final class Dataset {
 
     SortedSet<String> holders() {
         return Collections.unmodifiableSortedSet(holders);
+    }
+
+    boolean isSignedBy(String site) {
+        return signers.contains(site);
     }
 
     boolean isHeldBy(String site) {

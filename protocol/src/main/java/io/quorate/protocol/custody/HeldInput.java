@@ -186,7 +186,14 @@ final class HeldInput {
         found.getDamagedList().forEach(file -> suspects.add(InputRepair.firstDamage(file)));
         damagedBytes = Math.max(found.getMissingBytes(), InputRepair.bytesOf(found.getDamagedList()));
         boolean sound = damagedBytes == 0 && found.getDamagedCount() == 0;
-        if (sound && suspects.isEmpty()) {
+        if (found.getDifferingPathsCount() > 0 && !dataset.isSignedBy(site.self()) && !dataset.isHeldBy(site.self())) {
+            // It never had the dataset, so there is nothing to repair, and its operator must hear which files to get.
+            String differences =
+                    "its copy is missing or changed in " + String.join(", ", found.getDifferingPathsList());
+            if (!loss.equals(differences)) {
+                lose(differences);
+            }
+        } else if (sound && suspects.isEmpty()) {
             loss = "";
         } else if (!sound && loss.isEmpty()) {
             respondTo(found);

@@ -81,7 +81,8 @@ final class InputKeeper {
             if (!dataset.root().equals(surveyed.getRoot())) {
                 continue;
             }
-            if (dataset.manifestDigest().equals(surveyed.getManifestDigest())) {
+            // Digests from memory do not show that damage is gone.
+            if (dataset.manifestDigest().equals(surveyed.getManifestDigest()) && surveyed.getRememberedBytes() == 0) {
                 input.refilled();
             } else {
                 input.check();

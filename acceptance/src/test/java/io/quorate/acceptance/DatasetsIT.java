@@ -1,0 +1,78 @@
+package io.quorate.acceptance;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.parallel.ExecutionMode.CONCURRENT;
+
+import com.google.gson.JsonElement;
+import com.google.gson.JsonObject;
+import io.quorate.acceptance.harness.Lab;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Order;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.parallel.Execution;
+
+/** Where datasets come from and where output goes, as a user sees it. */
+@Order(11)
+class DatasetsIT {
+    private static Lab lab;
+
+    @BeforeAll
+    static void start() {
+        lab = Lab.shared(Labs.EMBEDDED);
+    }
+
+    @Test
+    @Execution(CONCURRENT)
+    void aJobsOutputIsTheNextJobsInput() {
+        lab.put("unsorted", Map.of("all", "b\nc\na\nb\n"));
+        lab.commit("first-link", "--input unsorted --job sort --partitions 3");
+        lab.run("dataset from-job sorted first-link").expect(0);
+        lab.commit("second-link", "--input sorted --job wordcount --partitions 1");
+        assertThat(lab.result("second-link")).isEqualTo("a\t1\nb\t2\nc\t1\n");
+    }
+
+    @Test
+    @Execution(CONCURRENT)
+    void filesAreHashedOnceAndASiteWhoseCopyDiffersIsToldWhich() throws IOException {
+        Map<String, Path> inboxes = new TreeMap<>();
+        for (JsonElement each : lab.describe().getAsJsonArray("sites")) {
+            JsonObject site = each.getAsJsonObject();
+            Path inbox = Path.of(site.get("storeDir").getAsString(), "inbox", "day");
+            inboxes.put(site.get("name").getAsString(), inbox);
+            deliver(inbox.resolve("morning"), "early early\n");
+            deliver(inbox.resolve("noon"), "wrong\n");
+        }
+        lab.run("dataset hash inbox/day").expect(0);
+        for (String site : List.of("a", "b", "c")) {
+            deliver(inboxes.get(site).resolve("noon"), "right\n");
+        }
+        JsonObject sites =
+                lab.run("dataset hash inbox/day --json").expect(0).json().getAsJsonObject("sites");
+        assertThat(sites.getAsJsonObject("a").get("readBytes").getAsLong()).isEqualTo("right\n".length());
+
+        assertThat(lab.run("dataset adopt day inbox/day").expect(0).err())
+                .containsPattern("site d .*has other bytes in noon");
+        Lab.awaitUntil(
+                "site d knows which file differs",
+                () -> lab.run("dataset show day").out().contains("missing or changed in noon"));
+        lab.commit("day", "--input day --job wordcount --partitions 1 --prefer d,a");
+        assertThat(lab.result("day")).isEqualTo("early\t2\nright\t1\n");
+
+        deliver(inboxes.get("d").resolve("noon"), "right\n");
+        assertThat(lab.run("dataset adopt day inbox/day").expect(0).out()).contains("held by a, b, c, d");
+    }
+
+    /** With the sender's time of modification, as rsync leaves it. */
+    private static void deliver(Path file, String content) throws IOException {
+        Files.createDirectories(file.getParent());
+        Files.deleteIfExists(file);
+        Files.setLastModifiedTime(Files.writeString(file, content), FileTime.fromMillis(0));
+    }
+}

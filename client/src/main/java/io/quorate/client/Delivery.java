@@ -1,0 +1,109 @@
+package io.quorate.client;
+
+import io.grpc.Status;
+import io.grpc.StatusRuntimeException;
+import io.quorate.transport.wire.DatasetFile;
+import io.quorate.transport.wire.MissingFilesRequest;
+import io.quorate.transport.wire.UploadPiece;
+import java.util.BitSet;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicLong;
+
+/**
+ * Brings a local dataset to the sites. Each is sent only the files that it lacks, so a {@code put} that was
+ * interrupted goes on where it stopped. Thread-safe.
+ */
+final class Delivery {
+    private final LocalDataset local;
+    private final Optional<String> jobId;
+    private final Surveys surveys;
+    private final AtomicLong sentBytes = new AtomicLong();
+
+    /** @param jobId the job whose parts these files are; a site copies those that it holds from its own store */
+    Delivery(LocalDataset local, Optional<String> jobId, Surveys surveys) {
+        this.local = local;
+        this.jobId = jobId;
+        this.surveys = surveys;
+    }
+
+    /** To all sites together. */
+    long sentBytes() {
+        return sentBytes.get();
+    }
+
+    /** Ends with the site's word on what it holds then. */
+    Surveys.Survey to(Site site) {
+        BitSet missing = missingAt(site);
+        send(site, missing);
+        BitSet kept = allFiles();
+        kept.andNot(missing);
+        if (kept.isEmpty()) {
+            return surveys.ask(site);
+        }
+        try {
+            Surveys.Survey survey = surveys.ask(site);
+            if (survey.manifestDigest().equals(local.manifestDigest())) {
+                return survey;
+            }
+            ManifestAtSite.read(site, survey.manifestDigest(), local.manifest().getFilesCount())
+                    .ifPresent(theirs -> kept.and(new Differences(local.manifest(), theirs).positions()));
+        } catch (StatusRuntimeException e) {
+            // A site that cannot read some file does not say which, so it is sent them all.
+            if (e.getStatus().getCode() != Status.Code.DATA_LOSS) {
+                throw e;
+            }
+        }
+        send(site, kept);
+        return surveys.ask(site);
+    }
+
+    private BitSet missingAt(Site site) {
+        try {
+            return askMissing(site);
+        } catch (StatusRuntimeException e) {
+            if (e.getStatus().getCode() != Status.Code.NOT_FOUND) {
+                throw e;
+            }
+        }
+        try (Upload upload = new Upload(site)) {
+            upload.send(
+                    UploadPiece.newBuilder().setBlob(local.manifestDigest()),
+                    local.manifest().toByteString());
+            upload.finish();
+        }
+        return askMissing(site);
+    }
+
+    private BitSet askMissing(Site site) {
+        MissingFilesRequest.Builder request =
+                MissingFilesRequest.newBuilder().setManifestDigest(local.manifestDigest());
+        jobId.ifPresent(request::setJobId);
+        BitSet missing = BitSet.valueOf(
+                site.files().missingFiles(request.build()).getFiles().toByteArray());
+        missing.and(allFiles());
+        return missing;
+    }
+
+    private BitSet allFiles() {
+        BitSet all = new BitSet();
+        all.set(0, local.manifest().getFilesCount());
+        return all;
+    }
+
+    private void send(Site site, BitSet files) {
+        if (files.isEmpty()) {
+            return;
+        }
+        try (Upload upload = new Upload(site, sentBytes::addAndGet)) {
+            files.stream()
+                    .forEach(index -> upload.send(
+                            UploadPiece.newBuilder()
+                                    .setDatasetFile(DatasetFile.newBuilder()
+                                            .setManifestDigest(local.manifestDigest())
+                                            .setFile(index)),
+                            local.folder()
+                                    .resolve(local.manifest().getFiles(index).getPath())));
+            upload.finish();
+        }
+    }
+}

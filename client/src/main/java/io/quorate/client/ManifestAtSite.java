@@ -1,0 +1,56 @@
+package io.quorate.client;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import io.grpc.Context;
+import io.grpc.StatusRuntimeException;
+import io.quorate.protocol.model.Digests;
+import io.quorate.protocol.wire.Manifest;
+import io.quorate.transport.wire.DownloadPiece;
+import io.quorate.transport.wire.DownloadRequest;
+import java.util.Iterator;
+import java.util.Optional;
+
+/** Reads the manifest that one site has signed for, which no other site need have. */
+final class ManifestAtSite {
+    /** A path of 4 KiB, a digest and a length. */
+    static final long MAX_BYTES_PER_FILE = 4_200;
+
+    /** Room for a copy that has some thousands of files too many. */
+    private static final long SPARE_BYTES = 1 << 20;
+
+    /** A million files with short paths. It bounds the memory that a lying site can take. */
+    private static final long MAX_BYTES = 128 << 20;
+
+    private ManifestAtSite() {}
+
+    /** Empty if the site does not deliver it soon, or it is far larger than one of so many files. */
+    static Optional<Manifest> read(Site site, ByteString digest, long expectedFiles) {
+        long maxBytes = Math.min(MAX_BYTES, SPARE_BYTES + Math.min(expectedFiles, MAX_BYTES) * MAX_BYTES_PER_FILE);
+        try (Context.CancellableContext call = Context.current().withCancellation()) {
+            Context outer = call.attach();
+            try {
+                return download(site, digest, maxBytes);
+            } finally {
+                call.detach(outer);
+            }
+        } catch (StatusRuntimeException | InvalidProtocolBufferException unavailable) {
+            return Optional.empty();
+        }
+    }
+
+    private static Optional<Manifest> download(Site site, ByteString digest, long maxBytes)
+            throws InvalidProtocolBufferException {
+        Iterator<DownloadPiece> pieces = site.files()
+                .withDeadline(Patience.after(site.patience().answer()))
+                .download(DownloadRequest.newBuilder().setBlob(digest).build());
+        ByteString bytes = ByteString.EMPTY;
+        while (bytes.size() <= maxBytes && pieces.hasNext()) {
+            bytes = bytes.concat(pieces.next().getData());
+        }
+        if (!Digests.sha256(bytes).equals(digest)) {
+            return Optional.empty();
+        }
+        return Optional.of(Manifest.parseFrom(bytes));
+    }
+}

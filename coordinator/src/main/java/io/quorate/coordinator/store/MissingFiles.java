@@ -1,0 +1,68 @@
+package io.quorate.coordinator.store;
+
+import com.google.protobuf.ByteString;
+import io.quorate.protocol.wire.Manifest;
+import io.quorate.protocol.wire.ManifestFile;
+import io.quorate.store.Outputs;
+import io.quorate.store.Store;
+import io.quorate.store.StorePaths;
+import io.quorate.store.Upload;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.Map;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Works out which files of an upload a client must still send, so that none crosses its link twice. */
+final class MissingFiles {
+    private static final Logger LOG = LoggerFactory.getLogger(MissingFiles.class);
+
+    private final Store store;
+    private final ByteString manifestDigest;
+    private final Manifest manifest;
+
+    MissingFiles(Store store, ByteString manifestDigest, Manifest manifest) {
+        this.store = store;
+        this.manifestDigest = manifestDigest;
+        this.manifest = manifest;
+    }
+
+    /** A file gets its name only when it is whole. One that was damaged since is found by the survey that follows. */
+    BitSet find() throws IOException {
+        Map<String, Long> lengths = new HashMap<>();
+        store.inputs()
+                .list(StorePaths.uploadRoot(manifestDigest))
+                .forEach(file -> lengths.put(file.path(), file.lengthBytes()));
+        BitSet missing = new BitSet();
+        for (int index = 0; index < manifest.getFilesCount(); index++) {
+            ManifestFile file = manifest.getFiles(index);
+            missing.set(index, lengths.getOrDefault(file.getPath(), -1L) != file.getLengthBytes());
+        }
+        return missing;
+    }
+
+    /** The same, after copying what this site holds of the job's output. The manifest decides what is a good copy. */
+    BitSet findAfterCopying(String jobId) throws IOException {
+        BitSet missing = find();
+        for (Outputs.Copy copy : store.outputs().list(jobId)) {
+            if (missing.get(copy.index()) && copy(copy)) {
+                missing.clear(copy.index());
+            }
+        }
+        return missing;
+    }
+
+    private boolean copy(Outputs.Copy copy) {
+        try (InputStream in = store.outputs().open(copy);
+                Upload upload = store.inputs().upload(manifestDigest, manifest.getFiles(copy.index()))) {
+            in.transferTo(upload);
+            upload.finish();
+            return true;
+        } catch (IOException failure) {
+            LOG.info("could not copy {}, so the client sends it: {}", copy.path(), failure.toString());
+            return false;
+        }
+    }
+}
