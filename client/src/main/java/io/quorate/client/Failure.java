@@ -21,7 +21,7 @@ public record Failure(String summary, List<Account> accounts) {
         String kind = switch (any.getKind()) {
             case FAILURE_KIND_EXIT_CODE -> "exited with an error";
             case FAILURE_KIND_HANG -> "hung";
-            case FAILURE_KIND_DEAD_JVM -> "killed its JVM";
+            case FAILURE_KIND_DEAD_JVM -> "killed its process";
             case FAILURE_KIND_OUT_OF_MEMORY -> "ran out of memory";
             default -> "threw an exception";
         };

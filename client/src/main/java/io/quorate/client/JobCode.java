@@ -11,6 +11,8 @@ import java.net.URISyntaxException;
 import java.net.URL;
 import java.net.URLClassLoader;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.jar.JarFile;
@@ -44,7 +46,7 @@ public record JobCode(Path jar, String className) {
     }
 
     /** Loads the job as an engine will, so that a mistake shows before the ID is bound. */
-    Plan plan(Map<String, String> parameters) {
+    Plan plan(Map<String, String> parameters, SortedMap<String, Path> files) {
         try {
             new JarFile(jar.toFile()).close();
         } catch (ZipException e) {
@@ -52,13 +54,23 @@ public record JobCode(Path jar, String className) {
         } catch (IOException e) {
             throw QuorateException.refused("read " + jar, e);
         }
-        try (URLClassLoader loader = new URLClassLoader(new URL[] {jar.toUri().toURL()}, new ApiOnly())) {
+        try (URLClassLoader loader = new URLClassLoader(classPath(files), new ApiOnly())) {
             return Jobs.plan(loader, className, new Parameters(parameters));
         } catch (InvalidJobException e) {
             throw QuorateException.refused(Untrusted.line(e.getMessage()));
         } catch (IOException e) {
             throw QuorateException.refused("read " + jar, e);
         }
+    }
+
+    private URL[] classPath(SortedMap<String, Path> files) throws IOException {
+        List<URL> urls = new ArrayList<>(List.of(jar.toUri().toURL()));
+        for (Map.Entry<String, Path> file : files.entrySet()) {
+            if (file.getKey().endsWith(".jar")) {
+                urls.add(file.getValue().toUri().toURL());
+            }
+        }
+        return urls.toArray(URL[]::new);
     }
 
     /** Shows a job the JDK and the API, and none of the client's libraries, which the sites will not have. */

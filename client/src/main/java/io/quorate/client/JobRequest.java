@@ -60,10 +60,15 @@ public final class JobRequest {
         return this;
     }
 
-    /** Ships a file to every task, under its own name. */
+    /** Ships a file to every task, under its own name. One that ends in {@code .jar} joins the job's class path. */
     @CanIgnoreReturnValue
     public JobRequest file(Path file) {
-        String name = String.valueOf(file.getFileName());
+        return file(String.valueOf(file.getFileName()), file);
+    }
+
+    /** The same, under another name. */
+    @CanIgnoreReturnValue
+    public JobRequest file(String name, Path file) {
         if (files.putIfAbsent(name, file) != null) {
             throw QuorateException.refused("two shipped files are called " + name + "; rename one");
         }

@@ -63,7 +63,7 @@ final class Submission {
                 sites.meanwhile(() -> register.peek(Names.REMOVAL + request.dataset, soon));
         Future<Proposal> datasetBinding = sites.meanwhile(() -> datasets.find(request.dataset, deadline));
         try (Canvass<SiteView> views = sites.canvass(site -> site.ask().describeSite(Nothing.getDefaultInstance()))) {
-            Plan plan = request.code.plan(request.parameters);
+            Plan plan = request.code.plan(request.parameters, request.files);
             Specification.Builder specification = describeCode();
             Optional<SubmitJob> bound = Sites.join(earlier).map(Submission::jobIn);
             if (bound.isPresent()

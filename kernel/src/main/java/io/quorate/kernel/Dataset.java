@@ -8,6 +8,11 @@ public interface Dataset {
 
     long lengthBytes(int file);
 
+    /** Inside the dataset. Files without names go by their numbers. */
+    default String path(int file) {
+        return Integer.toString(file);
+    }
+
     /**
      * Reads exactly these bytes, which lie within the file, checked against the manifest. The kernel
      * asks for whole chunks of 64 KiB, but for a file's last. What this throws comes out of the task

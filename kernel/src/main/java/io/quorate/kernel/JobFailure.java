@@ -1,7 +1,9 @@
 package io.quorate.kernel;
 
+import io.quorate.api.ProcessFailure;
 import java.io.PrintWriter;
 import java.io.StringWriter;
+import java.util.Optional;
 
 /**
  * The job's own code threw. This is the only exception from the kernel that may be voted on. It holds the
@@ -13,13 +15,21 @@ public final class JobFailure extends Exception {
     private final Digest digest;
     private final String detail;
 
+    /** Null unless a process that the job started has failed. */
+    private final ProcessFailure.Kind ofProcess;
+
     JobFailure(Throwable thrown, String place) {
-        this(CanonicalDigests.ofFailure(thrown), trace(thrown), place);
+        this(
+                CanonicalDigests.ofFailure(thrown),
+                trace(thrown),
+                place,
+                thrown instanceof ProcessFailure failure ? failure.kind() : null);
     }
 
-    private JobFailure(Digest digest, String trace, String place) {
+    private JobFailure(Digest digest, String trace, String place, ProcessFailure.Kind ofProcess) {
         super(trace.lines().findFirst().orElse("") + place);
         this.digest = digest;
+        this.ofProcess = ofProcess;
         this.detail = getMessage() + trace.substring(getMessage().length() - place.length());
     }
 
@@ -37,6 +47,10 @@ public final class JobFailure extends Exception {
     /** Equal wherever the same code fails alike, if the JVM runs with {@code -XX:-OmitStackTraceInFastThrow}. */
     public Digest digest() {
         return digest;
+    }
+
+    public Optional<ProcessFailure.Kind> ofProcess() {
+        return Optional.ofNullable(ofProcess);
     }
 
     /** For people: the stack trace, whose first line also says where in the input, if that is known. */

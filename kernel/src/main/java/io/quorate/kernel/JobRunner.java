@@ -4,9 +4,11 @@ import static java.util.Objects.requireNonNull;
 
 import io.quorate.api.Lifecycle;
 import io.quorate.api.Mapper;
+import io.quorate.api.PartitionReducer;
 import io.quorate.api.Plan;
 import io.quorate.api.Reducer;
 import io.quorate.api.Round;
+import io.quorate.api.SplitMapper;
 import java.io.IOException;
 import java.util.List;
 import java.util.function.Supplier;
@@ -20,11 +22,18 @@ final class JobRunner {
 
     private JobRunner() {}
 
-    static void map(Plan plan, Dataset dataset, List<Split> splits, TaskContext context)
+    static void map(Plan plan, Dataset dataset, List<Split> splits, TaskContext context, AdapterRun.Place place)
             throws IOException, JobFailure {
         LineReader lines = new LineReader(
                 dataset, plan.longestLineBytes(), context.task.workspace().inputBuffer());
         run(plan.mapper(), context, mapper -> {
+            if (mapper instanceof SplitMapper whole) {
+                AdapterRun adapter = new AdapterRun(context, place);
+                for (Split split : splits) {
+                    context.task.blame().run(() -> whole.mapSplit(adapter.open(dataset, split), adapter));
+                }
+                return;
+            }
             for (Split split : splits) {
                 lines.open(split);
                 mapLines(mapper, lines, context);
@@ -32,8 +41,16 @@ final class JobRunner {
         });
     }
 
-    static void reduce(Round round, Run input, TaskContext context) throws IOException, JobFailure {
-        run(round.reducer(), context, reducer -> reduceKeys(reducer, input, context));
+    static void reduce(Round round, Run input, TaskContext context, AdapterRun.Place place)
+            throws IOException, JobFailure {
+        run(round.reducer(), context, reducer -> {
+            if (reducer instanceof PartitionReducer whole) {
+                AdapterRun adapter = new AdapterRun(context, place);
+                context.task.blame().run(() -> whole.reducePartition(adapter.open(input), adapter));
+            } else {
+                reduceKeys(reducer, input, context);
+            }
+        });
     }
 
     private static void mapLines(Mapper mapper, LineReader lines, TaskContext context) throws IOException, JobFailure {

@@ -41,7 +41,7 @@ final class KeySample extends TaskContext {
     /** Sorted. */
     static List<byte[]> take(Task task, Plan plan, Dataset dataset, int partitions) throws IOException, JobFailure {
         KeySample sample = new KeySample(task);
-        JobRunner.map(plan, dataset, windows(dataset, partitions), sample);
+        JobRunner.map(plan, dataset, windows(dataset, partitions), sample, new AdapterRun.Place(0, partitions));
         sample.keys.sort(Arrays::compareUnsigned);
         return sample.keys;
     }

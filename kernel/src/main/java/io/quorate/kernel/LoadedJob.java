@@ -75,7 +75,7 @@ public final class LoadedJob {
         return SegmentReader.isIntact(piece);
     }
 
-    /** Runs a map. The task's number names it in its pieces, and is no part of any digest. */
+    /** Runs a map. The task's number names it in its pieces, and only a {@code SplitMapper} can see it. */
     public TaskOutput map(int taskNumber, Dataset dataset, Split split, Resources resources)
             throws IOException, JobFailure {
         Partitioner partitioner = firstPartitioner(dataset, resources);
@@ -87,7 +87,8 @@ public final class LoadedJob {
                     partitions.get(0),
                     plan.rounds().get(0).combiner().isPresent(),
                     resources.memoryBytes());
-            JobRunner.map(plan, dataset, List.of(split), collector);
+            JobRunner.map(
+                    plan, dataset, List.of(split), collector, new AdapterRun.Place(taskNumber, partitions.get(0)));
             SegmentWriter.Origin origin = new SegmentWriter.Origin(
                     taskNumber, Tamper.Point.MAP_OUTPUT, collector.counters(), Collections.emptySortedMap());
             return new SegmentWriter(
@@ -119,7 +120,11 @@ public final class LoadedJob {
                     partitions.get(round),
                     next.combiner().isPresent(),
                     leftBytes);
-            JobRunner.reduce(plan.rounds().get(round - 1), records, collector);
+            JobRunner.reduce(
+                    plan.rounds().get(round - 1),
+                    records,
+                    collector,
+                    new AdapterRun.Place(partition, partitions.get(round - 1)));
             SegmentWriter.Origin origin = new SegmentWriter.Origin(
                     taskNumber, Tamper.Point.REDUCE_OUTPUT, collector.counters(), reader.consumed());
             return new SegmentWriter(task, origin, collector.sorted(), combiner(task, next));
@@ -137,7 +142,11 @@ public final class LoadedJob {
         try (Task task = new Task(resources, files)) {
             SegmentReader reader = new SegmentReader(task, partition, resources.memoryBytes());
             PartWriter writer = new PartWriter(task, plan.format(), part);
-            JobRunner.reduce(plan.rounds().get(last), reader.readAll(input), writer);
+            JobRunner.reduce(
+                    plan.rounds().get(last),
+                    reader.readAll(input),
+                    writer,
+                    new AdapterRun.Place(partition, partitions.get(last)));
             return writer.finish(reader.consumed());
         }
     }

@@ -34,6 +34,11 @@ final class CheckedDataset implements Dataset, Closeable {
     }
 
     @Override
+    public String path(int file) {
+        return manifest.getFiles(file).getPath();
+    }
+
+    @Override
     public void read(int file, long positionBytes, byte[] target, int offset, int length) throws IOException {
         progress.waitForSite();
         if (open == null || file != lastFile) {

@@ -14,6 +14,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 
@@ -129,6 +130,16 @@ final class ChildComputer implements Computer, Closeable {
     /** May be called from any thread. Up to a pulse late. */
     boolean isWaitingForSite() {
         return child != null && Files.exists(scratch.resolve(ChildMain.WAITING_FOR_SITE));
+    }
+
+    /** May be called from any thread. */
+    Optional<String> explainHang() {
+        try {
+            return Optional.of(Files.readString(scratch.resolve(ChildMain.HANG_EXPLANATION)))
+                    .filter(text -> !text.isEmpty());
+        } catch (IOException hasNone) {
+            return Optional.empty();
+        }
     }
 
     /** May be called from any thread. */

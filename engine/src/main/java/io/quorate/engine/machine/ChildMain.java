@@ -9,6 +9,7 @@ import java.io.FileInputStream;
 import java.io.FileOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Optional;
@@ -18,11 +19,15 @@ final class ChildMain {
     /** A file in the scratch folder, which exists while the task waits for the store. */
     static final String WAITING_FOR_SITE = "waiting-for-site";
 
+    /** Another, with what the task has to say should it be found hanging. */
+    static final String HANG_EXPLANATION = "hang-explanation";
+
     private final ChildPipe pipe =
             new ChildPipe(new FileInputStream(FileDescriptor.in), new FileOutputStream(FileDescriptor.out));
     private final Progress progress = new Progress();
     private final Path scratch;
     private volatile boolean inputEnded;
+    private String writtenExplanation = "";
 
     private ChildMain(Path scratch) {
         this.scratch = scratch;
@@ -81,13 +86,18 @@ final class ChildMain {
     }
 
     /** In a file, because the parent does not read the pipe while it is blocked in sending input. */
-    private void markWaitingForSite() {
+    private void writeMarkers() {
         Path marker = scratch.resolve(WAITING_FOR_SITE);
         try {
             if (progress.isWaitingForSite()) {
                 Files.write(marker, new byte[0]);
             } else {
                 Files.deleteIfExists(marker);
+            }
+            String explanation = progress.explainHang().orElse("");
+            if (!explanation.equals(writtenExplanation)) {
+                Files.write(scratch.resolve(HANG_EXPLANATION), explanation.getBytes(StandardCharsets.UTF_8));
+                writtenExplanation = explanation;
             }
         } catch (IOException e) {
             System.err.println("cannot tell the machine whether its task waits for the store: " + e);
@@ -100,7 +110,7 @@ final class ChildMain {
         while (ProcessHandle.current().parent().equals(parent)) {
             try {
                 Thread.sleep(Orders.PULSE_MILLIS);
-                markWaitingForSite();
+                writeMarkers();
                 if (progress.hasMovedSinceLastAsked() && inputEnded) {
                     pipe.send(ChildPipe.Signal.PROGRESS);
                 }

@@ -7,7 +7,7 @@ import java.net.URLClassLoader;
 import java.nio.file.Files;
 import java.nio.file.Path;
 
-/** Shows a job its own jar, the job API and the JDK. Whatever else a site happens to have must not change a result. */
+/** Shows a job its own jars, the job API and the JDK. Whatever else a site happens to have must not change a result. */
 final class JobClassLoader extends URLClassLoader {
     private static final String API_PACKAGE = Job.class.getPackageName() + ".";
 
@@ -20,6 +20,11 @@ final class JobClassLoader extends URLClassLoader {
     JobClassLoader(Path jar) throws IOException {
         super(new URL[] {jar.toUri().toURL()}, ClassLoader.getPlatformClassLoader());
         this.jar = jar;
+    }
+
+    /** Puts a shipped jar on the class path, after those that are there. */
+    void add(Path library) throws IOException {
+        addURL(library.toUri().toURL());
     }
 
     /** Closes the jar and deletes it. */

@@ -53,11 +53,7 @@ final class KernelComputer implements Computer {
         try (Session session = begin(order)) {
             return new Run(order, session, progress).compute(input, output);
         } catch (JobFailure failure) {
-            return new NoOutput(order.failure(
-                    FailureKind.FAILURE_KIND_EXCEPTION,
-                    bytesOf(failure.digest()),
-                    jobs.describeInput(order),
-                    failure.detail()));
+            return new NoOutput(failed(order, failure));
         } catch (DamagedSegmentException damage) {
             return new DamagedSegment(damage.upstreamTask(), damage.getMessage());
         } catch (DamagedSpillException damage) {
@@ -68,6 +64,18 @@ final class KernelComputer implements Computer {
         } finally {
             thread.setContextClassLoader(engineLoader);
         }
+    }
+
+    private Attempt failed(TaskOrder order, JobFailure failure) {
+        String input = jobs.describeInput(order);
+        ByteString digest = bytesOf(failure.digest());
+        return failure.ofProcess()
+                .map(kind -> switch (kind) {
+                    case EXITED -> order.failure(FailureKind.FAILURE_KIND_EXIT_CODE, digest, input, failure.detail());
+                    case HUNG -> order.failure(FailureKind.FAILURE_KIND_HANG, input, failure.detail());
+                    case KILLED -> order.failure(FailureKind.FAILURE_KIND_DEAD_JVM, input, failure.detail());
+                })
+                .orElseGet(() -> order.failure(FailureKind.FAILURE_KIND_EXCEPTION, digest, input, failure.detail()));
     }
 
     private Session begin(TaskOrder order) throws IOException {
@@ -114,7 +122,7 @@ final class KernelComputer implements Computer {
             Thread.currentThread().setContextClassLoader(local.loader());
             progress.returnToJob();
             LoadedJob job = local.load(progress);
-            Resources resources = new Resources(order.memoryBytes(), local.spills(), false, session, progress::tick);
+            Resources resources = new Resources(order.memoryBytes(), local.spills(), false, session, progress);
             if (order.round() == 0) {
                 return map(job, resources, output);
             }

@@ -169,6 +169,11 @@ final class LocalJobs {
                     files.put(file.getName(), download(file.getDigest(), target));
                 }
                 ClassLoader loader = loader();
+                for (Map.Entry<String, Path> file : files.entrySet()) {
+                    if (file.getKey().endsWith(".jar")) {
+                        ownLoader.add(file.getValue());
+                    }
+                }
                 progress.returnToJob();
                 loaded = LoadedJob.load(
                         loader, specification.getClassName(), parameters, specification.getPartitionsList(), files);

@@ -1,18 +1,38 @@
 package io.quorate.engine.machine;
 
+import io.quorate.kernel.Watcher;
+import java.util.Optional;
 import java.util.concurrent.CancellationException;
+import java.util.function.Supplier;
 
 /** Shared by the thread that runs a bundle, which writes it, and the thread that watches. */
-final class Progress {
+final class Progress implements Watcher {
     private volatile boolean moved;
     private volatile boolean waitingForSite;
     private volatile int task;
     private volatile boolean cancelled;
+    private volatile Optional<Supplier<String>> explanation = Optional.empty();
 
     void start(int nextTask) {
         task = nextTask;
+        explanation = Optional.empty();
         waitingForSite = false;
         tick();
+    }
+
+    @Override
+    public void run() {
+        tick();
+    }
+
+    @Override
+    public void explainHangWith(Supplier<String> newExplanation) {
+        explanation = Optional.of(newExplanation);
+    }
+
+    /** What the task itself has to say about standing still. */
+    Optional<String> explainHang() {
+        return explanation.map(Supplier::get);
     }
 
     /** Throws once the work is cancelled. */

@@ -248,7 +248,13 @@ public final class Workshop {
                             .map(frame -> "\n\tat " + frame)
                             .collect(Collectors.joining());
             return order.failure(
-                    FailureKind.FAILURE_KIND_HANG, jobs.describeInput(order), "The task made " + what + "." + trace);
+                    FailureKind.FAILURE_KIND_HANG,
+                    jobs.describeInput(order),
+                    "The task made " + what + "."
+                            + progress.explainHang()
+                                    .or(child::explainHang)
+                                    .map(text -> "\n" + text)
+                                    .orElse(trace));
         }
 
         private Report brokeDown(Throwable cause) {
