@@ -108,8 +108,8 @@
       <plugin>
         <artifactId>maven-failsafe-plugin</artifactId>
         <configuration>
-          <!-- One lab for every six cores, and one at least. Much of a fault test's time is spent waiting. -->
-          <forkCount>0.17C</forkCount>
+          <!-- One lab for every five cores, and one at least. Much of a fault test's time is spent waiting. -->
+          <forkCount>0.22C</forkCount>
           <systemPropertyVariables>
             <quorate.root>${project.basedir}/..</quorate.root>
           </systemPropertyVariables>

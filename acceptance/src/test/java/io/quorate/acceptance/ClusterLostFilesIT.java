@@ -2,7 +2,7 @@ package io.quorate.acceptance;
 
 import org.junit.jupiter.api.Order;
 
-@Order(131)
+@Order(3)
 class ClusterLostFilesIT extends LostFiles {
     @Override
     String labOptions() {

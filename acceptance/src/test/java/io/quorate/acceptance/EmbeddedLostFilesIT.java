@@ -2,7 +2,7 @@ package io.quorate.acceptance;
 
 import org.junit.jupiter.api.Order;
 
-@Order(130)
+@Order(4)
 class EmbeddedLostFilesIT extends LostFiles {
     @Override
     String labOptions() {

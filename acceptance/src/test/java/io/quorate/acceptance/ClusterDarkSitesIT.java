@@ -3,10 +3,10 @@ package io.quorate.acceptance;
 import io.quorate.acceptance.harness.Lab;
 import org.junit.jupiter.api.Order;
 
-@Order(120)
-class EmbeddedSiteFaultsIT extends SiteFaults {
+@Order(1)
+class ClusterDarkSitesIT extends DarkSites {
     @Override
     Lab lab() {
-        return Lab.shared(Labs.EMBEDDED);
+        return Lab.shared(Labs.CLUSTER);
     }
 }

@@ -15,8 +15,8 @@ import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** With up to f sites dark or lying every job completes; with more it stalls with a reason, and goes on after repair. */
-abstract class SiteFaults {
+/** With up to f sites dark every job completes; with more, or if the job is at fault, it stalls or fails with a reason. */
+abstract class DarkSites {
     private static final List<String> WAYS_TO_GO_DARK = List.of("cut", "kill", "pause");
 
     abstract Lab lab();
@@ -66,46 +66,6 @@ abstract class SiteFaults {
         }
     }
 
-    @ParameterizedTest
-    @ValueSource(
-            strings = {
-                "corrupt a --at map --rate 1",
-                "corrupt a --at reduce --round 2 --rate 1",
-                "lie a --how equivocate",
-                "lie a --how withhold",
-                "lie a --how withhold --what votes --to b",
-                "lie a --how withhold --what statements",
-                "lie a --how trickle",
-                "lie a --how stall",
-                "lie a --how forge",
-                "lie a --how flood",
-                "lie a --how false-store"
-            })
-    void aJobCompletesBesideOneSiteThatIsWrongInAnyWay(String fault) {
-        Drill drill = new Drill(lab());
-        lab().run("lab " + fault).expect(0);
-
-        drill.start().expectRightResult();
-    }
-
-    @Test
-    void aSiteThatEchoesItsPeerCannotGetThePeersFlipCertified() {
-        lab().run("lab lie b --how echo").expect(0);
-        lab().run("lab corrupt a --at reduce --round 2").expect(0);
-        Drill drill = new Drill(lab()).start();
-
-        drill.expectRightResult();
-        assertThat(drill.struckMachines()).isNotEmpty();
-    }
-
-    @Test
-    void twoSitesThatAreWrongInDifferentWaysAreOutvotedByTheOtherTwo() {
-        lab().run("lab corrupt a --at map --rate 1").expect(0);
-        lab().run("lab corrupt b --at reduce --rate 1").expect(0);
-
-        assertThat(new Drill(lab()).start().expectRightResult().activeSites()).contains("c", "d");
-    }
-
     @Test
     void withTwoSitesDarkAJobStallsNamesThemAndFinishesAfterRepair() {
         Drill drill = new Drill(lab()).startAndHold(Drill.Moment.MID_SHUFFLE);
@@ -114,18 +74,6 @@ abstract class SiteFaults {
 
         assertThat(drill.release().awaitStall()).containsPattern("\\bc\\b.*\\bd\\b");
         lab().run("wait %s --timeout 2s", drill.id()).expect(4);
-        lab().run("lab heal").expect(0);
-        drill.expectRightResult();
-    }
-
-    @Test
-    void withThreeSitesWrongAJobStallsNamesTheTaskAndFinishesAfterRepair() {
-        List.of("a", "b", "c")
-                .forEach(site -> lab().run("lab corrupt %s --at map --task 3 --rate 1", site)
-                        .expect(0));
-        Drill drill = new Drill(lab()).start();
-
-        assertThat(drill.awaitStall()).contains("map 3");
         lab().run("lab heal").expect(0);
         drill.expectRightResult();
     }
@@ -155,14 +103,5 @@ abstract class SiteFaults {
         assertThat(lab().run("wait halt --json --timeout 4m").expect(1).status().state())
                 .isEqualTo("failed");
         bystander.expectRightResult();
-    }
-
-    @Test
-    void oneLiarAndOneFullDiskCannotFailAJob() {
-        Drill drill = new Drill(lab());
-        lab().run("lab lie a --how forge").expect(0);
-        lab().run("lab fill b1").expect(0);
-
-        drill.start().expectRightResult();
     }
 }

@@ -3,8 +3,8 @@ package io.quorate.acceptance;
 import io.quorate.acceptance.harness.Lab;
 import org.junit.jupiter.api.Order;
 
-@Order(121)
-class ClusterSiteFaultsIT extends SiteFaults {
+@Order(2)
+class ClusterWrongSitesIT extends WrongSites {
     @Override
     Lab lab() {
         return Lab.shared(Labs.CLUSTER);

@@ -1,0 +1,12 @@
+package io.quorate.acceptance;
+
+import io.quorate.acceptance.harness.Lab;
+import org.junit.jupiter.api.Order;
+
+@Order(5)
+class EmbeddedDarkSitesIT extends DarkSites {
+    @Override
+    Lab lab() {
+        return Lab.shared(Labs.EMBEDDED);
+    }
+}

@@ -1,0 +1,12 @@
+package io.quorate.acceptance;
+
+import io.quorate.acceptance.harness.Lab;
+import org.junit.jupiter.api.Order;
+
+@Order(6)
+class EmbeddedWrongSitesIT extends WrongSites {
+    @Override
+    Lab lab() {
+        return Lab.shared(Labs.EMBEDDED);
+    }
+}
