@@ -110,6 +110,8 @@
         <configuration>
           <!-- One lab for every five cores, and one at least. Much of a fault test's time is spent waiting. -->
           <forkCount>0.22C</forkCount>
+          <!-- The longest classes, Cluster... and Embedded..., then start first. -->
+          <runOrder>alphabetical</runOrder>
           <systemPropertyVariables>
             <quorate.root>${project.basedir}/..</quorate.root>
           </systemPropertyVariables>

@@ -3,7 +3,7 @@ package io.quorate.acceptance;
 import io.quorate.acceptance.harness.Lab;
 import org.junit.jupiter.api.Order;
 
-@Order(1)
+@Order(122)
 class ClusterDarkSitesIT extends DarkSites {
     @Override
     Lab lab() {

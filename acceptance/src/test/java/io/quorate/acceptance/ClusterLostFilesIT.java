@@ -2,7 +2,7 @@ package io.quorate.acceptance;
 
 import org.junit.jupiter.api.Order;
 
-@Order(3)
+@Order(131)
 class ClusterLostFilesIT extends LostFiles {
     @Override
     String labOptions() {

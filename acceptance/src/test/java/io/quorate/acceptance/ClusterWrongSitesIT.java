@@ -3,7 +3,7 @@ package io.quorate.acceptance;
 import io.quorate.acceptance.harness.Lab;
 import org.junit.jupiter.api.Order;
 
-@Order(2)
+@Order(123)
 class ClusterWrongSitesIT extends WrongSites {
     @Override
     Lab lab() {

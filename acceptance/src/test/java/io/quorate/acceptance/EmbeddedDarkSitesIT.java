@@ -3,7 +3,7 @@ package io.quorate.acceptance;
 import io.quorate.acceptance.harness.Lab;
 import org.junit.jupiter.api.Order;
 
-@Order(5)
+@Order(120)
 class EmbeddedDarkSitesIT extends DarkSites {
     @Override
     Lab lab() {

@@ -2,7 +2,7 @@ package io.quorate.acceptance;
 
 import org.junit.jupiter.api.Order;
 
-@Order(4)
+@Order(130)
 class EmbeddedLostFilesIT extends LostFiles {
     @Override
     String labOptions() {

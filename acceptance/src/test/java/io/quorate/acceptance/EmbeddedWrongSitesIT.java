@@ -3,7 +3,7 @@ package io.quorate.acceptance;
 import io.quorate.acceptance.harness.Lab;
 import org.junit.jupiter.api.Order;
 
-@Order(6)
+@Order(121)
 class EmbeddedWrongSitesIT extends WrongSites {
     @Override
     Lab lab() {

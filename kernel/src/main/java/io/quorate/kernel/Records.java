@@ -19,6 +19,7 @@ final class Records {
     private static final VarHandle INTS = MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.LITTLE_ENDIAN);
 
     private static final int MAX_SHORT_BYTES = 32;
+    private static final int MAX_VARINT_BYTES = 5;
 
     private Records() {}
 
@@ -33,6 +34,40 @@ final class Records {
         position += key.length();
         System.arraycopy(value.array(), value.offset(), target, position, value.length());
         return position + value.length();
+    }
+
+    /** Whether these bytes are one record or more, end to end, so that a cursor stays inside them. */
+    static boolean areWhole(byte[] array, int start, int end) {
+        int position = start;
+        while (position < end - 1) {
+            int keyLength = array[position];
+            int valueLength = array[position + 1];
+            position = (keyLength | valueLength) >= 0
+                    ? position + 2 + keyLength + valueLength
+                    : skipLongRecord(array, position, end);
+        }
+        return position == end && end > start;
+    }
+
+    /** The position after the record, or one past the end if its lengths are padded or too large. */
+    private static int skipLongRecord(byte[] array, int start, int end) {
+        int position = start;
+        long contentBytes = 0;
+        for (int field = 0; field < 2; field++) {
+            int first = position;
+            long length = 0;
+            do {
+                if (position == end || position - first == MAX_VARINT_BYTES) {
+                    return end + 1;
+                }
+                length |= (long) (array[position] & 0x7F) << (7 * (position - first));
+            } while (array[position++] < 0);
+            if (length > end || varintSize((int) length) != position - first) {
+                return end + 1;
+            }
+            contentBytes += length;
+        }
+        return (int) Math.min(position + contentBytes, end + 1L);
     }
 
     /** The first eight bytes, padded with zeros. Where two prefixes differ, they order as the whole does. */

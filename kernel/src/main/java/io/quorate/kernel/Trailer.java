@@ -48,6 +48,9 @@ record Trailer(int index, int recordsLength, int recordsChecksum, boolean compre
                         != checksum(piece.task(), piece.partition(), piece.bytes(), start, end - Integer.BYTES)) {
             throw new Damage("a piece's trailer does not match its checksum");
         }
+        if (recordsLength <= 0) {
+            throw new Damage("a piece has no records");
+        }
         Digest digest = (flags & LAST) != 0 ? Digest.of(piece.bytes(), start) : null;
         return new Trailer(index, recordsLength, recordsChecksum, (flags & COMPRESSED) != 0, digest);
     }
@@ -76,6 +79,10 @@ record Trailer(int index, int recordsLength, int recordsChecksum, boolean compre
         }
         if (checksumOfRecords(target, offset, recordsLength) != recordsChecksum) {
             throw new Damage("the records of piece " + index + " do not match their checksum");
+        }
+        // A length that was flipped before the checksum was taken passes it, and would send a merge astray.
+        if (!Records.areWhole(target, offset, offset + recordsLength)) {
+            throw new Damage("the records of piece " + index + " have lengths that do not add up");
         }
     }
 

@@ -1,15 +1,23 @@
 package io.quorate.store;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
 import com.google.protobuf.ByteString;
 import io.quorate.protocol.model.Digests;
 import io.quorate.protocol.model.Hasher;
 import io.quorate.protocol.wire.Manifest;
+import io.quorate.protocol.wire.ManifestFile;
 import java.io.IOException;
 import java.io.InputStream;
 import java.security.MessageDigest;
+import java.util.HashSet;
+import java.util.Set;
 
 /** Jars, shipped files and manifests, each under its SHA-256 and verified on every read. */
 public final class Blobs {
+    /** An exbibyte: more than any store holds, and little enough that no sum of lengths overflows. */
+    private static final long MAX_DATASET_BYTES = 1L << 60;
+
     private final Volume volume;
 
     Blobs(Volume volume) {
@@ -41,8 +49,22 @@ public final class Blobs {
         return volume.read(StorePaths.blob(digest), position, length);
     }
 
+    /** A client may call any bytes a manifest. One that makes no sense is an {@link IllegalArgumentException}. */
     public Manifest readManifest(ByteString digest) throws IOException {
-        return Manifest.parseFrom(read(digest));
+        Manifest manifest = Manifest.parseFrom(read(digest));
+        Set<String> paths = new HashSet<>();
+        long totalBytes = 0;
+        for (ManifestFile file : manifest.getFilesList()) {
+            String path = StorePaths.checkRelative(file.getPath());
+            checkArgument(paths.add(path), "the manifest lists '%s' twice, so its lines would count twice", path);
+            checkArgument(
+                    file.getLengthBytes() >= 0 && file.getLengthBytes() <= MAX_DATASET_BYTES - totalBytes,
+                    "the manifest gives '%s' an impossible length",
+                    path);
+            checkArgument(file.getDigest().size() == Digests.BYTES, "the manifest gives '%s' no digest", path);
+            totalBytes += file.getLengthBytes();
+        }
+        return manifest;
     }
 
     /** Returns the blob's digest, once it is synced. */

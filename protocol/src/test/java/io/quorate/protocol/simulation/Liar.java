@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.UnaryOperator;
 
 /** Stands between a Byzantine site's real core and the network. With no lie switched on, it changes nothing. */
 final class Liar {
@@ -46,6 +47,8 @@ final class Liar {
     boolean equivocates;
     /** Its heartbeats say that it runs every job and all is well. */
     boolean boasts;
+    /** A fuzzer's hand in every message. */
+    UnaryOperator<PeerMessage> lastWord = UnaryOperator.identity();
 
     Liar(World world, Node node) {
         this.world = world;
@@ -69,7 +72,7 @@ final class Liar {
 
     void send(String to, PeerMessage honest) {
         keep(honest);
-        PeerMessage message = equivocates ? equivocator.twist(honest) : honest;
+        PeerMessage message = lastWord.apply(equivocates ? equivocator.twist(honest) : honest);
         if (boasts && message.hasHeartbeat()) {
             message = boast(message.getHeartbeat());
         }
