@@ -1,10 +1,14 @@
 package io.quorate.coordinator;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
 import io.quorate.coordinator.engine.EngineSettings;
 import io.quorate.transport.Settings;
 import io.quorate.transport.Units;
 import java.io.File;
+import java.io.IOException;
 import java.net.URI;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -17,6 +21,7 @@ import java.util.stream.Stream;
 /** Reads the {@code [engine]} table of a site's file into the engine's command line and properties. */
 final class EngineSection {
     private static final String MAIN_CLASS = "io.quorate.engine.Main";
+    private static final String SPARK_SECRET = "spark.authenticate.secret";
 
     // Spark reaches into these packages of the JDK.
     private static final List<String> OPENED =
@@ -69,6 +74,7 @@ final class EngineSection {
         });
         engine.optionalNumber("cores", 1).ifPresent(cores -> properties.put("cores", cores.toString()));
         engine.optional("master", text -> text).ifPresent(master -> properties.put("master", master));
+        addSecret(engine, properties);
         engine.optional("machine", text -> text).ifPresent(machine -> properties.put("machine", machine));
         engine.optional("executor_heap", EngineSection::heap).ifPresent(heap -> properties.put("memory", heap));
         engine.optional("task_limit", Units::positiveMillis)
@@ -86,6 +92,31 @@ final class EngineSection {
             throw new IllegalArgumentException("write a size such as 512M or 8G, not '" + text + "'");
         }
         return megabytes % 1024 == 0 ? megabytes / 1024 + "g" : megabytes + "m";
+    }
+
+    /** A standalone master shares one secret with its workers and applications, so the engine cannot make one up. */
+    private static void addSecret(Settings engine, Map<String, String> properties) {
+        engine.optional("secret_file", path -> readSecret(engine.resolve(path)))
+                .ifPresent(secret -> properties.put(SPARK_SECRET, secret));
+        if (properties.getOrDefault("master", "").startsWith("spark://")
+                && !properties.containsKey(SPARK_SECRET)
+                && !"false".equals(properties.get("spark.authenticate"))) {
+            throw engine.refuse(
+                    "secret_file",
+                    "is missing; name a file that holds the master's " + SPARK_SECRET + ". If the master has none,"
+                            + " and only trusted machines reach it, set \"spark.authenticate\" = false in"
+                            + " [engine.spark]");
+        }
+    }
+
+    private static String readSecret(Path file) {
+        try {
+            String secret = Files.readString(file).strip();
+            checkArgument(!secret.isEmpty(), "%s is empty", file);
+            return secret;
+        } catch (IOException e) {
+            throw new IllegalArgumentException("cannot read " + file + ": " + e, e);
+        }
     }
 
     private static String classpath(Settings engine, String key) {

@@ -82,6 +82,8 @@ class SiteConfigurationTest {
             10s            | 600ms          | timing.silence must be at least two heartbeats
             127.0.0.1      | 0.0.0.0        | console is wrong
             hdfs://names:8020 | ''          | store.uri is wrong
+            cores = 4      | master = "spark://m:7077" | engine.secret_file is missing
+            cores = 4      | secret_file = "absent" | engine.secret_file is wrong
             keys-a         | keys-b         | identity does not hold the keys
             name = "a"     | name = "e"     | name must be one of
             """)

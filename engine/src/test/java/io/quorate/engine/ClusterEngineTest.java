@@ -32,6 +32,7 @@ class ClusterEngineTest {
                 folder,
                 List.of("-Xmx512m"),
                 "master=" + cluster.url(),
+                "spark.authenticate.secret=" + StandaloneCluster.SECRET,
                 "memory=512m",
                 "spark.driver.host=127.0.0.1",
                 "spark.driver.bindAddress=127.0.0.1");

@@ -15,6 +15,8 @@ import java.util.regex.Pattern;
 
 /** A Spark master and its workers, on loopback, from the test's own classpath. */
 final class StandaloneCluster implements Closeable {
+    static final String SECRET = "shared by the cluster";
+
     private static final Pattern MASTER_URL = Pattern.compile("Starting Spark master at (spark://\\S+)\\s");
 
     private final Path home;
@@ -64,7 +66,12 @@ final class StandaloneCluster implements Closeable {
         List<String> command =
                 new ArrayList<>(List.of("org.apache.spark.deploy." + role, "--host", "127.0.0.1", "--webui-port", "0"));
         command.addAll(List.of(arguments));
-        List<String> options = List.of("-Xmx256m", "-XX:TieredStopAtLevel=1", "-Dspark.master.rest.enabled=false");
+        List<String> options = List.of(
+                "-Xmx256m",
+                "-XX:TieredStopAtLevel=1",
+                "-Dspark.master.rest.enabled=false",
+                "-Dspark.authenticate=true",
+                "-Dspark.authenticate.secret=" + SECRET);
         ProcessBuilder builder = Rig.java(options, home.resolve(name + ".log"), command.toArray(String[]::new));
         builder.environment()
                 .putAll(Map.of(

@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.io.StringWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -95,7 +96,10 @@ final class EngineProcess {
     private static EngineProcess start(EngineSettings settings) throws IOException {
         Files.createDirectories(settings.folder());
         Files.createDirectories(settings.scratch());
-        Files.writeString(propertiesFile(settings), propertiesText(settings));
+        // It holds Spark's secret and the store's credentials, and a temporary file is readable by its owner only.
+        Path draft = Files.createTempFile(settings.folder(), "engine", ".draft");
+        Files.writeString(draft, propertiesText(settings));
+        Files.move(draft, propertiesFile(settings), StandardCopyOption.ATOMIC_MOVE);
         List<String> command = new ArrayList<>();
         command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
         command.add(mark(settings));

@@ -40,9 +40,10 @@ final class SparkSettings {
         if (settings.isEmbedded()) {
             conf.set("spark.driver.host", "127.0.0.1");
             conf.set("spark.driver.bindAddress", "127.0.0.1");
-            // Spark makes up a secret. Without one, its ports would be a way around the control socket's token.
-            conf.set("spark.authenticate", "true");
         }
+        // Whoever reaches a port of Spark's without it can run code here. Embedded and on YARN, Spark makes up
+        // the secret; a standalone cluster has its own, which the coordinator passes on.
+        conf.set("spark.authenticate", "true");
         // The planner notices silence in seconds, and harmlessly. Spark's verdict kills, so it may be slow.
         conf.set("spark.network.timeout", "120s");
         conf.set("spark.shuffle.io.maxRetries", "0");

@@ -2,6 +2,7 @@ package io.quorate.lab.hosts;
 
 import io.quorate.lab.plan.Json;
 import io.quorate.lab.site.Checkout;
+import io.quorate.lab.site.SparkSecret;
 import io.quorate.transport.FederationFile;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -36,6 +37,10 @@ public record Bundle(Path root) {
 
     Path keys() {
         return root.resolve("keys");
+    }
+
+    SparkSecret sparkSecret(BundlePlan plan, String site) {
+        return new SparkSecret(keys().resolve(site).resolve("spark.secret"), plan.settingsOf(site));
     }
 
     Path planFile() {

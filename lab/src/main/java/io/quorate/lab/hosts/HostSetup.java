@@ -10,6 +10,7 @@ import io.quorate.lab.site.Console;
 import io.quorate.lab.site.HdfsCommands;
 import io.quorate.lab.site.SiteFile;
 import io.quorate.lab.site.SparkCommands;
+import io.quorate.lab.site.SparkSecret;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Path;
@@ -120,6 +121,7 @@ public final class HostSetup {
         file.put("engine.classpath", runtime.classpath("engine", addedJars()));
         file.put("engine.heap", "1G");
         file.put("engine.master", "spark://" + atHead(Port.MASTER));
+        file.put("engine.secret_file", secret().file());
         file.put("engine.scratch", scratch("driver"));
         file.put("engine.executor_heap", executorHeap());
         file.put("engine.spark.spark.driver.port", plan.port(Port.DRIVER));
@@ -139,7 +141,10 @@ public final class HostSetup {
     }
 
     Launch master() {
-        return launch(Role.MASTER, spark().master(atHead(Port.MASTER), plan.port(Port.MASTER_PAGE)), Map.of());
+        return launch(
+                Role.MASTER,
+                spark().master(atHead(Port.MASTER), plan.port(Port.MASTER_PAGE), secret()),
+                secret().environment());
     }
 
     Launch worker() {
@@ -151,9 +156,11 @@ public final class HostSetup {
                         host.cores(),
                         executorHeap(),
                         logs.resolve("executors"),
-                        atHead(Port.MASTER));
+                        atHead(Port.MASTER),
+                        secret());
         Map<String, String> environment =
                 new TreeMap<>(SparkCommands.workerEnvironment(scratch("spark"), scratch("shuffle")));
+        environment.putAll(secret().environment());
         environment.put(Node.MACHINE_VARIABLE, host.name());
         environment.put(
                 Node.ORDINAL_VARIABLE, Integer.toString(plan.list().hosts().indexOf(host)));
@@ -229,6 +236,10 @@ public final class HostSetup {
             jars.add(runtime.jar(HdfsCommands.MODULE).toString());
         }
         return jars;
+    }
+
+    private SparkSecret secret() {
+        return bundle.sparkSecret(plan, host.site());
     }
 
     private ListedHost head() {

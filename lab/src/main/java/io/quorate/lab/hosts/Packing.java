@@ -32,6 +32,9 @@ public record Packing(Checkout checkout, Bundle bundle, BundlePlan plan) {
         } else {
             throw LabException.usage("%s is neither empty nor a bundle", bundle.root());
         }
+        for (String site : plan.list().sites()) {
+            bundle.sparkSecret(plan, site).createIfMissing();
+        }
         Json.write(bundle.planFile(), plan);
         Files.writeString(bundle.root().resolve(".gitignore"), "*\n");
         copyRuntime();

@@ -97,7 +97,7 @@ public record SiteSetup(LabHome home, LabPlan plan, SitePlan site, Checkout chec
         file.write(folder().configuration());
     }
 
-    private void configureEngine(SiteFile file) {
+    private void configureEngine(SiteFile file) throws IOException {
         // A JVM sizes its collector and compiler for the whole host, which here has many more JVMs to run.
         String processors = "-XX:ActiveProcessorCount=" + Math.max(2, site.coresPerMachine());
         String siteHost = addresses().siteHost(name());
@@ -112,7 +112,10 @@ public record SiteSetup(LabHome home, LabPlan plan, SitePlan site, Checkout chec
             environmentOf(machine).forEach((key, value) -> file.put("engine.environment." + key, value));
         } else {
             file.put("engine.heap", DRIVER_HEAP);
-            file.put("engine.master", new SparkCluster(this).url());
+            SparkCluster spark = new SparkCluster(this);
+            spark.secret().createIfMissing();
+            file.put("engine.master", spark.url());
+            file.put("engine.secret_file", spark.secret().file());
             file.put("engine.scratch", folder().machine("driver"));
             file.put("engine.environment.SPARK_LOCAL_IP", siteHost);
             file.put("engine.environment.SPARK_LOCAL_HOSTNAME", siteHost);

@@ -19,12 +19,19 @@ record SparkCluster(SiteSetup setup) {
         return "spark://" + address();
     }
 
+    SparkSecret secret() {
+        return new SparkSecret(
+                setup.folder().root().resolve("spark.secret"), setup.site().settings());
+    }
+
     Launch master() {
+        Map<String, String> environment = new HashMap<>(secret().environment());
+        environment.put("SPARK_LOCAL_IP", address().host());
         return setup.launch(
                 Role.MASTER,
                 setup.name(),
-                new SparkCommands(setup.checkout()).master(address(), 0),
-                Map.of("SPARK_LOCAL_IP", address().host()));
+                new SparkCommands(setup.checkout()).master(address(), 0, secret()),
+                environment);
     }
 
     Launch worker(String machine) {
@@ -37,9 +44,11 @@ record SparkCluster(SiteSetup setup) {
                         setup.site().coresPerMachine(),
                         setup.taskHeap(),
                         scratch.resolve("work"),
-                        address());
+                        address(),
+                        secret());
         Map<String, String> environment = new HashMap<>(setup.environmentOf(machine));
         environment.putAll(SparkCommands.workerEnvironment(setup.home().sparkHome(), scratch.resolve("local")));
+        environment.putAll(secret().environment());
         return setup.launch(Role.WORKER, machine, command, environment);
     }
 }

@@ -19,8 +19,8 @@ public record SparkCommands(Checkout checkout) {
         Files.createSymbolicLink(sparkHome.resolve("jars"), checkout.libraries("engine"));
     }
 
-    public List<String> master(Address address, int pagePort) {
-        List<String> command = daemon();
+    public List<String> master(Address address, int pagePort, SparkSecret secret) {
+        List<String> command = daemon(secret);
         command.add("-Dspark.master.rest.enabled=false");
         // Otherwise ten injected deaths of executors would end the engine for good.
         command.add("-Dspark.deploy.maxExecutorRetries=-1");
@@ -30,8 +30,9 @@ public record SparkCommands(Checkout checkout) {
     }
 
     /** Offers the memory of one executor, which therefore gets all the cores. */
-    public List<String> worker(Address address, int pagePort, int cores, String heap, Path work, Address master) {
-        List<String> command = daemon();
+    public List<String> worker(
+            Address address, int pagePort, int cores, String heap, Path work, Address master, SparkSecret secret) {
+        List<String> command = daemon(secret);
         command.add("org.apache.spark.deploy.worker.Worker");
         command.addAll(listening(address, pagePort));
         command.addAll(List.of("--cores", Integer.toString(cores), "--memory", heap));
@@ -51,8 +52,9 @@ public record SparkCommands(Checkout checkout) {
         return List.of("--host", address.host(), "--port", "" + address.port(), "--webui-port", "" + pagePort);
     }
 
-    private List<String> daemon() {
+    private List<String> daemon(SparkSecret secret) {
         List<String> command = Checkout.lightJava("384m", checkout.classpath("engine", List.of()));
+        command.add(secret.javaOption());
         Stream.of("java.lang", "java.lang.invoke", "java.nio", "java.util", "sun.nio.ch")
                 .forEach(name -> command.add("--add-opens=java.base/" + name + "=ALL-UNNAMED"));
         return command;
