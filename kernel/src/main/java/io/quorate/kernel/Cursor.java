@@ -62,12 +62,23 @@ class Cursor {
         return keyLength == length && Records.equal(array, keyOffset, other, offset, length);
     }
 
+    /** See {@link Records#prefix}. */
+    final long keyPrefix() {
+        return Records.prefix(array, keyOffset, keyLength);
+    }
+
+    final int commonKeyBytes(Cursor other) {
+        return Records.commonBytes(
+                array, keyOffset, other.array, other.keyOffset, Math.min(keyLength, other.keyLength));
+    }
+
     /** The canonical order within a partition: by key, then by value, as unsigned bytes. */
     final int compareWith(Cursor other) {
-        int byKey = Arrays.compareUnsigned(
+        if (keyLength == other.keyLength) {
+            // Each value follows its key, so one comparison does for both.
+            return Arrays.compareUnsigned(array, keyOffset, end(), other.array, other.keyOffset, other.end());
+        }
+        return Arrays.compareUnsigned(
                 array, keyOffset, valueOffset(), other.array, other.keyOffset, other.valueOffset());
-        return byKey != 0
-                ? byKey
-                : Arrays.compareUnsigned(array, valueOffset(), end(), other.array, other.valueOffset(), other.end());
     }
 }

@@ -24,9 +24,15 @@ final class EntrySorter {
     /** Below this many, comparing whole records costs less than another level of digits. */
     private static final int MAX_COMPARED_RECORDS = 4;
 
-    private final Pages pages;
-    private final long[] entries;
-    private final long[] spare;
+    /** Bounds what is wasted when the last record of a group is the one that differs. */
+    private static final int MAX_SKIPPED_BYTES = 64;
+
+    /** Finds the record that an entry's address stands for. */
+    interface Addresses {
+        void moveTo(Cursor cursor, long address);
+    }
+
+    private final Addresses addresses;
     private final Cursor left = new Cursor();
     private final Cursor right = new Cursor();
     /** One array for each level of recursion, every one of which uses up a bit of the digit at least. */
@@ -35,11 +41,11 @@ final class EntrySorter {
     private int[] pending = new int[48];
 
     private int pendingLength;
+    private long[] entries;
+    private long[] spare;
 
-    EntrySorter(Pages pages, long[] entries, long[] spare) {
-        this.pages = pages;
-        this.entries = entries;
-        this.spare = spare;
+    EntrySorter(Addresses addresses) {
+        this.addresses = addresses;
     }
 
     static long entry(byte[] array, int offset, int bytesLeft, long address) {
@@ -55,15 +61,41 @@ final class EntrySorter {
         return entry >>> ADDRESS_BITS;
     }
 
-    void sort(int from, int to) {
-        sortLevel(from, to, 0);
+    /** @param firstDepth the offset in the keys that the digits were taken from; before it, all keys are alike */
+    void sort(long[] unsorted, long[] room, int count, int firstDepth) {
+        entries = unsorted;
+        spare = room;
+        sortLevel(0, count, firstDepth);
         while (pendingLength > 0) {
             int depth = pending[--pendingLength];
             int end = pending[--pendingLength];
             int start = pending[--pendingLength];
+            depth = skipCommonBytes(start, end, depth);
             loadDigits(start, end, depth);
             sortLevel(start, end, depth);
         }
+    }
+
+    /** Equal keys, or a long common start, would otherwise take a pass for every four bytes. */
+    private int skipCommonBytes(int from, int to, int depth) {
+        show(left, addressOf(entries[from]));
+        int leftOffset = offsetAt(left, depth);
+        int common = Math.min(MAX_SKIPPED_BYTES, endAt(left, depth) - leftOffset);
+        for (int index = from + 1; index < to && common > 0; index++) {
+            show(right, addressOf(entries[index]));
+            int offset = offsetAt(right, depth);
+            int length = Math.min(common, endAt(right, depth) - offset);
+            common = Records.commonBytes(left.array, leftOffset, right.array, offset, length);
+        }
+        return depth < 0 ? depth - common : depth + common;
+    }
+
+    private static int offsetAt(Cursor record, int depth) {
+        return depth < 0 ? record.valueOffset() + ~depth : record.keyOffset + depth;
+    }
+
+    private static int endAt(Cursor record, int depth) {
+        return depth < 0 ? record.end() : record.valueOffset();
     }
 
     /** A depth is an offset in the key, or the complement of an offset in the value. */
@@ -85,6 +117,10 @@ final class EntrySorter {
         if (depth < 0 && !moreFollows) {
             return;
         }
+        if (to - from == 2) {
+            orderPair(from);
+            return;
+        }
         if (to - from <= MAX_COMPARED_RECORDS) {
             insertByRecord(from, to);
             return;
@@ -101,9 +137,8 @@ final class EntrySorter {
         for (int index = from; index < to; index++) {
             long address = addressOf(entries[index]);
             show(left, address);
-            int offset = depth < 0 ? left.valueOffset() + ~depth : left.keyOffset + depth;
-            int end = depth < 0 ? left.end() : left.valueOffset();
-            entries[index] = entry(left.array, offset, end - offset, address);
+            int offset = offsetAt(left, depth);
+            entries[index] = entry(left.array, offset, endAt(left, depth) - offset, address);
         }
     }
 
@@ -175,6 +210,17 @@ final class EntrySorter {
         }
     }
 
+    /** Without a branch, which would be mispredicted half of the time. */
+    private void orderPair(int index) {
+        long first = entries[index];
+        long second = entries[index + 1];
+        show(left, addressOf(first));
+        show(right, addressOf(second));
+        long change = (first ^ second) & (right.compareWith(left) >> 31);
+        entries[index] = first ^ change;
+        entries[index + 1] = second ^ change;
+    }
+
     private void insertByRecord(int from, int to) {
         for (int index = from + 1; index < to; index++) {
             long entry = entries[index];
@@ -192,6 +238,6 @@ final class EntrySorter {
     }
 
     private void show(Cursor cursor, long address) {
-        cursor.moveTo(pages.pageOf(address), Pages.offsetOf(address));
+        addresses.moveTo(cursor, address);
     }
 }

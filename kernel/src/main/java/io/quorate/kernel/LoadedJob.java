@@ -13,7 +13,6 @@ import io.quorate.api.Round;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Path;
-import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicReference;
@@ -90,7 +89,7 @@ public final class LoadedJob {
             JobRunner.map(
                     plan, dataset, List.of(split), collector, new AdapterRun.Place(taskNumber, partitions.get(0)));
             SegmentWriter.Origin origin = new SegmentWriter.Origin(
-                    taskNumber, Tamper.Point.MAP_OUTPUT, collector.counters(), Collections.emptySortedMap());
+                    taskNumber, Tamper.Point.MAP_OUTPUT, collector.counters());
             return new SegmentWriter(
                     task,
                     origin,
@@ -126,7 +125,7 @@ public final class LoadedJob {
                     collector,
                     new AdapterRun.Place(partition, partitions.get(round - 1)));
             SegmentWriter.Origin origin = new SegmentWriter.Origin(
-                    taskNumber, Tamper.Point.REDUCE_OUTPUT, collector.counters(), reader.consumed());
+                    taskNumber, Tamper.Point.REDUCE_OUTPUT, collector.counters());
             return new SegmentWriter(task, origin, collector.sorted(), combiner(task, next));
         } catch (Throwable thrown) {
             task.close();
@@ -147,7 +146,7 @@ public final class LoadedJob {
                     reader.readAll(input),
                     writer,
                     new AdapterRun.Place(partition, partitions.get(last)));
-            return writer.finish(reader.consumed());
+            return writer.finish();
         }
     }
 

@@ -37,7 +37,7 @@ final class PartWriter extends TaskContext {
         }
     }
 
-    TaskOutcome finish(SortedMap<Integer, Digest> consumed) throws IOException {
+    TaskOutcome finish() throws IOException {
         buffer.drain();
         Digest sha256 = Digest.of(hash.digest(), 0);
         SortedMap<String, Long> counters = counters();
@@ -46,7 +46,6 @@ final class PartWriter extends TaskContext {
                 lengthBytes,
                 counters,
                 Collections.emptySortedMap(),
-                consumed,
                 Optional.of(sha256));
     }
 

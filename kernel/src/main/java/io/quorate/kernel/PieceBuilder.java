@@ -50,24 +50,24 @@ final class PieceBuilder {
     }
 
     /** Empties the builder. The piece is valid until a record is added. */
-    Piece build(int task, int partition, int index, int checksum, Digest segmentDigest) {
+    Piece build(int task, int partition, int index, int checksum, boolean last) {
         int recordsLength = length;
         length = 0;
         int compressedLength = compress ? compress(recordsLength) : recordsLength;
         boolean shorter = compressedLength < recordsLength;
-        return new Trailer(index, recordsLength, checksum, shorter, segmentDigest)
+        return new Trailer(index, recordsLength, checksum, shorter, last)
                 .appendTo(shorter ? compressed : records, shorter ? compressedLength : recordsLength, task, partition);
     }
 
     private int compress(int recordsLength) {
-        if (compressed.length < Compression.maxLength(recordsLength) + Trailer.MAX_BYTES) {
-            compressed = new byte[Compression.maxLength(records.length) + Trailer.MAX_BYTES];
+        if (compressed.length < Compression.maxLength(recordsLength) + Trailer.BYTES) {
+            compressed = new byte[Compression.maxLength(records.length) + Trailer.BYTES];
         }
         return Compression.compress(records, recordsLength, compressed);
     }
 
     private void reserve(int bytes) {
-        int needed = length + bytes + Trailer.MAX_BYTES;
+        int needed = length + bytes + Trailer.BYTES;
         if (needed > records.length) {
             records = Arrays.copyOf(records, needed + Math.min(needed, FULL_BYTES));
         }

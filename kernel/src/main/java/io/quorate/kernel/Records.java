@@ -96,6 +96,12 @@ final class Records {
         return differences == 0;
     }
 
+    /** How many bytes at the two offsets are alike, up to the length. */
+    static int commonBytes(byte[] left, int leftOffset, byte[] right, int rightOffset, int length) {
+        int index = Arrays.mismatch(left, leftOffset, leftOffset + length, right, rightOffset, rightOffset + length);
+        return index < 0 ? length : index;
+    }
+
     /** For bookkeeping between records in memory. No stored or hashed byte is written so. */
     static void writeInt(byte[] array, int offset, int value) {
         INTS.set(array, offset, value);

@@ -14,9 +14,8 @@ import java.util.TreeMap;
  * nowhere else: only here are a key's values the same wherever the spills fell.
  */
 final class SegmentWriter implements TaskOutput {
-    /** Who made the records, and from what. */
-    record Origin(
-            int task, Tamper.Point point, SortedMap<String, Long> counters, SortedMap<Integer, Digest> consumed) {}
+    /** Who made the records. */
+    record Origin(int task, Tamper.Point point, SortedMap<String, Long> counters) {}
 
     private final Task task;
     private final Origin origin;
@@ -110,12 +109,10 @@ final class SegmentWriter implements TaskOutput {
         int checksum = builder.checksum();
         segmentHash.update(builder.records(), 0, builder.length());
         outputBytes += builder.length();
-        Digest digest = null;
         if (last) {
-            digest = Digest.of(segmentHash.digest(), 0);
-            segments.put(partition, digest);
+            segments.put(partition, Digest.of(segmentHash.digest(), 0));
         }
-        Piece piece = builder.build(origin.task(), partition, pieceIndex, checksum, digest);
+        Piece piece = builder.build(origin.task(), partition, pieceIndex, checksum, last);
         pieceIndex = last ? 0 : pieceIndex + 1;
         task.tampering().offerBytes(Tamper.Point.SEGMENT, piece.bytes(), piece.length());
         return piece;
@@ -131,7 +128,6 @@ final class SegmentWriter implements TaskOutput {
                 outputBytes,
                 origin.counters(),
                 Collections.unmodifiableSortedMap(segments),
-                origin.consumed(),
                 Optional.empty());
     }
 

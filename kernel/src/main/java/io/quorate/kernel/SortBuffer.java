@@ -118,7 +118,8 @@ final class SortBuffer {
     /** Sorts each partition when it is reached, so that its records are still in the cache when they are read. */
     private final class SortedRun extends Cursor implements Run {
         private final long[] entries;
-        private final EntrySorter sorter;
+        private final long[] spare;
+        private final EntrySorter sorter = new EntrySorter(pages);
         private int nextPartition;
         private int index;
         private int readyEnd;
@@ -129,7 +130,7 @@ final class SortBuffer {
 
         SortedRun(SortIndex sortIndex) {
             entries = sortIndex.entries();
-            sorter = new EntrySorter(pages, entries, sortIndex.spare());
+            spare = sortIndex.spare();
         }
 
         @Override
@@ -184,7 +185,7 @@ final class SortBuffer {
                 block = Records.readInt(page, offset);
                 end = Records.readInt(page, offset + Integer.BYTES);
             }
-            sorter.sort(0, partitionEnd);
+            sorter.sort(entries, spare, partitionEnd, 0);
             return true;
         }
 

@@ -43,8 +43,8 @@ final class Spill extends Cursor implements Run {
                     builder.add(record);
                     record = run.next();
                 } while (record != null && record.partition == piecePartition && !builder.isFull());
-                largestPieceBytes = Math.max(largestPieceBytes, builder.length() + Trailer.MAX_BYTES);
-                Piece piece = builder.build(identity, piecePartition, pieces++, builder.checksum(), null);
+                largestPieceBytes = Math.max(largestPieceBytes, builder.length() + Trailer.BYTES);
+                Piece piece = builder.build(identity, piecePartition, pieces++, builder.checksum(), false);
                 task.tampering().offerBytes(Tamper.Point.SPILL, piece.bytes(), piece.length());
                 output.writeInt(piecePartition);
                 output.writeInt(piece.length());

@@ -9,7 +9,6 @@ import java.util.SortedMap;
  * @param digest covers all output and the counters
  * @param outputBytes the canonical, uncompressed length of all segments, or the length of the part
  * @param segments the digests of the segments that are not empty, by partition; none in the last round
- * @param consumed the digests that came with the segments that a reduce read, by upstream task
  * @param partSha256 in the last round only
  */
 public record TaskOutcome(
@@ -17,5 +16,4 @@ public record TaskOutcome(
         long outputBytes,
         SortedMap<String, Long> counters,
         SortedMap<Integer, Digest> segments,
-        SortedMap<Integer, Digest> consumed,
         Optional<Digest> partSha256) {}

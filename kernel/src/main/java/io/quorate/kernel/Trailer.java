@@ -7,21 +7,20 @@ import java.util.zip.CRC32C;
  * What follows the records in a piece, of a segment or of a spill. Big-endian:
  *
  * <pre>
- * | records, perhaps compressed | segment digest (32), in a segment's last piece only |
+ * | records, perhaps compressed |
  * | index (4) | length of the records (4) | their CRC-32C (4) | flags (1) | the trailer's CRC-32C (4) |
  * </pre>
  *
  * The trailer has a checksum of its own so that no length is believed before it is checked. That one also
  * covers the task and the partition, which are not stored, so a piece that went astray does not pass.
  *
- * @param segmentDigest null except in a segment's last piece
+ * @param last whether the piece ends its segment
  */
-record Trailer(int index, int recordsLength, int recordsChecksum, boolean compressed, Digest segmentDigest) {
-    private static final int FIXED_BYTES = 4 * Integer.BYTES + 1;
+record Trailer(int index, int recordsLength, int recordsChecksum, boolean compressed, boolean last) {
     private static final int COMPRESSED = 1;
     private static final int LAST = 2;
 
-    static final int MAX_BYTES = FIXED_BYTES + Digest.BYTES;
+    static final int BYTES = 4 * Integer.BYTES + 1;
 
     /** The bytes are not a piece that this kernel made for this task and partition. */
     static final class Damage extends Exception {
@@ -34,42 +33,35 @@ record Trailer(int index, int recordsLength, int recordsChecksum, boolean compre
 
     static Trailer of(Piece piece) throws Damage {
         int end = piece.offset() + piece.length();
-        if (piece.length() < FIXED_BYTES) {
+        if (piece.length() < BYTES) {
             throw new Damage("a piece is cut short");
         }
-        ByteBuffer fields = ByteBuffer.wrap(piece.bytes(), end - FIXED_BYTES, FIXED_BYTES);
+        ByteBuffer fields = ByteBuffer.wrap(piece.bytes(), end - BYTES, BYTES);
         int index = fields.getInt();
         int recordsLength = fields.getInt();
         int recordsChecksum = fields.getInt();
         int flags = fields.get();
-        int start = end - ((flags & LAST) != 0 ? MAX_BYTES : FIXED_BYTES);
-        if (start < piece.offset()
-                || fields.getInt()
-                        != checksum(piece.task(), piece.partition(), piece.bytes(), start, end - Integer.BYTES)) {
+        if (fields.getInt() != checksum(piece.task(), piece.partition(), piece.bytes(), end - BYTES, end - Integer.BYTES)) {
             throw new Damage("a piece's trailer does not match its checksum");
         }
         if (recordsLength <= 0) {
             throw new Damage("a piece has no records");
         }
-        Digest digest = (flags & LAST) != 0 ? Digest.of(piece.bytes(), start) : null;
-        return new Trailer(index, recordsLength, recordsChecksum, (flags & COMPRESSED) != 0, digest);
+        return new Trailer(index, recordsLength, recordsChecksum, (flags & COMPRESSED) != 0, (flags & LAST) != 0);
     }
 
     /** Returns the piece that the body and this trailer make. The array has room for it. */
     Piece appendTo(byte[] body, int bodyLength, int task, int partition) {
-        ByteBuffer fields = ByteBuffer.wrap(body, bodyLength, MAX_BYTES);
-        if (segmentDigest != null) {
-            fields.put(segmentDigest.toArray());
-        }
+        ByteBuffer fields = ByteBuffer.wrap(body, bodyLength, BYTES);
         fields.putInt(index).putInt(recordsLength).putInt(recordsChecksum);
-        fields.put((byte) ((compressed ? COMPRESSED : 0) | (segmentDigest != null ? LAST : 0)));
+        fields.put((byte) ((compressed ? COMPRESSED : 0) | (last ? LAST : 0)));
         fields.putInt(checksum(task, partition, body, bodyLength, fields.position()));
         return new Piece(task, partition, body, 0, fields.position());
     }
 
     /** Checks the records where they land, so that no unguarded copy follows the check. */
     void unpack(Piece piece, byte[] target, int offset) throws Damage {
-        int bodyLength = piece.length() - (segmentDigest != null ? MAX_BYTES : FIXED_BYTES);
+        int bodyLength = piece.length() - BYTES;
         if (compressed) {
             Compression.expand(piece.bytes(), piece.offset(), bodyLength, target, offset, recordsLength);
         } else if (bodyLength == recordsLength) {

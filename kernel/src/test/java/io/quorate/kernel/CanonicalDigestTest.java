@@ -88,7 +88,7 @@ class CanonicalDigestTest {
     }
 
     @Property(tries = 12)
-    void soDoTheyWhenThereAreEnoughSegmentsToMergeInBatches(@ForAll long seed) throws Exception {
+    void soDoTheyWithHundredsOfSegments(@ForAll long seed) throws Exception {
         Random random = new Random(seed);
         List<Pair> all = new ArrayList<>();
         List<List<Piece>> segments = new ArrayList<>();
@@ -196,9 +196,6 @@ class CanonicalDigestTest {
         TaskOutcome reduce =
                 job.reduceLast(1, Tasks.source(pieces), new ByteArrayOutputStream(), resources(ROOMY, false));
         assertThat(reduce.digest()).hasToString("89b02b238efe6e3d947fba6dfa21a692ee2d8fc81945426e64844c9491504bed");
-        assertThat(reduce.consumed())
-                .containsOnlyKeys(0)
-                .containsValue(map.outcome().segments().get(1));
     }
 
     private static Digest counting(String name, long amount) throws Exception {

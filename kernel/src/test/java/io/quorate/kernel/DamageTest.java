@@ -109,7 +109,7 @@ class DamageTest {
         TaskOutcome fromGood = reduce(job, good.pieces());
         TaskOutcome fromBad = reduce(job, bad.pieces());
         assertThat(fromBad.outputBytes()).isEqualTo(fromGood.outputBytes());
-        assertThat(fromBad.consumed()).isNotEqualTo(fromGood.consumed());
+        assertThat(fromBad.digest()).isNotEqualTo(fromGood.digest());
     }
 
     @Test
