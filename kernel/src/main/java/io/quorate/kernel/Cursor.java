@@ -28,7 +28,9 @@ class Cursor {
     }
 
     final void moveTo(Cursor other) {
-        array = other.array;
+        if (array != other.array) {
+            array = other.array;
+        }
         start = other.start;
         keyOffset = other.keyOffset;
         keyLength = other.keyLength;

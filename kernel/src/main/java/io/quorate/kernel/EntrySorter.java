@@ -24,6 +24,12 @@ final class EntrySorter {
     /** Below this many, comparing whole records costs less than another level of digits. */
     private static final int MAX_COMPARED_RECORDS = 4;
 
+    /** From so many entries on, two passes over few buckets cost less than one over many and the insertions after it. */
+    private static final int MIN_TWO_PASS_ENTRIES = 256;
+    /** Two passes sort by this many more bits than would count the entries, so one entry in 16 shares its bits. */
+    private static final int SPARE_BITS = 4;
+
+    private static final int MAX_PASS_BITS = 11;
     /** Bounds what is wasted when the last record of a group is the one that differs. */
     private static final int MAX_SKIPPED_BYTES = 64;
 
@@ -37,6 +43,9 @@ final class EntrySorter {
     private final Cursor right = new Cursor();
     /** One array for each level of recursion, every one of which uses up a bit of the digit at least. */
     private final int[][] bucketEnds = new int[Long.SIZE - ADDRESS_BITS][0];
+
+    private int[] lowStarts = {};
+    private int[] highStarts = {};
     /** Triples of from, to and depth. A stack of our own, since long common prefixes would overflow the thread's. */
     private int[] pending = new int[48];
 
@@ -153,6 +162,14 @@ final class EntrySorter {
             return;
         }
         int sizeBits = Integer.SIZE - Integer.numberOfLeadingZeros(to - from);
+        int wantedBits = sizeBits + SPARE_BITS;
+        if (to - from >= MIN_TWO_PASS_ENTRIES && wantedBits <= Math.min(differingBits, 2 * MAX_PASS_BITS)) {
+            int shift = ADDRESS_BITS + differingBits - wantedBits;
+            distributeTwice(from, to, shift, wantedBits);
+            sortCrowdedBuckets(from, to, shift, level);
+            insertByDigit(from, to);
+            return;
+        }
         int bits = Math.min(Math.min(MAX_RADIX_BITS, sizeBits), differingBits);
         if (bucketEnds[level].length < 1 << bits) {
             bucketEnds[level] = new int[1 << bits];
@@ -167,6 +184,71 @@ final class EntrySorter {
             }
         }
         insertByDigit(from, to);
+    }
+
+    /** Sorts by some bits, the lower half first. No branch in it depends on the entries. */
+    private void distributeTwice(int from, int to, int shift, int bits) {
+        int highShift = shift + (bits + 1) / 2;
+        int lowMask = (1 << (bits + 1) / 2) - 1;
+        int highMask = (1 << bits / 2) - 1;
+        if (lowStarts.length <= lowMask) {
+            lowStarts = new int[lowMask + 1];
+            highStarts = new int[lowMask + 1];
+        }
+        int[] lows = lowStarts;
+        int[] highs = highStarts;
+        Arrays.fill(lows, 0, lowMask + 1, 0);
+        Arrays.fill(highs, 0, highMask + 1, 0);
+        for (int index = from; index < to; index++) {
+            long entry = entries[index];
+            lows[(int) (entry >>> shift) & lowMask]++;
+            highs[(int) (entry >>> highShift) & highMask]++;
+        }
+        turnCountsIntoStarts(lows, lowMask + 1, from);
+        turnCountsIntoStarts(highs, highMask + 1, from);
+        scatter(entries, spare, from, to, shift, lowMask, lows);
+        scatter(spare, entries, from, to, highShift, highMask, highs);
+    }
+
+    /** Returns the largest count. */
+    private static int turnCountsIntoStarts(int[] counts, int buckets, int firstStart) {
+        int largest = 0;
+        for (int bucket = 0, start = firstStart; bucket < buckets; bucket++) {
+            int count = counts[bucket];
+            counts[bucket] = start;
+            start += count;
+            largest = Math.max(largest, count);
+        }
+        return largest;
+    }
+
+    /** Each start becomes its bucket's end. */
+    private static void scatter(long[] source, long[] target, int from, int to, int shift, int mask, int[] starts) {
+        for (int index = from; index < to; index++) {
+            long entry = source[index];
+            target[starts[(int) (entry >>> shift) & mask]++] = entry;
+        }
+    }
+
+    /** Finds every bucket that is too large for insertion by looking at entries that are half of that apart. */
+    private void sortCrowdedBuckets(int from, int to, int shift, int level) {
+        int step = MAX_INSERTED_ENTRIES / 2;
+        int probe = from;
+        while (probe + step < to) {
+            long bucket = entries[probe] >>> shift;
+            int end = probe + step;
+            if (entries[end] >>> shift == bucket) {
+                int start = probe;
+                while (start > from && entries[start - 1] >>> shift == bucket) {
+                    start--;
+                }
+                while (end < to && entries[end] >>> shift == bucket) {
+                    end++;
+                }
+                sortByDigit(start, end, level + 1);
+            }
+            probe = end;
+        }
     }
 
     private int differingBits(int from, int to) {
@@ -184,17 +266,8 @@ final class EntrySorter {
         for (int index = from; index < to; index++) {
             ends[(int) (entries[index] >>> shift) & (buckets - 1)]++;
         }
-        int largest = 0;
-        for (int bucket = 0, start = from; bucket < buckets; bucket++) {
-            int size = ends[bucket];
-            ends[bucket] = start;
-            start += size;
-            largest = Math.max(largest, size);
-        }
-        for (int index = from; index < to; index++) {
-            long entry = entries[index];
-            spare[ends[(int) (entry >>> shift) & (buckets - 1)]++] = entry;
-        }
+        int largest = turnCountsIntoStarts(ends, buckets, from);
+        scatter(entries, spare, from, to, shift, buckets - 1, ends);
         System.arraycopy(spare, from, entries, from, to - from);
         return largest;
     }

@@ -71,22 +71,22 @@ final class SegmentWriter implements TaskOutput {
             }
             int start = builder.length();
             builder.add(current);
+            if (combiner == null) {
+                current = run.next();
+                continue;
+            }
+            // Not the copy in the builder: reading what has only just been copied stalls the processor.
+            added.moveTo(current);
             current = run.next();
-            if (combiner != null && current != null && current.partition == partition) {
-                added.moveTo(builder.records(), start);
-                if (current.hasKey(added.array, added.keyOffset, added.keyLength)) {
-                    current = combineWithAdded(current);
-                }
+            if (current != null
+                    && current.hasKey(added.array, added.keyOffset, added.keyLength)
+                    && current.partition == partition) {
+                groups.openAfter(added, current);
+                builder.truncate(start);
+                current = combineGroup();
             }
         } while (current != null && current.partition == partition && !builder.isFull());
         record = current;
-    }
-
-    /** Replaces the record just added with one for its whole key. Returns the record after them. */
-    private Cursor combineWithAdded(Cursor second) throws IOException, JobFailure {
-        groups.openAfter(added, second);
-        builder.truncate(added.start);
-        return combineGroup();
     }
 
     /** Adds one record for the key that is open. Returns the record after that key's. */
