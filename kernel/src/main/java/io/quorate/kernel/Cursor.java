@@ -64,16 +64,6 @@ class Cursor {
         return keyLength == length && Records.equal(array, keyOffset, other, offset, length);
     }
 
-    /** See {@link Records#prefix}. */
-    final long keyPrefix() {
-        return Records.prefix(array, keyOffset, keyLength);
-    }
-
-    final int commonKeyBytes(Cursor other) {
-        return Records.commonBytes(
-                array, keyOffset, other.array, other.keyOffset, Math.min(keyLength, other.keyLength));
-    }
-
     /** The canonical order within a partition: by key, then by value, as unsigned bytes. */
     final int compareWith(Cursor other) {
         if (keyLength == other.keyLength) {

@@ -33,12 +33,9 @@ final class EntrySorter {
     /** Bounds what is wasted when the last record of a group is the one that differs. */
     private static final int MAX_SKIPPED_BYTES = 64;
 
-    /** Finds the record that an entry's address stands for. */
-    interface Addresses {
-        void moveTo(Cursor cursor, long address);
-    }
-
-    private final Addresses addresses;
+    private final Pages pages;
+    private final long[] entries;
+    private final long[] spare;
     private final Cursor left = new Cursor();
     private final Cursor right = new Cursor();
     /** One array for each level of recursion, every one of which uses up a bit of the digit at least. */
@@ -50,11 +47,11 @@ final class EntrySorter {
     private int[] pending = new int[48];
 
     private int pendingLength;
-    private long[] entries;
-    private long[] spare;
 
-    EntrySorter(Addresses addresses) {
-        this.addresses = addresses;
+    EntrySorter(Pages pages, long[] entries, long[] spare) {
+        this.pages = pages;
+        this.entries = entries;
+        this.spare = spare;
     }
 
     static long entry(byte[] array, int offset, int bytesLeft, long address) {
@@ -70,11 +67,8 @@ final class EntrySorter {
         return entry >>> ADDRESS_BITS;
     }
 
-    /** @param firstDepth the offset in the keys that the digits were taken from; before it, all keys are alike */
-    void sort(long[] unsorted, long[] room, int count, int firstDepth) {
-        entries = unsorted;
-        spare = room;
-        sortLevel(0, count, firstDepth);
+    void sort(int from, int to) {
+        sortLevel(from, to, 0);
         while (pendingLength > 0) {
             int depth = pending[--pendingLength];
             int end = pending[--pendingLength];
@@ -311,6 +305,6 @@ final class EntrySorter {
     }
 
     private void show(Cursor cursor, long address) {
-        addresses.moveTo(cursor, address);
+        cursor.moveTo(pages.pageOf(address), Pages.offsetOf(address));
     }
 }

@@ -3,7 +3,7 @@ package io.quorate.kernel;
 import java.util.Arrays;
 
 /** Memory that is handed out in order and given back all at once. An address is a page and an offset. */
-final class Pages implements EntrySorter.Addresses {
+final class Pages {
     private static final int OFFSET_BITS = 20;
 
     /** Just under a mebibyte, so that a page with its header fills one region of the G1 collector, not two. */
@@ -40,11 +40,6 @@ final class Pages implements EntrySorter.Addresses {
 
     byte[] pageOf(long address) {
         return pages[(int) (address >>> OFFSET_BITS)];
-    }
-
-    @Override
-    public void moveTo(Cursor cursor, long address) {
-        cursor.moveTo(pageOf(address), offsetOf(address));
     }
 
     /** No later allocation has a greater address than this. */

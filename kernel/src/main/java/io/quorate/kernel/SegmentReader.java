@@ -1,6 +1,8 @@
 package io.quorate.kernel;
 
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.SortedMap;
@@ -11,22 +13,45 @@ import java.util.TreeMap;
  * job's code never sees a damaged one, and cannot turn it into a failure of its own.
  */
 final class SegmentReader {
+    /** A HeldRun and its place in a Merger. With tiny segments this outweighs the records. */
+    private static final int OVERHEAD_BYTES_PER_PIECE = 160;
+
+    /**
+     * Segments are merged in batches of so many as they arrive. That copies each record once more, but a merge of
+     * thousands misses the processor's caches at nearly every record.
+     */
+    private static final int SEGMENTS_PER_BATCH = 64;
+
+    /** A reduce with no more segments than this is spared the copy. */
+    private static final int FEW_SEGMENTS = 256;
+
+    /** A merge reads more runs at once than the processor follows by itself. For 256 runs this fits its cache. */
+    private static final int PREFETCHED_BYTES = 1024;
+
     private final Task task;
     private final int partition;
     private final long limitBytes;
-    private final HeldRuns held;
+    private final Pages pages;
+    private final Pages batchPages;
     private final Spills spills;
+    private final List<Run> held = new ArrayList<>();
+    private final List<Run> batches = new ArrayList<>();
     private final SortedMap<Integer, Integer> nextPieceOfUnfinished = new TreeMap<>();
     private final BitSet finishedTasks = new BitSet();
+    private int finishedSegments;
+    private HeldRun latest;
     private int latestTask;
+    private int heldPieces;
 
     SegmentReader(Task task, int partition, long memoryBytes) {
         this.task = task;
         this.partition = partition;
         this.limitBytes = memoryBytes - task.mergeBytes();
-        this.held = new HeldRuns(task.workspace());
+        this.pages = new Pages(task.workspace());
+        this.batchPages = new Pages(task.workspace());
         this.spills = new Spills(task, task.mergeBytes());
-        task.onClose(held::clear);
+        task.onClose(pages::clear);
+        task.onClose(batchPages::clear);
     }
 
     static boolean isIntact(Piece piece) {
@@ -47,30 +72,36 @@ final class SegmentReader {
                 throw new DamagedSegmentException(piece.task(), e.getMessage());
             }
             if (heldBytes() >= limitBytes) {
-                spills.add(held.merge());
-                held.clear();
+                spill();
+            } else if (isBatchDue()) {
+                mergeBatch();
             }
             task.resources().progress().run();
         }
         if (!nextPieceOfUnfinished.isEmpty()) {
             throw new DamagedSegmentException(nextPieceOfUnfinished.firstKey(), "its last piece is missing");
         }
-        return spills.mergeWith(List.of(held.merge()));
+        held.addAll(batches);
+        return spills.mergeWith(held);
     }
 
     long heldBytes() {
-        return held.usedBytes();
+        return pages.usedBytes() + batchPages.usedBytes() + (long) heldPieces * OVERHEAD_BYTES_PER_PIECE;
     }
 
     private void hold(Piece piece) throws Trailer.Damage {
         Trailer trailer = Trailer.of(piece);
         checkPlace(piece, trailer);
-        Pages pages = held.pages();
         long address = pages.allocate(trailer.recordsLength());
         trailer.unpack(piece, pages.pageOf(address), Pages.offsetOf(address));
         // A piece is sorted in itself, so joining it to the one before only makes the merge narrower.
-        held.add(address, trailer.recordsLength(), latestTask == piece.task());
-        latestTask = piece.task();
+        if (latest == null || latestTask != piece.task()) {
+            latest = new HeldRun(pages);
+            latestTask = piece.task();
+            held.add(latest);
+        }
+        latest.add(address, trailer.recordsLength());
+        heldPieces++;
     }
 
     private void checkPlace(Piece piece, Trailer trailer) throws Trailer.Damage {
@@ -86,6 +117,96 @@ final class SegmentReader {
         } else {
             nextPieceOfUnfinished.remove(piece.task());
             finishedTasks.set(piece.task());
+            finishedSegments++;
+        }
+    }
+
+    private boolean isBatchDue() {
+        // Twice, since records that are over half a page long leave the rest of it empty.
+        boolean copyFits = heldBytes() + 2 * pages.usedBytes() < limitBytes;
+        return finishedSegments > FEW_SEGMENTS && held.size() >= SEGMENTS_PER_BATCH && copyFits;
+    }
+
+    private void mergeBatch() throws IOException {
+        HeldRun batch = new HeldRun(batchPages);
+        Run merged = Merger.of(held);
+        for (Cursor record = merged.next(); record != null; record = merged.next()) {
+            int length = record.end() - record.start;
+            long address = batchPages.allocate(length);
+            System.arraycopy(record.array, record.start, batchPages.pageOf(address), Pages.offsetOf(address), length);
+            batch.add(address, length);
+        }
+        batches.add(batch);
+        forgetPieces();
+    }
+
+    private void spill() throws IOException {
+        held.addAll(batches);
+        spills.add(Merger.of(held));
+        batches.clear();
+        batchPages.clear();
+        forgetPieces();
+    }
+
+    private void forgetPieces() {
+        held.clear();
+        pages.clear();
+        latest = null;
+        heldPieces = 0;
+    }
+
+    /** Sorted records in memory: consecutive pieces of one segment, or a batch. */
+    private static final class HeldRun extends Cursor implements Run {
+        private final Pages pages;
+        /** The address and the length of each stretch of records. */
+        private long[] extents = new long[2];
+
+        private int extentsLength;
+        private int extentsRead;
+        private int position;
+        private int limit;
+        private int prefetchedEnd;
+
+        @SuppressWarnings("UnusedVariable") // Keeps the compiler from dropping the loads.
+        private int prefetched;
+
+        HeldRun(Pages pages) {
+            this.pages = pages;
+        }
+
+        void add(long address, int length) {
+            if (extentsLength > 0
+                    && Pages.offsetOf(address) > 0
+                    && extents[extentsLength - 2] + extents[extentsLength - 1] == address) {
+                extents[extentsLength - 1] += length;
+                return;
+            }
+            if (extentsLength == extents.length) {
+                extents = Arrays.copyOf(extents, 2 * extentsLength);
+            }
+            extents[extentsLength++] = address;
+            extents[extentsLength++] = length;
+        }
+
+        @Override
+        public Cursor next() {
+            if (position >= limit) {
+                if (extentsRead == extentsLength) {
+                    return null;
+                }
+                long address = extents[extentsRead++];
+                array = pages.pageOf(address);
+                position = Pages.offsetOf(address);
+                limit = position + (int) extents[extentsRead++];
+                prefetchedEnd = position;
+            }
+            if (position >= prefetchedEnd) {
+                prefetchedEnd = Math.min(limit, position + PREFETCHED_BYTES);
+                prefetched = Pages.touch(array, position, prefetchedEnd);
+            }
+            moveTo(array, position);
+            position = end();
+            return this;
         }
     }
 }

@@ -118,8 +118,7 @@ final class SortBuffer {
     /** Sorts each partition when it is reached, so that its records are still in the cache when they are read. */
     private final class SortedRun extends Cursor implements Run {
         private final long[] entries;
-        private final long[] spare;
-        private final EntrySorter sorter = new EntrySorter(pages);
+        private final EntrySorter sorter;
         private int nextPartition;
         private int index;
         private int readyEnd;
@@ -130,7 +129,7 @@ final class SortBuffer {
 
         SortedRun(SortIndex sortIndex) {
             entries = sortIndex.entries();
-            spare = sortIndex.spare();
+            sorter = new EntrySorter(pages, entries, sortIndex.spare());
         }
 
         @Override
@@ -185,7 +184,7 @@ final class SortBuffer {
                 block = Records.readInt(page, offset);
                 end = Records.readInt(page, offset + Integer.BYTES);
             }
-            sorter.sort(entries, spare, partitionEnd, 0);
+            sorter.sort(0, partitionEnd);
             return true;
         }
 
