@@ -23,11 +23,20 @@ final class SortBuffer {
     /** A partition of fewer records is still in the second-level cache when it has been sorted. */
     private static final int MAX_CACHED_RECORDS = 16 * 1024;
 
+    /** All partitions' fetched stretches together stay in a small second-level cache. */
+    private static final int FETCHED_AHEAD_BYTES = 256 * 1024;
+
+    private static final int MIN_STRETCH_BYTES = 256;
+    private static final int MAX_STRETCH_BYTES = 2048;
+
     /** One partition's latest block. */
     private static final class Chain {
         byte[] page;
         int block = NO_BLOCK;
         int position;
+        /** Up to here the block has been fetched into the cache. */
+        int fetchedEnd;
+
         int limit;
         int nextBlockBytes = FIRST_BLOCK_BYTES;
         int records;
@@ -37,7 +46,11 @@ final class SortBuffer {
     private final Chain[] chains;
     private final int counterBytes;
     private final int maxBlockBytes;
+    private final int stretchBytes;
     private int count;
+
+    @SuppressWarnings("UnusedVariable") // Keeps the compiler from dropping the loads.
+    private int prefetched;
 
     private SortBuffer(Pages pages, int partitions, long limitBytes, int counterBytes) {
         this.pages = pages;
@@ -45,6 +58,7 @@ final class SortBuffer {
         this.counterBytes = counterBytes;
         // The unfilled ends of all partitions' blocks may waste an eighth of the memory.
         this.maxBlockBytes = (int) Math.max(0, Math.min(MAX_BLOCK_BYTES, limitBytes / 8 / partitions));
+        this.stretchBytes = Math.max(MIN_STRETCH_BYTES, Math.min(MAX_STRETCH_BYTES, FETCHED_AHEAD_BYTES / partitions));
     }
 
     static SortBuffer plain(Pages pages, int partitions, long limitBytes) {
@@ -60,8 +74,8 @@ final class SortBuffer {
     int add(int partition, Bytes key, Bytes value) {
         int size = counterBytes + Records.size(key, value);
         Chain chain = chains[partition];
-        if (chain == null || size > chain.limit - chain.position) {
-            chain = addBlock(partition, size);
+        if (chain == null || size > chain.fetchedEnd - chain.position) {
+            chain = makeRoom(partition, size);
         }
         int start = chain.position + counterBytes;
         chain.position = Records.write(key, value, chain.page, start);
@@ -95,6 +109,20 @@ final class SortBuffer {
         count = 0;
     }
 
+    /**
+     * Stores leave the processor in order, so those that miss the cache wait one after another, and no hardware
+     * follows so many partitions. Loading the next stretch first lets its misses overlap.
+     */
+    private Chain makeRoom(int partition, int neededBytes) {
+        Chain chain = chains[partition];
+        if (chain == null || neededBytes > chain.limit - chain.position) {
+            chain = addBlock(partition, neededBytes);
+        }
+        chain.fetchedEnd = Math.min(chain.limit, chain.position + stretchBytes);
+        prefetched = Pages.touch(chain.page, chain.position, chain.fetchedEnd);
+        return chain;
+    }
+
     private Chain addBlock(int partition, int neededBytes) {
         if (chains[partition] == null) {
             chains[partition] = new Chain();
@@ -123,9 +151,6 @@ final class SortBuffer {
         private int index;
         private int readyEnd;
         private int partitionEnd;
-
-        @SuppressWarnings("UnusedVariable") // Keeps the compiler from dropping the loads.
-        private int prefetched;
 
         SortedRun(SortIndex sortIndex) {
             entries = sortIndex.entries();
