@@ -53,9 +53,24 @@ public record Plan(Supplier<? extends Mapper> mapper, int longestLineBytes, List
         return new Plan(mapper, longestLineBytes, rounds, newFormat);
     }
 
-    /** The number of partitions in each round, given the number that the submitter asked for. */
+    /** The plan that runs if the first round has so many partitions: see {@link Round#gathering}. */
+    public Plan sizedFor(int firstPartitions) {
+        List<Round> sized = new ArrayList<>();
+        for (Round round : rounds) {
+            if (round.fanIn() == 0) {
+                sized.add(round);
+            } else if (firstPartitions / round.fanIn() >= Round.LEAST_GATHERING_PARTITIONS) {
+                sized.add(round.inPartitions(firstPartitions / round.fanIn()));
+            }
+        }
+        return new Plan(mapper, longestLineBytes, sized, format);
+    }
+
+    /** The number of partitions in each round that runs, given the number that the submitter asked for. */
     public List<Integer> partitions(int requested) {
-        return rounds.stream()
+        int first =
+                rounds.isEmpty() ? requested : rounds.get(0).fixedPartitions().orElse(requested);
+        return sizedFor(first).rounds.stream()
                 .map(round -> round.fixedPartitions().orElse(requested))
                 .toList();
     }

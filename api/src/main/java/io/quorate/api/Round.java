@@ -13,13 +13,18 @@ import java.util.function.Supplier;
  * @param combiner makes a combiner for each task that feeds this round
  * @param fixedPartitions empty if the submitter chooses
  * @param sorted whether partitions are ranges of keys, in which case the partitioner is not used
+ * @param fanIn zero, or see {@link #gathering}
  */
 public record Round(
         Supplier<? extends Reducer> reducer,
         Optional<Supplier<? extends Combiner>> combiner,
         OptionalInt fixedPartitions,
         Partitioner partitioner,
-        boolean sorted) {
+        boolean sorted,
+        int fanIn) {
+
+    /** Fewer tasks than this save less time than a round costs. */
+    static final int LEAST_GATHERING_PARTITIONS = 4;
 
     public Round {
         requireNonNull(reducer, "reducer");
@@ -32,19 +37,31 @@ public record Round(
 
     /** A round that spreads keys by their hash, over as many partitions as the submitter asks for. */
     public static Round of(Supplier<? extends Reducer> reducer) {
-        return new Round(reducer, Optional.empty(), OptionalInt.empty(), Partitioner.HASH, false);
+        return new Round(reducer, Optional.empty(), OptionalInt.empty(), Partitioner.HASH, false, 0);
     }
 
     public Round combinedBy(Supplier<? extends Combiner> newCombiner) {
-        return new Round(reducer, Optional.of(newCombiner), fixedPartitions, partitioner, sorted);
+        return new Round(reducer, Optional.of(newCombiner), fixedPartitions, partitioner, sorted, fanIn);
     }
 
     public Round inPartitions(int partitions) {
-        return new Round(reducer, combiner, OptionalInt.of(partitions), partitioner, sorted);
+        return new Round(reducer, combiner, OptionalInt.of(partitions), partitioner, sorted, 0);
+    }
+
+    /**
+     * Gives this round one partition for every {@code newFanIn} of the first round's, and leaves it out of the job if
+     * that makes fewer than four. It is for partial results that would be too many for the next round's few tasks, so
+     * the job's result must be the same with and without it. The first and the last round cannot gather.
+     */
+    public Round gathering(int newFanIn) {
+        if (newFanIn < 1) {
+            throw new IllegalArgumentException("a round gathers one partition at least, not " + newFanIn);
+        }
+        return new Round(reducer, combiner, OptionalInt.empty(), partitioner, sorted, newFanIn);
     }
 
     public Round partitionedBy(Partitioner newPartitioner) {
-        return new Round(reducer, combiner, fixedPartitions, newPartitioner, false);
+        return new Round(reducer, combiner, fixedPartitions, newPartitioner, false, fanIn);
     }
 
     /**
@@ -52,6 +69,6 @@ public record Round(
      * running the mapper on a fixed sample of the dataset, so only the first round can have them.
      */
     public Round partitionedByRange() {
-        return new Round(reducer, combiner, fixedPartitions, partitioner, true);
+        return new Round(reducer, combiner, fixedPartitions, partitioner, true, fanIn);
     }
 }

@@ -20,6 +20,14 @@ class JobsTest {
         }
     }
 
+    public static final class GatheringLast implements Job {
+        @Override
+        public Plan plan(Parameters parameters) {
+            Round round = Round.of(() -> (key, values, context) -> {});
+            return Plan.map(() -> (line, context) -> {}).reduce(round).reduce(round.gathering(2));
+        }
+    }
+
     public static final class Asserting implements Job {
         @Override
         public Plan plan(Parameters parameters) {
@@ -52,6 +60,7 @@ class JobsTest {
         assertRefused("no.such.Job", "1", "the jar has no class no.such.Job");
         assertRefused("java.lang.String", "1", "does not implement io.quorate.api.Job");
         assertRefused(Job.class.getName(), "1", "public constructor");
+        assertRefused(GatheringLast.class.getName(), "1", "only a round between two others");
         assertRefused(Rounds.class.getName(), "0", "no reduce round");
         assertRefused(Rounds.class.getName(), "two", "parameter rounds must be a whole number");
     }

@@ -16,35 +16,36 @@ import io.quorate.api.Values;
  * Matches the two banks' reports of each payment, and nets the payments of each netting set.
  *
  * <p>One set can hold a third of a night, so round one is keyed by payment, which spreads evenly. Each of its
- * tasks hands on a partial total for every set that it saw, and round two adds these up.
+ * tasks hands on a partial total for every set that it saw, and the last round adds these up.
  *
- * <p>Round two is one task, and its input grows with sets times partitions. With thousands of partitions, {@code -D
- * subtotal-partitions=64} puts a round before it that shares the adding among so many tasks. The result is the same.
+ * <p>The last round is one task, and the partial totals number up to sets times partitions. So from 64 partitions on,
+ * a round before it shares the adding among several tasks. The result is the same.
  *
  * <pre>
  * to round one  | uetr, scrambled (16) | NettingSet (16) |  ->  | Reports (8) |
- * to round two  | NettingSet (16) |              ->  | SetTotals |
- * to both       | 0xFF |                         ->  | rejected lines (varint) |
+ * to the others | NettingSet (16) |              ->  | SetTotals |
+ * to all        | 0xFF |                         ->  | rejected lines (varint) |
  * </pre>
  */
 public final class Settlement implements Job {
     private static final int LONGEST_LINE_BYTES = 65_536;
+    /** A task of subtotals then reads some 25 MB at most, on a night of 50,000 sets. */
+    private static final int PARTITIONS_PER_SUBTOTAL = 16;
+
     private static final long ODD_MULTIPLIER = 0x9E3779B97F4A7C15L;
     /** After every set, as "REJECTED" is after every date. */
     private static final Bytes REJECTED = Bytes.of(new byte[] {(byte) 0xFF});
 
     @Override
     public Plan plan(Parameters parameters) {
-        Plan matched = Plan.map(Parse::new)
+        return Plan.map(Parse::new)
                 .longestLine(LONGEST_LINE_BYTES)
                 .reduce(Round.of(Match::new)
                         .partitionedBy(Settlement::partition)
-                        .combinedBy(() -> Settlement::mergeReports));
-        int subtotalPartitions = Math.toIntExact(parameters.getLong("subtotal-partitions", 0));
-        Plan subtotalled = subtotalPartitions == 0
-                ? matched
-                : matched.reduce(Round.of(Subtotal::new).inPartitions(subtotalPartitions));
-        return subtotalled.reduce(Round.of(Net::new).inPartitions(1)).writtenAs(Format.KEY_LINES);
+                        .combinedBy(() -> Settlement::mergeReports))
+                .reduce(Round.of(Subtotal::new).gathering(PARTITIONS_PER_SUBTOTAL))
+                .reduce(Round.of(Net::new).inPartitions(1))
+                .writtenAs(Format.KEY_LINES);
     }
 
     /** A key's first word already depends on all the others, so one more product spreads it as well as a hash. */

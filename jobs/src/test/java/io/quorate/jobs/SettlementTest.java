@@ -3,8 +3,8 @@ package io.quorate.jobs;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.quorate.api.Job;
 import io.quorate.api.Parameters;
+import io.quorate.api.Plan;
 import io.quorate.generator.Night;
 import io.quorate.generator.NightFile;
 import io.quorate.generator.NightKind;
@@ -64,10 +64,17 @@ class SettlementTest {
     @Test
     void aRoundOfSubtotalsLeavesTheLastTaskLessToReadAndChangesNoResult() throws Exception {
         Night night = Night.of(NightKind.DIRTY, NIGHT_BYTES, 7);
-        Job subtotalling = ignored -> new Settlement().plan(new Parameters(Map.of("subtotal-partitions", "5")));
-        LocalRun run = new LocalRun(subtotalling, files(night), 200, 1 << 20);
+        LocalRun run = new LocalRun(new Settlement(), files(night), 200, 1 << 20);
         assertThat(Arrays.mismatch(run.result(), night.answer())).isEqualTo(-1);
         assertThat(run.outputBytes(2)).isLessThan(run.outputBytes(1) / 2);
+    }
+
+    @Test
+    void onlyManyPartitionsGetARoundOfSubtotals() {
+        Plan plan = new Settlement().plan(new Parameters(Map.of()));
+        assertThat(plan.partitions(63)).containsExactly(63, 1);
+        assertThat(plan.partitions(64)).containsExactly(64, 4, 1);
+        assertThat(plan.partitions(4000)).containsExactly(4000, 250, 1);
     }
 
     @Test

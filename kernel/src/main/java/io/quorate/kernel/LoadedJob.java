@@ -32,12 +32,12 @@ public final class LoadedJob {
     /** Replaced, not cleared, so that a sample that is under way cannot come back after it was forgotten. */
     private volatile AtomicReference<Partitioner> sampledRanges = new AtomicReference<>();
 
-    /** See {@link #load}. The plan has one round for each number of partitions. */
+    /** See {@link #load}. There is a number of partitions for each round that runs. */
     public LoadedJob(Plan plan, List<Integer> partitions, Map<String, Path> files) {
         if (!fits(plan, partitions)) {
             throw new IllegalArgumentException("the plan's rounds cannot have the partitions " + partitions);
         }
-        this.plan = plan;
+        this.plan = plan.sizedFor(partitions.get(0));
         this.partitions = List.copyOf(partitions);
         this.files = Map.copyOf(files);
     }
@@ -88,8 +88,8 @@ public final class LoadedJob {
                     resources.memoryBytes());
             JobRunner.map(
                     plan, dataset, List.of(split), collector, new AdapterRun.Place(taskNumber, partitions.get(0)));
-            SegmentWriter.Origin origin = new SegmentWriter.Origin(
-                    taskNumber, Tamper.Point.MAP_OUTPUT, collector.counters());
+            SegmentWriter.Origin origin =
+                    new SegmentWriter.Origin(taskNumber, Tamper.Point.MAP_OUTPUT, collector.counters());
             return new SegmentWriter(
                     task,
                     origin,
@@ -124,8 +124,8 @@ public final class LoadedJob {
                     records,
                     collector,
                     new AdapterRun.Place(partition, partitions.get(round - 1)));
-            SegmentWriter.Origin origin = new SegmentWriter.Origin(
-                    taskNumber, Tamper.Point.REDUCE_OUTPUT, collector.counters());
+            SegmentWriter.Origin origin =
+                    new SegmentWriter.Origin(taskNumber, Tamper.Point.REDUCE_OUTPUT, collector.counters());
             return new SegmentWriter(task, origin, collector.sorted(), combiner(task, next));
         } catch (Throwable thrown) {
             task.close();
@@ -184,12 +184,16 @@ public final class LoadedJob {
     }
 
     private static boolean fits(Plan plan, List<Integer> partitions) {
-        if (partitions.isEmpty() || plan.rounds().size() != partitions.size()) {
+        if (partitions.isEmpty()) {
+            return false;
+        }
+        List<Round> rounds = plan.sizedFor(partitions.get(0)).rounds();
+        if (rounds.size() != partitions.size()) {
             return false;
         }
         for (int round = 0; round < partitions.size(); round++) {
             int count = partitions.get(round);
-            if (count < 1 || plan.rounds().get(round).fixedPartitions().orElse(count) != count) {
+            if (count < 1 || rounds.get(round).fixedPartitions().orElse(count) != count) {
                 return false;
             }
         }

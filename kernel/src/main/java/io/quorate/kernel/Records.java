@@ -38,7 +38,7 @@ final class Records {
 
     /** Whether these bytes are one record or more, end to end, so that a cursor stays inside them. */
     static boolean areWhole(byte[] array, int start, int end) {
-        int position = start;
+        int position = skipRecordsLikeFirst(array, start, end);
         while (position < end - 1) {
             int keyLength = array[position];
             int valueLength = array[position + 1];
@@ -47,6 +47,20 @@ final class Records {
                     : skipLongRecord(array, position, end);
         }
         return position == end && end > start;
+    }
+
+    /** Where records have one size, the processor need not wait for each length before it reads the next. */
+    private static int skipRecordsLikeFirst(byte[] array, int start, int end) {
+        if (end - start < 2 || (array[start] | array[start + 1]) < 0) {
+            return start;
+        }
+        byte keyLength = array[start];
+        byte valueLength = array[start + 1];
+        int position = start;
+        while (position < end - 1 && array[position] == keyLength && array[position + 1] == valueLength) {
+            position += 2 + keyLength + valueLength;
+        }
+        return position;
     }
 
     /** The position after the record, or one past the end if its lengths are padded or too large. */

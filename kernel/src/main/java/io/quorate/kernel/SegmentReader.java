@@ -108,8 +108,7 @@ final class SegmentReader {
         if (piece.partition() != partition) {
             throw new Trailer.Damage("it is for partition " + piece.partition() + ", not " + partition);
         }
-        if (finishedTasks.get(piece.task())
-                || trailer.index() != nextPieceOfUnfinished.getOrDefault(piece.task(), 0)) {
+        if (finishedTasks.get(piece.task()) || trailer.index() != nextPieceOfUnfinished.getOrDefault(piece.task(), 0)) {
             throw new Trailer.Damage("piece " + trailer.index() + " came twice or out of turn");
         }
         if (!trailer.last()) {

@@ -41,7 +41,8 @@ record Trailer(int index, int recordsLength, int recordsChecksum, boolean compre
         int recordsLength = fields.getInt();
         int recordsChecksum = fields.getInt();
         int flags = fields.get();
-        if (fields.getInt() != checksum(piece.task(), piece.partition(), piece.bytes(), end - BYTES, end - Integer.BYTES)) {
+        if (fields.getInt()
+                != checksum(piece.task(), piece.partition(), piece.bytes(), end - BYTES, end - Integer.BYTES)) {
             throw new Damage("a piece's trailer does not match its checksum");
         }
         if (recordsLength <= 0) {

@@ -72,11 +72,10 @@ public final class SegmentFuzzTest {
     /** What a machine makes when its memory is wrong before the checksum is taken. */
     private static Piece reseal(Piece piece, boolean compressed, ByteBuffer body) {
         int length = body.remaining();
-        byte[] bytes = new byte[length + Trailer.MAX_BYTES];
+        byte[] bytes = new byte[length + Trailer.BYTES];
         body.get(bytes, 0, length);
-        Digest digest = Digest.of(new byte[Digest.BYTES], 0);
         int recordsLength = compressed ? 2 * length : length;
-        return new Trailer(0, recordsLength, Trailer.checksumOfRecords(bytes, 0, length), compressed, digest)
+        return new Trailer(0, recordsLength, Trailer.checksumOfRecords(bytes, 0, length), compressed, true)
                 .appendTo(bytes, length, piece.task(), piece.partition());
     }
 

@@ -9,7 +9,6 @@ import io.quorate.api.Values;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.OptionalInt;
 import java.util.TreeMap;
 
 /** The settlement job's two reducers in one, which is right if all of a netting set is in one partition. */
@@ -31,12 +30,10 @@ final class MatchAndNet implements Reducer {
     static Round round(Round match, Round net) {
         Partitioner bySet = (key, partitions) -> Partitioner.HASH.partition(
                 new Bytes().viewPart(key, Math.max(0, key.length() - SET_BYTES), key.length()), partitions);
-        return new Round(
-                () -> new MatchAndNet(match.reducer().get(), net.reducer().get()),
-                match.combiner(),
-                OptionalInt.empty(),
-                bySet,
-                false);
+        return Round.of(() ->
+                        new MatchAndNet(match.reducer().get(), net.reducer().get()))
+                .combinedBy(match.combiner().orElseThrow())
+                .partitionedBy(bySet);
     }
 
     @Override

@@ -61,7 +61,7 @@ record PeerJob(String name, boolean bySet, int partitions, List<byte[]> boundari
         }
         Plan plan = new Settlement().plan(none);
         Round match = plan.rounds().get(0);
-        Round net = plan.rounds().get(1);
+        Round net = plan.rounds().get(plan.rounds().size() - 1);
         return bySet
                 ? withRounds(plan, MatchAndNet.round(match, net))
                 : withRounds(plan, match, net.inPartitions(CORES));
