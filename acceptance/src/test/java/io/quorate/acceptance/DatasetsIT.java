@@ -40,6 +40,25 @@ class DatasetsIT {
 
     @Test
     @Execution(CONCURRENT)
+    void removedOutputIsGoneEverywhereAndItsIdStaysBound() {
+        lab.put("ephemeral", Map.of("all", "b\na\n"));
+        String digest = lab.commit("spent", "--input ephemeral --job sort").resultDigest();
+        Path fetched = lab.get("spent");
+        lab.run("output rm spent").expect(0);
+
+        List<Path> outputs = lab.describe().getAsJsonArray("sites").asList().stream()
+                .map(site -> Path.of(site.getAsJsonObject().get("storeDir").getAsString(), "outputs", "spent"))
+                .toList();
+        Lab.awaitUntil("no site has the output", () -> outputs.stream().noneMatch(Files::exists));
+        assertThat(lab.run("get spent %s", lab.file("spent")).expect(2).err()).contains("was removed");
+        assertThat(lab.commit("spent", "--input ephemeral --job sort").resultDigest())
+                .isEqualTo(digest);
+        lab.run("submit spent --input ephemeral --job wordcount").expect(3);
+        lab.run("verify %s", fetched).expect(0);
+    }
+
+    @Test
+    @Execution(CONCURRENT)
     void filesAreHashedOnceAndASiteWhoseCopyDiffersIsToldWhich() throws IOException {
         Map<String, Path> inboxes = new TreeMap<>();
         for (JsonElement each : lab.describe().getAsJsonArray("sites")) {

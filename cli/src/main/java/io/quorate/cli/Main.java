@@ -41,6 +41,7 @@ import picocli.CommandLine.ScopeType;
             JobsCommand.class,
             SitesCommand.class,
             CancelCommand.class,
+            OutputCommand.class,
             LogsCommand.class,
             ExplainCommand.class,
             GetCommand.class,

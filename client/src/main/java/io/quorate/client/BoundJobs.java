@@ -11,6 +11,7 @@ import io.quorate.protocol.wire.CancelJob;
 import io.quorate.protocol.wire.Decision;
 import io.quorate.protocol.wire.JobView;
 import io.quorate.protocol.wire.Proposal;
+import io.quorate.protocol.wire.RemoveOutput;
 import io.quorate.protocol.wire.Request;
 import io.quorate.protocol.wire.SubmitJob;
 import io.quorate.transport.wire.DescribeJobRequest;
@@ -111,7 +112,35 @@ final class BoundJobs {
                 register.offer(proposal, sites.federation().sites(), "the cancellation of job " + id, deadline));
     }
 
+    /** The ID stays bound, and the receipt stays. */
+    void removeOutput(String id, Signer signer, Deadline deadline) {
+        find(id, deadline);
+        if (register.lookup(Names.OUTCOME + id, deadline).isEmpty()) {
+            throw QuorateException.refused(
+                    "job " + id + " has not ended; wait for it, or use `quorate cancel " + id + "`");
+        }
+        Request request = Request.newBuilder()
+                .setRemoveOutput(RemoveOutput.newBuilder().setJobId(id))
+                .build();
+        Proposal removal = Proposal.newBuilder()
+                .setName(Names.OUTPUT_REMOVAL + id)
+                .setOutputRemoval(signer.sign(request))
+                .build();
+        register.offer(removal, sites.federation().sites(), "the removal of the output of job " + id, deadline);
+    }
+
+    /** A site's word that the output was removed counts for nothing: it takes the register's proof. */
+    private void requireNotRemoved(String id, Duration patience) {
+        register.peek(Names.OUTPUT_REMOVAL + id, Patience.after(patience)).ifPresent(proof -> {
+            throw QuorateException.refused("the output of job " + id + " was removed by "
+                    + proof.value().getOutputRemoval().getSigner()
+                    + "; submit the job under another ID to compute it again");
+        });
+    }
+
     Outcome get(String id, Path folder) {
+        Future<?> kept = CompletableFuture.runAsync(
+                () -> requireNotRemoved(id, sites.patience().grace().multipliedBy(3)), sites.threads());
         Deadline deadline = Patience.after(sites.patience().answer());
         Future<Optional<Register.Proof>> ended = sites.meanwhile(() -> register.lookup(Names.OUTCOME + id, deadline));
         Register.Proof binding = find(id, deadline);
@@ -124,6 +153,7 @@ final class BoundJobs {
                     QuorateException.Kind.NO_RESULT,
                     "job " + id + " has no result: " + outcome.reason().orElseThrow());
         }
+        Sites.join(kept);
         Future<Decision> stableBinding = sites.meanwhile(() -> register.stableCopy(binding));
         Future<Decision> stableOutcome = sites.meanwhile(() -> register.stableCopy(proof));
         try {
@@ -132,6 +162,9 @@ final class BoundJobs {
             ResultFolder.complete(folder, Receipts.of(Sites.join(stableBinding), Sites.join(stableOutcome)));
         } catch (IOException e) {
             throw QuorateException.refused("write to " + folder, e);
+        } catch (QuorateException e) {
+            requireNotRemoved(id, sites.patience().report());
+            throw e;
         }
         return outcome;
     }

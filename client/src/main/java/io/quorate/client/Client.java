@@ -198,6 +198,11 @@ public final class Client implements AutoCloseable {
         return jobs.get(jobId(id), folder);
     }
 
+    /** Has every site delete a committed job's parts. The ID stays bound to its result, and the receipt stays valid. */
+    public void removeOutput(String id) {
+        jobs.removeOutput(jobId(id), signer, soon());
+    }
+
     public SitesReport sites() {
         try (Canvass<SiteView> canvass = sites.canvass(site -> site.ask().describeSite(Nothing.getDefaultInstance()))) {
             Deadline deadline = Patience.after(sites.patience().report());

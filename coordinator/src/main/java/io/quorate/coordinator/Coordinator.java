@@ -125,7 +125,7 @@ final class Coordinator implements Shell {
             LOG.warn("the journal is empty, so this site catches up as one that lost its disk."
                     + " (The sites of a new federation are prepared with --init.)");
         }
-        SiteCore core = new Site(context, recovered, CoreLoop.nowMillis());
+        SiteCore core = new Site(context, site.queue(), recovered, CoreLoop.nowMillis());
         for (CoordinatorHook hook : hooks) {
             LOG.warn("fault injection is on the classpath: {}", hook.getClass().getName());
             core = hook.wrap(core, context);

@@ -4,6 +4,7 @@ import com.google.common.net.HostAndPort;
 import io.quorate.coordinator.engine.EngineSettings;
 import io.quorate.protocol.core.Timing;
 import io.quorate.protocol.model.Digests;
+import io.quorate.protocol.voting.QueueLimits;
 import io.quorate.transport.FederationFile;
 import io.quorate.transport.Identity;
 import io.quorate.transport.Settings;
@@ -31,7 +32,8 @@ record SiteConfiguration(
         URI store,
         Map<String, String> hadoop,
         EngineSettings engine,
-        Timing timing) {
+        Timing timing,
+        QueueLimits queue) {
 
     static SiteConfiguration read(Path file) {
         return Settings.read(file, SiteConfiguration::from);
@@ -73,7 +75,8 @@ record SiteConfiguration(
                 storeUri,
                 hadoop,
                 EngineSection.read(site.table("engine"), state, storeUri, hadoop),
-                timing(site.table("timing")));
+                timing(site.table("timing")),
+                queue(site.table("jobs")));
     }
 
     private static List<SiteEntry> peers(Settings overrides, FederationFile federation, String self) {
@@ -95,6 +98,12 @@ record SiteConfiguration(
             throw settings.refuse("silence", "must be at least two heartbeats, or healthy peers will seem silent");
         }
         return timing;
+    }
+
+    private static QueueLimits queue(Settings settings) {
+        return new QueueLimits(
+                settings.optionalNumber("running", 1).orElse(QueueLimits.DEFAULT.running()),
+                settings.optionalNumber("waiting", 0).orElse(QueueLimits.DEFAULT.waiting()));
     }
 
     private static URI storeUri(String text) {

@@ -7,6 +7,7 @@ import io.quorate.protocol.model.Digests;
 import io.quorate.protocol.model.Hasher;
 import io.quorate.protocol.wire.Manifest;
 import io.quorate.protocol.wire.ManifestFile;
+import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.security.MessageDigest;
@@ -37,6 +38,15 @@ public final class Blobs {
     public ByteString read(ByteString digest) throws IOException {
         try (InputStream in = open(digest)) {
             return ByteString.readFrom(in);
+        }
+    }
+
+    public boolean exists(ByteString digest) throws IOException {
+        try {
+            volume.open(StorePaths.blob(digest)).close();
+            return true;
+        } catch (FileNotFoundException missing) {
+            return false;
         }
     }
 

@@ -51,6 +51,10 @@ public final class Store implements Closeable {
         return new HashMemory(volume);
     }
 
+    public Leftovers leftovers() {
+        return new Leftovers(volume);
+    }
+
     public Outputs outputs() {
         return new Outputs(volume);
     }

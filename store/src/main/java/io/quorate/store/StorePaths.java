@@ -11,8 +11,8 @@ import java.util.List;
 /** The store's layout, and the rule that keeps every path inside it. A bad path is an {@link IllegalArgumentException}. */
 public final class StorePaths {
     static final String DRAFTS = "drafts";
-    private static final String BLOBS = "blobs";
-    private static final String INDEXES = "indexes";
+    static final String BLOBS = "blobs";
+    static final String INDEXES = "indexes";
     private static final String OUTPUTS = "outputs";
     static final String HASHED = "hashed";
     static final String REPAIRS = "repairs";
@@ -50,7 +50,7 @@ public final class StorePaths {
         return checkRoot(root) + "/" + checkRelative(path);
     }
 
-    static String blob(ByteString digest) {
+    public static String blob(ByteString digest) {
         return BLOBS + "/" + hex(digest);
     }
 
@@ -58,7 +58,7 @@ public final class StorePaths {
         return INDEXES + "/" + hex(fileDigest);
     }
 
-    static String hashed(String root) {
+    public static String hashed(String root) {
         return HASHED + "/" + hex(Digests.sha256(ByteString.copyFromUtf8(root)));
     }
 

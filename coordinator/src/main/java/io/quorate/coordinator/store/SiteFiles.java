@@ -83,7 +83,7 @@ public final class SiteFiles extends FileServiceGrpc.FileServiceImplBase {
         try {
             checkArgument(request.getDigestsCount() <= MAX_BLOBS_ASKED, "ask for at most %s blobs", MAX_BLOBS_ASKED);
             for (ByteString digest : request.getDigestsList()) {
-                if (!worker.store().blobs().isIntact(digest)) {
+                if (!hasAndKeeps(digest)) {
                     missing.addDigests(digest);
                 }
             }
@@ -110,9 +110,20 @@ public final class SiteFiles extends FileServiceGrpc.FileServiceImplBase {
         reply.onCompleted();
     }
 
+    /** Only a blob that exists is noted, so that asking for others takes no memory. It may have gone just before. */
+    private boolean hasAndKeeps(ByteString digest) throws IOException {
+        Blobs blobs = worker.store().blobs();
+        if (!blobs.isIntact(digest)) {
+            return false;
+        }
+        worker.uploads().touch(StorePaths.blob(digest));
+        return blobs.exists(digest);
+    }
+
     private BitSet missingFiles(MissingFilesRequest request) throws IOException {
         ByteString digest = request.getManifestDigest();
         String root = StorePaths.uploadRoot(digest);
+        worker.uploads().touch(StorePaths.blob(digest));
         worker.uploads().enter(root);
         try {
             MissingFiles files =
@@ -178,6 +189,7 @@ public final class SiteFiles extends FileServiceGrpc.FileServiceImplBase {
         if (listing.isEmpty()) {
             throw Statuses.notFound("this site's store has no files under " + root);
         }
+        worker.uploads().touch(StorePaths.hashed(root));
         worker.uploads().enter(root);
         Survey survey;
         synchronized (surveys) {
@@ -214,6 +226,7 @@ public final class SiteFiles extends FileServiceGrpc.FileServiceImplBase {
                     .withDescription("could not hash " + surveyed.getRoot() + ": " + surveyed.getError())
                     .asRuntimeException();
         }
+        worker.uploads().touch(StorePaths.blob(surveyed.getManifestDigest()));
         return SurveyReply.newBuilder()
                 .setStatement(signer.sign(HoldingStatement.newBuilder()
                         .setRoot(surveyed.getRoot())

@@ -25,10 +25,12 @@ final class StoreCommands {
     private final InputChecker inputChecker;
     private final ItemReader reader;
     private final ItemWriter writer;
+    private final Tidying tidying;
 
     StoreCommands(Store store, ManifestCache manifests, UploadGuard uploads) {
         this.store = store;
         this.uploads = uploads;
+        this.tidying = new Tidying(store, uploads, System::nanoTime);
         this.inputChecker = new InputChecker(store, manifests);
         this.reader = new ItemReader(store, manifests);
         this.writer = new ItemWriter(store, manifests);
@@ -42,7 +44,14 @@ final class StoreCommands {
         StoreEvent.Builder event = StoreEvent.newBuilder();
         try {
             return switch (command.getKindCase()) {
-                case CHECK_BLOB -> event.setIntact(store.blobs().isIntact(command.getCheckBlob()));
+                case CHECK_BLOB -> {
+                    uploads.touch(StorePaths.blob(command.getCheckBlob()));
+                    yield event.setIntact(store.blobs().isIntact(command.getCheckBlob()));
+                }
+                case TIDY -> {
+                    tidying.run(command.getTidy());
+                    yield event.setIntact(true);
+                }
                 case CHECK_INPUT -> event.setInputChecked(inputChecker.check(command.getCheckInput()));
                 case SCRUB ->
                     event.setIntactParts(ByteString.copyFrom(
@@ -72,7 +81,9 @@ final class StoreCommands {
         ByteString digest = purge.getManifestDigest();
         if (purge.getDeleteUpload()
                 && !uploads.deleteIfIdle(
-                        StorePaths.uploadRoot(digest), () -> store.inputs().deleteUpload(digest))) {
+                        StorePaths.uploadRoot(digest),
+                        UploadGuard.BETWEEN_CALLS,
+                        () -> store.inputs().deleteUpload(digest))) {
             return false;
         }
         Set<ByteString> unused = new HashSet<>(fileDigests(digest));

@@ -46,7 +46,7 @@ public final class StoreWorker implements AutoCloseable {
             case CHECK_PARTS -> vouching;
             case READ -> reading;
             case WRITE, ABANDON -> writing;
-            case SCRUB, PURGE -> tidying;
+            case SCRUB, PURGE, TIDY -> tidying;
         };
         try {
             pool.execute(() -> events.accept(commands.perform(command)));

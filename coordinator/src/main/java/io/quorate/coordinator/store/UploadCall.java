@@ -101,12 +101,14 @@ final class UploadCall implements StreamObserver<UploadPiece> {
 
     private Incoming begin(UploadPiece piece) throws IOException {
         if (piece.hasBlob()) {
+            worker.uploads().touch(StorePaths.blob(piece.getBlob()));
             return new Incoming(worker.store().blobs().upload(piece.getBlob()), Optional.of(piece.getBlob()));
         }
         ByteString manifestDigest = piece.getDatasetFile().getManifestDigest();
         String root = StorePaths.uploadRoot(manifestDigest);
         ManifestFile file = fileOf(piece.getDatasetFile());
         if (roots.add(root)) {
+            worker.uploads().touch(StorePaths.blob(manifestDigest));
             worker.uploads().enter(root);
         }
         return new Incoming(worker.store().inputs().upload(manifestDigest, file), Optional.empty());

@@ -1,73 +1,82 @@
 package io.quorate.coordinator.store;
 
+import com.google.common.util.concurrent.Striped;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentMap;
+import java.util.concurrent.locks.Lock;
 import java.util.function.LongSupplier;
 
 /**
- * Keeps a removed dataset's files from being deleted while a client puts the same files under a new
- * name. The core learns of that only when they have been hashed. Thread-safe.
+ * Keeps a blob or an upload from being deleted while a client or a peer is about to have it bound. The core learns
+ * of that only later. It goes by this process's own clock, never by the store's. Thread-safe.
  */
 final class UploadGuard {
-    // Covers the gap between a client's upload and its call for a survey.
-    private static final Duration IDLE_AFTER = Duration.ofSeconds(10);
+    /** Covers the gap between a client's upload and its call for a survey. */
+    static final Duration BETWEEN_CALLS = Duration.ofSeconds(10);
 
     private final LongSupplier nanoTime;
     private final ConcurrentMap<String, Use> uses = new ConcurrentHashMap<>();
+    // A deletion can take minutes, and holds up only the paths that share its lock.
+    private final Striped<Lock> deletions = Striped.lazyWeakLock(1 << 16);
 
     interface Deletion {
         void run() throws IOException;
     }
 
-    private static final class Use {
-        private int users;
-        private long finished;
-        private long lastNanos;
-    }
+    private record Use(int users, long finished, long lastNanos) {}
 
     UploadGuard(LongSupplier nanoTime) {
         this.nanoTime = nanoTime;
     }
 
     /** Waits for a deletion that has begun. */
-    void enter(String root) {
-        Use use = useOf(root);
-        synchronized (use) {
-            use.users++;
+    void enter(String path) {
+        Lock lock = deletions.get(path);
+        lock.lock();
+        try {
+            uses.merge(
+                    path, new Use(1, 0, 0), (use, first) -> new Use(use.users() + 1, use.finished(), use.lastNanos()));
+        } finally {
+            lock.unlock();
         }
     }
 
-    void leave(String root) {
-        Use use = useOf(root);
-        synchronized (use) {
-            use.users--;
-            use.finished++;
-            use.lastNanos = nanoTime.getAsLong();
-        }
+    void leave(String path) {
+        uses.computeIfPresent(path, (key, use) -> new Use(use.users() - 1, use.finished() + 1, nanoTime.getAsLong()));
+    }
+
+    void touch(String path) {
+        enter(path);
+        leave(path);
     }
 
     /** Changes whenever an upload to the root, or a survey of it, ends. */
     long version(String root) {
-        Use use = useOf(root);
-        synchronized (use) {
-            return use.finished;
-        }
+        return uses.getOrDefault(root, new Use(0, 0, 0)).finished();
     }
 
-    boolean deleteIfIdle(String root, Deletion deletion) throws IOException {
-        Use use = useOf(root);
-        synchronized (use) {
-            if (use.users > 0 || (use.finished > 0 && nanoTime.getAsLong() - use.lastNanos < IDLE_AFTER.toNanos())) {
+    boolean deleteIfIdle(String path, Duration idle, Deletion deletion) throws IOException {
+        Lock lock = deletions.get(path);
+        lock.lock();
+        try {
+            Use use = uses.get(path);
+            if (use != null && !isIdle(use, idle)) {
                 return false;
             }
             deletion.run();
             return true;
+        } finally {
+            lock.unlock();
         }
     }
 
-    private Use useOf(String root) {
-        return uses.computeIfAbsent(root, each -> new Use());
+    void forgetIdle(Duration idle) {
+        uses.keySet().forEach(path -> uses.computeIfPresent(path, (key, use) -> isIdle(use, idle) ? null : use));
+    }
+
+    private boolean isIdle(Use use, Duration idle) {
+        return use.users() == 0 && nanoTime.getAsLong() - use.lastNanos() >= idle.toNanos();
     }
 }

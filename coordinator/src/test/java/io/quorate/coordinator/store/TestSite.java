@@ -187,6 +187,11 @@ final class TestSite implements Custody.Host {
     }
 
     @Override
+    public boolean isDeciding() {
+        return false;
+    }
+
+    @Override
     public void inputRepaired(String jobId) {
         repairedJobs.add(jobId);
     }

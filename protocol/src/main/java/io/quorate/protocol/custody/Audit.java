@@ -58,6 +58,11 @@ final class Audit {
         }
     }
 
+    void stop() {
+        inquiries.values().forEach(inquiry -> inquiry.asking.cancel());
+        inquiries.clear();
+    }
+
     /** A copy, in order of name. */
     List<String> accused() {
         return List.copyOf(accused);

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
 
 /** Knows which blobs are verified on this site's disk, and fetches from peers those that are needed and are not. */
 final class BlobKeeper {
@@ -51,6 +52,11 @@ final class BlobKeeper {
         blobOf(digest).check();
     }
 
+    /** The store may delete any but these, so what was known of the others must not be believed later. */
+    void forgetIdle(Set<ByteString> kept) {
+        blobs.values().removeIf(blob -> !kept.contains(blob.digest) && blob.isIdle());
+    }
+
     private Blob blobOf(ByteString digest) {
         return blobs.computeIfAbsent(digest, Blob::new);
     }
@@ -70,6 +76,15 @@ final class BlobKeeper {
 
         Blob(ByteString digest) {
             this.digest = digest;
+        }
+
+        boolean isIdle() {
+            return waiting.isEmpty()
+                    && !checking
+                    && !seeking.isSet()
+                    && errand.isEmpty()
+                    && site.nowMillis() - Math.max(requiredMillis, foundMillis)
+                            >= site.timing().scrubMillis();
         }
 
         boolean require() {

@@ -53,6 +53,7 @@ public final class Custody {
     private final Recomputer recomputer;
     private final OutputKeeper outputs;
     private final PieceServer server;
+    private final Tidier tidier;
     private final Map<String, Ledger> recoveredLedgers;
     private final Map<String, Job> jobs = new HashMap<>();
     private final SortedMap<String, Job> openJobs = new TreeMap<>();
@@ -63,6 +64,9 @@ public final class Custody {
     /** The rest of the site. Its methods are called in the middle of custody's steps. */
     public interface Host {
         boolean isSilent(String site);
+
+        /** Whether the register is at work on some name, whose files may be needed any moment. */
+        boolean isDeciding();
 
         /** The tasks that met damaged input are worth running again. */
         void inputRepaired(String jobId);
@@ -81,6 +85,7 @@ public final class Custody {
         recomputer = new Recomputer(site, blobs, inputs);
         outputs = new OutputKeeper(services, recomputer, journal);
         server = new PieceServer(site, this::job, outputs);
+        tidier = new Tidier(site, blobs, inputs, outputs, openJobs.values());
         recoveredLedgers = journal.readAll(Budget.KEY, Ledger.parser());
         ledgersLost = journal.entries().containsKey(LEDGERS_LOST);
         watchingBlobs = site.agenda().timer(this::watchBlobs);
@@ -100,7 +105,9 @@ public final class Custody {
         site.agenda().setTime(nowMillis);
         List<Proposal> ordered = new ArrayList<>(decided);
         ordered.sort(Comparator.comparingInt(proposal -> proposal.hasDataset() ? 0 : proposal.hasJob() ? 1 : 2));
-        ordered.forEach(this::take);
+        // Known first, so that nothing is sought or restored for output that is gone.
+        ordered.stream().filter(Proposal::hasOutputRemoval).forEach(this::take);
+        ordered.stream().filter(proposal -> !proposal.hasOutputRemoval()).forEach(this::take);
         if (ledgersLost) {
             jobs.values().forEach(job -> job.budget().forfeit());
             site.outbox().erase(LEDGERS_LOST);
@@ -110,6 +117,7 @@ public final class Custody {
         announcer.start();
         outputs.start();
         watchBlobs();
+        tidier.start();
     }
 
     /** Each later decision: a dataset before its jobs and its removal, a job's binding before its outcome. */
@@ -249,6 +257,7 @@ public final class Custody {
             case DATASET ->
                 inputs.bound(new Dataset(proposal.getDataset(), () -> outputs.inputChanged(subject)), !started);
             case REMOVAL -> inputs.removed(subject, !started);
+            case OUTPUT_REMOVAL -> outputs.remove(subject);
             case JOB -> open(subject, proposal.getJob());
             case COMMITTED, FAILED, CANCELLED -> end(subject, proposal);
             case VALUE_NOT_SET -> throw new IllegalStateException(proposal.getName() + " was decided without a value");
@@ -301,7 +310,7 @@ public final class Custody {
         if (announcement.getName().startsWith(Names.OUTCOME)) {
             Optional<StoredOutput> output = outputs.find(subject);
             output.ifPresent(each -> each.heard(heard.from(), announcement));
-            return output.isPresent();
+            return output.isPresent() || outputs.isRemoved(subject);
         }
         Optional<HeldInput> input =
                 inputs.find(subject).filter(each -> announcement.getName().startsWith(Names.DATASET));

@@ -91,6 +91,14 @@ final class InputKeeper {
         }
     }
 
+    /** Those whose files must stay. */
+    List<Dataset> kept() {
+        return inputs.values().stream()
+                .map(HeldInput::dataset)
+                .filter(dataset -> dataset.isNeeded() || unpurged.containsKey(dataset.name()))
+                .toList();
+    }
+
     void describe(CustodyView.Builder view) {
         for (HeldInput input : unpurged.values()) {
             if (!input.dataset().isRemoved()) {
@@ -140,10 +148,7 @@ final class InputKeeper {
             }
             unpurged.remove(dataset.name());
             input.purged();
-            List<Dataset> kept = inputs.values().stream()
-                    .map(HeldInput::dataset)
-                    .filter(other -> other.isNeeded() || unpurged.containsKey(other.name()))
-                    .toList();
+            List<Dataset> kept = kept();
             Purge purge = Purge.newBuilder()
                     .setManifestDigest(dataset.manifestDigest())
                     .setDeleteUpload(dataset.isUploaded()

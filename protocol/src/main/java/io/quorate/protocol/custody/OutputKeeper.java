@@ -15,6 +15,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /** The output of all jobs that have ended, and which peers have been silent too long to count as its holders. */
 final class OutputKeeper {
@@ -30,6 +31,7 @@ final class OutputKeeper {
     private final Map<String, List<StoredOutput>> byDataset = new HashMap<>();
     private final SortedMap<String, OutputCustody> shortOutputs = new TreeMap<>();
     private final Map<String, Long> silentSinceMillis = new HashMap<>();
+    private final Set<String> removed = new HashSet<>();
     private final Set<String> gone = new HashSet<>();
 
     OutputKeeper(Services services, Recomputer recomputer, Recovered journal) {
@@ -49,6 +51,10 @@ final class OutputKeeper {
     }
 
     void committed(Job job, Committed committed, boolean atStart) {
+        if (isRemoved(job.id())) {
+            abandoned(job, atStart);
+            return;
+        }
         Copies copies = new Copies(site, job, committed, gone::contains);
         StoredOutput output = new StoredOutput(
                 services,
@@ -65,7 +71,29 @@ final class OutputKeeper {
         output.start(scrubber, atStart);
     }
 
-    /** No receipt names any part of a job that failed or was cancelled, so all of them go. */
+    boolean isRemoved(String jobId) {
+        return removed.contains(jobId);
+    }
+
+    /** Only on the register's decision, which takes a client's signature. */
+    void remove(String jobId) {
+        removed.add(jobId);
+        find(jobId).ifPresent(output -> {
+            outputs.remove(jobId);
+            byDataset.get(output.job().dataset().name()).remove(output);
+            output.stop();
+            abandoned(output.job(), false);
+        });
+    }
+
+    /** Those whose output is kept, and could be computed again. */
+    Stream<Job> recomputableJobs() {
+        return outputs.values().stream()
+                .map(StoredOutput::job)
+                .filter(job -> !job.dataset().isRemoved());
+    }
+
+    /** All parts go: the job failed or was cancelled, or its output was removed. Later scrubs catch those written late. */
     void abandoned(Job job, boolean atStart) {
         scrubber.schedule(
                 new Scrubber.Subject() {

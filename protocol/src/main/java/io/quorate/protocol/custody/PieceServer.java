@@ -131,7 +131,9 @@ final class PieceServer {
 
         private void onRead(Fetch fetch, StoreEvent event) {
             reading.remove(fetch);
-            if (!event.hasPiece()) {
+            if (fetch.hasPart() && outputs.isRemoved(fetch.getJobId())) {
+                refuse(fetch, false);
+            } else if (!event.hasPiece()) {
                 if (fetch.hasPart() && event.hasIntact()) {
                     outputOf(fetch).suspect();
                 }

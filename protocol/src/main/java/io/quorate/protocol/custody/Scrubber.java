@@ -5,6 +5,7 @@ import io.quorate.protocol.wire.Scrub;
 import io.quorate.protocol.wire.StoreCommand;
 import io.quorate.protocol.wire.StoreEvent;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 
@@ -59,6 +60,7 @@ final class Scrubber {
         private boolean thorough;
         private boolean busy;
         private boolean again;
+        private boolean stopped;
 
         private Schedule(Subject subject) {
             this.subject = subject;
@@ -70,6 +72,14 @@ final class Scrubber {
                 suspectedMillis = Math.max(site.nowMillis(), suspectedMillis + site.allowances(1));
                 suspecting.after(suspectedMillis - site.nowMillis());
             }
+        }
+
+        /** The subject hears no more, not even of a scrub that is running. */
+        void stop() {
+            stopped = true;
+            List.of(periodic, suspecting, sweeping).forEach(Agenda.Timer::cancel);
+            urgent.remove(this);
+            routine.remove(this);
         }
 
         /** Looks for new files, and does not read again those known to be good. */
@@ -89,6 +99,9 @@ final class Scrubber {
         }
 
         private void enqueue(Set<Schedule> queue, boolean mustBeThorough) {
+            if (stopped) {
+                return;
+            }
             thorough |= mustBeThorough;
             if (busy) {
                 again = true;
@@ -114,6 +127,10 @@ final class Scrubber {
         private void done(StoreEvent event) {
             busy = false;
             running--;
+            if (stopped) {
+                proceed();
+                return;
+            }
             if (event.hasIntactParts()) {
                 retries.reset();
                 subject.scrubbed(Optional.of(event.getIntactParts()));

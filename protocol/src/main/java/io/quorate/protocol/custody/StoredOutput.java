@@ -51,6 +51,7 @@ final class StoredOutput implements Scrubber.Subject {
     private boolean hasNews;
     private boolean hasPromptNews;
     private boolean scrubbed;
+    private boolean stopped;
     private boolean mustAnnounce;
     private int failedScrubs;
 
@@ -87,6 +88,20 @@ final class StoredOutput implements Scrubber.Subject {
         } else {
             audit.challenge(copies.fellowSigners());
         }
+    }
+
+    /** The output was removed, so nothing more is checked, said or restored. */
+    void stop() {
+        stopped = true;
+        scrubs.orElseThrow().stop();
+        audit.stop();
+        restoration.pursue(new BitSet(), new BitSet());
+        reportShortage.accept(Optional.empty());
+        readiness.report(job.id(), Loss.State.MADE_UP);
+    }
+
+    Job job() {
+        return job;
     }
 
     Audit audit() {
@@ -209,7 +224,7 @@ final class StoredOutput implements Scrubber.Subject {
     }
 
     void review() {
-        if (!scrubbed) {
+        if (!scrubbed || stopped) {
             return;
         }
         if (hasNews) {

@@ -49,6 +49,7 @@ public final class Evidence {
             return switch (proposal.getValueCase()) {
                 case DATASET -> checkDataset(proposal);
                 case REMOVAL -> checkRemoval(proposal, decided);
+                case OUTPUT_REMOVAL -> checkOutputRemoval(proposal, decided);
                 case JOB -> checkJob(proposal, decided);
                 case COMMITTED, FAILED, CANCELLED -> checkOutcome(proposal, decided);
                 case VALUE_NOT_SET -> throw new Flaw("the proposal has no value");
@@ -89,6 +90,19 @@ public final class Evidence {
                 .getName();
         requireName(proposal, Names.REMOVAL, dataset);
         return decided.apply(Names.DATASET + dataset).isPresent() ? VALID : new Verdict.Needs(Names.DATASET + dataset);
+    }
+
+    private Verdict checkOutputRemoval(Proposal proposal, Function<String, Optional<Proposal>> decided) throws Flaw {
+        String jobId = openRequest(notary, proposal.getOutputRemoval(), Request.KindCase.REMOVE_OUTPUT)
+                .getRemoveOutput()
+                .getJobId();
+        requireName(proposal, Names.OUTPUT_REMOVAL, jobId);
+        Optional<Proposal> outcome = decided.apply(Names.OUTCOME + jobId);
+        if (outcome.isEmpty()) {
+            return new Verdict.Needs(Names.OUTCOME + jobId);
+        }
+        require(outcome.get().hasCommitted(), "job %s failed or was cancelled, so it has no output", jobId);
+        return VALID;
     }
 
     private Verdict checkJob(Proposal proposal, Function<String, Optional<Proposal>> decided) throws Flaw {

@@ -8,6 +8,7 @@ public final class Names {
     public static final String REMOVAL = "removal/";
     public static final String JOB = "job/";
     public static final String OUTCOME = "outcome/";
+    public static final String OUTPUT_REMOVAL = "output-removal/";
 
     public static final String RULE = "1 to 128 of A-Z a-z 0-9 . _ -, not starting with . or -";
     private static final Pattern VALID = Pattern.compile("[A-Za-z0-9_][A-Za-z0-9._-]{0,127}");

@@ -275,4 +275,9 @@ public final class Register {
                     e);
         }
     }
+
+    /** Whether some name is being decided. */
+    public boolean isDeciding() {
+        return instances.openAfter("").findAny().isPresent();
+    }
 }

@@ -67,7 +67,8 @@ record Vote(Step step, String name, int round, ByteString digest, long serial, S
     }
 
     static boolean isName(String name) {
-        return Stream.of(Names.DATASET, Names.REMOVAL, Names.JOB, Names.OUTCOME).anyMatch(name::startsWith)
+        return Stream.of(Names.DATASET, Names.REMOVAL, Names.JOB, Names.OUTCOME, Names.OUTPUT_REMOVAL)
+                        .anyMatch(name::startsWith)
                 && Names.isValid(Names.subjectOf(name));
     }
 

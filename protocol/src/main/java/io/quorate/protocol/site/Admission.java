@@ -14,6 +14,7 @@ import io.quorate.protocol.wire.Request;
 import io.quorate.protocol.wire.SubmitJob;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 
 /** Decides which values this site supports in the register, and takes clients' proposals there. */
 final class Admission {
@@ -28,10 +29,12 @@ final class Admission {
     private final Register register;
     private final Custody custody;
     private final SiteOrder order;
+    private final Vacancies vacancies;
     private final Evidence evidence;
     private final List<WaitingOffer> waiting = new ArrayList<>();
 
-    Admission(Context context, Register register, Custody custody, SiteOrder order) {
+    Admission(Context context, Register register, Custody custody, SiteOrder order, Vacancies vacancies) {
+        this.vacancies = vacancies;
         this.context = context;
         this.register = register;
         this.custody = custody;
@@ -79,6 +82,10 @@ final class Admission {
         }
         if (verdict instanceof Verdict.Needs needs) {
             return new SiteCore.NotYet("site " + context.self() + " has not heard of " + needs.name());
+        }
+        Optional<String> noPlace = proposal.hasJob() ? vacancies.hold(proposal.getName(), nowMillis) : Optional.empty();
+        if (noPlace.isPresent()) {
+            return new SiteCore.NotYet(noPlace.get());
         }
         if (verdict instanceof Verdict.Waiting delay) {
             waiting.removeIf(offer -> offer.proposal().getName().equals(proposal.getName()));

@@ -49,6 +49,7 @@ final class DecisionQueue {
     static Optional<String> basisOf(Proposal decision) {
         return switch (decision.getValueCase()) {
             case DATASET, VALUE_NOT_SET -> Optional.empty();
+            case OUTPUT_REMOVAL -> Optional.of(Names.OUTCOME + Names.subjectOf(decision.getName()));
             case REMOVAL -> Optional.of(Names.DATASET + Names.subjectOf(decision.getName()));
             case JOB ->
                 Optional.of(Names.DATASET
@@ -65,7 +66,7 @@ final class DecisionQueue {
             case DATASET, VALUE_NOT_SET -> 0;
             case JOB -> 1;
             case COMMITTED, FAILED, CANCELLED -> 2;
-            case REMOVAL -> 3;
+            case REMOVAL, OUTPUT_REMOVAL -> 3;
         };
     }
 }

@@ -12,6 +12,7 @@ import io.quorate.protocol.register.Register;
 import io.quorate.protocol.voting.Heartbeats;
 import io.quorate.protocol.voting.Jobs;
 import io.quorate.protocol.voting.Presence;
+import io.quorate.protocol.voting.QueueLimits;
 import io.quorate.protocol.voting.SiteOrder;
 import io.quorate.protocol.voting.Surroundings;
 import io.quorate.protocol.voting.Trust;
@@ -49,7 +50,7 @@ public final class Site implements SiteCore {
     private Optional<String> engineAbsence = Optional.of("it is starting");
     private boolean started;
 
-    public Site(Context context, Recovered journal, long nowMillis) {
+    public Site(Context context, QueueLimits limits, Recovered journal, long nowMillis) {
         this.context = context;
         Wiring wiring = new Wiring();
         clock = new SteadyClock(nowMillis);
@@ -58,8 +59,13 @@ public final class Site implements SiteCore {
         trust = new Trust(context, journal);
         register = new Register(context, wiring, journal, nowMillis);
         custody = new Custody(context, wiring, journal, nowMillis);
-        jobs = new Jobs(context, presence, trust, wiring, journal);
-        admission = new Admission(context, register, custody, new SiteOrder(context.federation(), presence, trust));
+        jobs = new Jobs(context, presence, trust, wiring, limits, journal);
+        admission = new Admission(
+                context,
+                register,
+                custody,
+                new SiteOrder(context.federation(), presence, trust),
+                new Vacancies(limits, jobs::count, register));
         decisions = new DecisionQueue(register::value);
         register.values().forEach(decisions::add);
     }
@@ -214,7 +220,13 @@ public final class Site implements SiteCore {
 
     @Override
     public Optional<JobView> jobView(String jobId, boolean withIncidents) {
-        return jobs.view(jobId, withIncidents);
+        Optional<String> removal = register.value(Names.OUTPUT_REMOVAL + jobId)
+                .map(value ->
+                        "the output was removed by " + value.getOutputRemoval().getSigner());
+        return jobs.view(jobId, withIncidents)
+                .map(view -> view.toBuilder()
+                        .addAllWarnings(removal.stream().toList())
+                        .build());
     }
 
     @Override
@@ -259,6 +271,11 @@ public final class Site implements SiteCore {
         @Override
         public boolean isSilent(String site) {
             return presence.isSilent(site);
+        }
+
+        @Override
+        public boolean isDeciding() {
+            return register.isDeciding();
         }
 
         @Override

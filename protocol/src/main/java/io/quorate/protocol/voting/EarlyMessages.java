@@ -28,6 +28,12 @@ final class EarlyMessages {
         }
     }
 
+    boolean hasAny(String jobId) {
+        return waiting.values().stream()
+                .flatMap(Deque::stream)
+                .anyMatch(message -> message.getJobId().equals(jobId));
+    }
+
     void deliver(String jobId, BiConsumer<String, VotingMessage> receiver) {
         waiting.forEach((from, messages) -> {
             List<VotingMessage> ofJob = messages.stream()

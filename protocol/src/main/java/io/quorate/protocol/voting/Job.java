@@ -352,6 +352,10 @@ final class Job {
         return layout.contains(task);
     }
 
+    boolean isStalled() {
+        return diagnosis.stallReason().isPresent();
+    }
+
     Claims claims() {
         return claims;
     }

@@ -3,6 +3,7 @@ package io.quorate.protocol.voting;
 import com.google.protobuf.ByteString;
 import io.quorate.protocol.core.Context;
 import io.quorate.protocol.core.Recovered;
+import io.quorate.protocol.evidence.Requests;
 import io.quorate.protocol.wire.Attempt;
 import io.quorate.protocol.wire.EngineCommand;
 import io.quorate.protocol.wire.Heartbeat;
@@ -17,6 +18,7 @@ import io.quorate.protocol.wire.Specification;
 import io.quorate.protocol.wire.VotingMessage;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -30,9 +32,18 @@ public final class Jobs {
     private final Recovered votes;
     private final SortedMap<String, Job> open = new TreeMap<>();
     private final EarlyMessages early = new EarlyMessages();
+    private final JobQueue queue = new JobQueue();
+    private final QueueLimits limits;
 
-    public Jobs(Context context, Presence presence, Trust trust, Surroundings surroundings, Recovered journal) {
+    public Jobs(
+            Context context,
+            Presence presence,
+            Trust trust,
+            Surroundings surroundings,
+            QueueLimits limits,
+            Recovered journal) {
         this.context = context;
+        this.limits = limits;
         history = new History(context.outbox(), journal);
         site = new Job.Site(context, presence, trust, history, surroundings);
         votes = new Recovered(
@@ -46,11 +57,21 @@ public final class Jobs {
         return blobs;
     }
 
-    /** Starts the job, or resumes it from the journal. */
+    /** Queues the job. One that had begun before a restart does not wait, nor does one with a deadline. */
     public void begin(JobBinding binding, String datasetRoot, long nowMillis) {
         BoundJob bound = BoundJob.of(binding, context.federation());
+        if (!recoveredVotes(bound.id()).isEmpty()
+                || Requests.submitOf(binding).getDeadlineMillis() > 0
+                || early.hasAny(bound.id())) {
+            start(bound, datasetRoot, nowMillis);
+        } else {
+            queue.add(new JobQueue.Waiting(bound, datasetRoot));
+        }
+    }
+
+    private void start(BoundJob bound, String datasetRoot, long nowMillis) {
         Job job = new Job(site, bound, datasetRoot, votes, nowMillis);
-        forgetRecoveredVotes(bound.id());
+        recoveredVotes(bound.id()).clear();
         open.put(bound.id(), job);
         early.deliver(bound.id(), (from, message) -> job.onMessage(from, message, nowMillis));
     }
@@ -84,15 +105,21 @@ public final class Jobs {
         history.ended(view.build());
         job.ifPresent(Job::blameTheSilent);
         site.trust().jobEnded(bound.id());
-        forgetRecoveredVotes(bound.id());
+        recoveredVotes(bound.id()).clear();
+        queue.remove(bound.id());
         context.outbox().erase(VoteLog.prefixOf(bound.id()));
         context.outbox()
                 .command(EngineCommand.newBuilder().setCloseJob(bound.id()).build());
     }
 
-    private void forgetRecoveredVotes(String jobId) {
+    private Map<String, ByteString> recoveredVotes(String jobId) {
         String prefix = VoteLog.prefixOf(jobId);
-        votes.entries().subMap(prefix, prefix + Character.MAX_VALUE).clear();
+        return votes.entries().subMap(prefix, prefix + Character.MAX_VALUE);
+    }
+
+    /** Those that are bound and have no outcome. */
+    public int count() {
+        return open.size() + queue.ids().size();
     }
 
     public boolean isOpen(String jobId) {
@@ -104,11 +131,13 @@ public final class Jobs {
             open.get(message.getJobId()).onMessage(from, message, nowMillis);
         } else if (history.lastView(message.getJobId()).isEmpty()) {
             early.keep(from, message);
+            queue.heardOf(message.getJobId());
         }
     }
 
     public void onHeartbeat(String from, Heartbeat heartbeat) {
         site.presence().claimed(from, heartbeat.getImpediment());
+        heartbeat.getJobsList().forEach(claim -> queue.heardOf(claim.getJobId()));
         heartbeat.getJobsList().forEach(claim -> find(claim.getJobId()).ifPresent(job -> job.onProgress(from, claim)));
     }
 
@@ -128,12 +157,17 @@ public final class Jobs {
 
     /** Adds to what {@code quorate explain} tells of the job. */
     public void note(String jobId, String sentence) {
+        if (queue.ids().contains(jobId)) {
+            history.note(jobId, 0, sentence);
+            return;
+        }
         find(jobId).ifPresentOrElse(job -> job.note(sentence), () -> history.noteAfterEnd(jobId, sentence));
     }
 
     /** Whatever the engine still holds is reported again when it is asked for, so nothing is assumed of it. */
     public void engineAttached() {
         var kept = new TreeSet<>(open.keySet());
+        kept.addAll(queue.ids());
         kept.addAll(site.surroundings().recomputingJobs());
         context.outbox()
                 .command(EngineCommand.newBuilder()
@@ -144,7 +178,32 @@ public final class Jobs {
     }
 
     public void advance(long nowMillis, boolean engineAttached) {
+        if (!queue.ids().isEmpty()) {
+            queue.takeDue(room()).forEach(due -> start(due.job(), due.datasetRoot(), nowMillis));
+        }
         open.values().forEach(job -> job.advance(nowMillis, engineAttached));
+    }
+
+    /** A stalled job may stay so for ever, and gives up its place. Without a quorum all are, and another would not help. */
+    private long room() {
+        boolean countAll = !hasQuorum();
+        return limits.running()
+                - open.values().stream()
+                        .filter(job -> countAll || !job.isStalled())
+                        .count();
+    }
+
+    private boolean hasQuorum() {
+        return context.federation().size() - site.presence().silent().size()
+                >= context.federation().quorum();
+    }
+
+    private Optional<JobView> queuedView(String jobId) {
+        String stall = hasQuorum()
+                ? ""
+                : "the job waits in the queue, and too many sites are silent for any job to end: "
+                        + Texts.list(site.presence().silent());
+        return queue.view(jobId).map(view -> view.setStallReason(stall).build());
     }
 
     boolean hasUrgentProgress() {
@@ -158,6 +217,7 @@ public final class Jobs {
     public Optional<JobView> view(String jobId, boolean withIncidents) {
         return find(jobId)
                 .map(Job::view)
+                .or(() -> queuedView(jobId))
                 .or(() -> history.lastView(jobId))
                 .map(view -> view.toBuilder()
                         .setSentBytes(view.getSentBytes() + site.surroundings().bulkBytesSent(jobId))

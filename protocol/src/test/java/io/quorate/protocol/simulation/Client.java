@@ -8,10 +8,12 @@ import io.quorate.protocol.wire.HoldingStatement;
 import io.quorate.protocol.wire.JobBinding;
 import io.quorate.protocol.wire.Proposal;
 import io.quorate.protocol.wire.RemoveDataset;
+import io.quorate.protocol.wire.RemoveOutput;
 import io.quorate.protocol.wire.Request;
 import io.quorate.protocol.wire.Signed;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.SortedSet;
 import java.util.TreeSet;
 
@@ -76,6 +78,18 @@ final class Client {
         Signed request = sign(Request.newBuilder()
                 .setCancelJob(CancelJob.newBuilder().setId(jobId).setSpecificationDigest(job.specificationDigest())));
         insist(named(Names.OUTCOME + jobId).setCancelled(request), List.of(), viaOneSite);
+    }
+
+    /** Once the job has ended, and if it is committed. */
+    void removeOutput(String jobId) {
+        Optional<Proposal> outcome = world.oracle().valueOf(Names.OUTCOME + jobId);
+        if (outcome.isEmpty()) {
+            world.timeline().after(RETRY_MILLIS, () -> removeOutput(jobId));
+        } else if (outcome.get().hasCommitted()) {
+            Signed request = sign(Request.newBuilder()
+                    .setRemoveOutput(RemoveOutput.newBuilder().setJobId(jobId)));
+            insist(named(Names.OUTPUT_REMOVAL + jobId).setOutputRemoval(request), List.of(), false);
+        }
     }
 
     private void insist(Proposal.Builder builder, List<ByteString> blobs, boolean viaOneSite) {

@@ -13,10 +13,12 @@ import io.quorate.protocol.wire.StoreEvent;
 import io.quorate.protocol.wire.StoredItem;
 import io.quorate.protocol.wire.StoredPart;
 import io.quorate.protocol.wire.TaskResult;
+import io.quorate.protocol.wire.Tidy;
 import io.quorate.protocol.wire.WritePiece;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 
@@ -28,6 +30,7 @@ final class FakeStore {
     private record Transfer(StoredItem item, long writtenBytes, boolean faithful) {}
 
     private final World world;
+    private final Map<ByteString, Long> unusedSinceMillis = new HashMap<>();
     private final Node node;
     private final FakeInput input = new FakeInput();
     private final Set<ByteString> blobs = new HashSet<>();
@@ -68,10 +71,12 @@ final class FakeStore {
     void deliver(FakeDataset dataset) {
         input.deliver(dataset);
         blobs.add(dataset.manifestDigest());
+        unusedSinceMillis.remove(dataset.manifestDigest());
     }
 
     /** False if it was there already, or could not be written. */
     boolean addBlob(ByteString digest) {
+        unusedSinceMillis.remove(digest);
         return !full && !failing && blobs.add(digest);
     }
 
@@ -135,7 +140,10 @@ final class FakeStore {
             return event.setError("input/output error");
         }
         return switch (command.getKindCase()) {
-            case CHECK_BLOB -> event.setIntact(blobs.contains(command.getCheckBlob()));
+            case CHECK_BLOB -> {
+                unusedSinceMillis.remove(command.getCheckBlob());
+                yield event.setIntact(blobs.contains(command.getCheckBlob()));
+            }
             case CHECK_INPUT ->
                 blobs.contains(command.getCheckInput().getManifestDigest())
                         ? event.setInputChecked(input.check(
@@ -151,6 +159,10 @@ final class FakeStore {
                 yield event.setIntact(true);
             }
             case PURGE -> event.setIntact(true);
+            case TIDY -> {
+                tidy(command.getTidy());
+                yield event.setIntact(true);
+            }
             default -> throw new IllegalStateException("the fake store does not know " + command);
         };
     }
@@ -183,6 +195,30 @@ final class FakeStore {
             }
         }
         return check(scrub);
+    }
+
+    /** As the real store does, it deletes a blob that was neither kept nor used for long enough. */
+    private void tidy(Tidy tidy) {
+        long nowMillis = world.timeline().nowMillis();
+        for (ByteString blob : List.copyOf(blobs)) {
+            if (tidy.getKeptBlobsList().contains(blob)
+                    || tidy.getKeptManifestsList().contains(blob)) {
+                unusedSinceMillis.remove(blob);
+            } else if (nowMillis - unusedSinceMillis.computeIfAbsent(blob, any -> nowMillis)
+                    >= tidy.getUnusedMillis()) {
+                blobs.remove(blob);
+                unusedSinceMillis.remove(blob);
+                world.oracle().deleted(node, blob);
+            }
+        }
+    }
+
+    long partsOf(String jobId) {
+        return parts.stream().filter(part -> part.getJobId().equals(jobId)).count();
+    }
+
+    boolean holdsBlob(ByteString digest) {
+        return blobs.contains(digest);
     }
 
     private StoreEvent.Builder read(ReadPiece read) {

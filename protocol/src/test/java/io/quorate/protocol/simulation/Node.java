@@ -122,7 +122,7 @@ final class Node {
                 site, world.dice().anyLong(), world.keys().notary(), this::sign, world.timing(), new Outbox());
         world.oracle().starting(this);
         try {
-            core = new Site(context, new Recovered(new TreeMap<>(journal)), nowMillis());
+            core = new Site(context, world.queueLimits, new Recovered(new TreeMap<>(journal)), nowMillis());
         } catch (IllegalStateException refusal) {
             // What a liar signs with a site's own key can poison that site's journal. It then stays down.
             if (isByzantine()) {
@@ -246,7 +246,7 @@ final class Node {
         });
     }
 
-    private long nowMillis() {
+    long nowMillis() {
         return world.timeline().nowMillis() + clockOffsetMillis;
     }
 

@@ -8,6 +8,7 @@ import static io.quorate.protocol.simulation.Violation.Promise.ONLY_WHAT_A_CLIEN
 import static io.quorate.protocol.simulation.Violation.Promise.OUTPUT_IS_STORED;
 import static io.quorate.protocol.simulation.Violation.require;
 
+import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Message;
 import io.quorate.protocol.evidence.Receipts;
@@ -87,10 +88,12 @@ final class Oracle {
         return knownTo(node).contains(name);
     }
 
+    /** Until a client has them removed. */
     List<StoredPart> acknowledgedParts() {
         List<StoredPart> parts = new ArrayList<>();
         audits.forEach((id, audit) -> {
-            if (valueOf(Names.OUTCOME + id).filter(Proposal::hasCommitted).isPresent()) {
+            if (valueOf(Names.OUTCOME + id).filter(Proposal::hasCommitted).isPresent()
+                    && valueOf(Names.OUTPUT_REMOVAL + id).isEmpty()) {
                 parts.addAll(audit.parts());
             }
         });
@@ -162,6 +165,24 @@ final class Oracle {
                 part.getJobId());
     }
 
+    void deleted(Node node, ByteString blob) {
+        audits.forEach((id, audit) -> require(
+                node.isByzantine()
+                        || !knows(node, Names.JOB + id)
+                        || knows(node, Names.OUTPUT_REMOVAL + id)
+                        || knows(
+                                node,
+                                Names.REMOVAL + audit.job().specification().getDataset())
+                        || valueOf(Names.OUTCOME + id)
+                                .filter(outcome -> !outcome.hasCommitted())
+                                .isPresent()
+                        || !blob.equals(audit.job().specification().getCodeDigest()),
+                OUTPUT_IS_STORED,
+                "%s deleted the code of %s",
+                node,
+                id));
+    }
+
     private void signed(Node node, Message message) {
         onSigning.accept(node, message);
         if (message instanceof Prevote vote) {
@@ -220,6 +241,9 @@ final class Oracle {
                                 .getName();
             case REMOVAL ->
                 Names.REMOVAL + requestIn(value.getRemoval()).getRemoveDataset().getName();
+            case OUTPUT_REMOVAL ->
+                Names.OUTPUT_REMOVAL
+                        + requestIn(value.getOutputRemoval()).getRemoveOutput().getJobId();
             case JOB ->
                 Names.JOB
                         + requestIn(value.getJob().getRequest()).getSubmitJob().getId();

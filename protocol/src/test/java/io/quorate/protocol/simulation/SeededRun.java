@@ -5,6 +5,7 @@ import static io.quorate.protocol.simulation.Violation.Promise.OUTPUT_IS_STORED;
 
 import io.quorate.protocol.core.Timing;
 import io.quorate.protocol.model.Names;
+import io.quorate.protocol.voting.QueueLimits;
 import io.quorate.protocol.wire.JobView;
 import java.util.ArrayList;
 import java.util.List;
@@ -26,6 +27,7 @@ final class SeededRun {
 
     private final Dice dice;
     private final World world;
+    private boolean housekeeping;
 
     SeededRun(long seed) {
         dice = new Dice(seed);
@@ -34,6 +36,13 @@ final class SeededRun {
 
     SeededRun tracedTo(Consumer<String> lines) {
         world.timeline().traceTo(lines);
+        return this;
+    }
+
+    /** Sites run one job at a time and queue the others, and a client removes the first job's output. */
+    SeededRun withHousekeeping() {
+        housekeeping = true;
+        world.queueLimits = new QueueLimits(1, 2);
         return this;
     }
 
@@ -54,6 +63,9 @@ final class SeededRun {
             world.timeline().runFor(WARM_UP_MILLIS);
         }
         workload.start();
+        if (housekeeping) {
+            world.timeline().after(dice.below(chaosMillis), () -> world.client().removeOutput("job-1"));
+        }
         Nemesis nemesis = new Nemesis(world, workload, chaosMillis);
         nemesis.start();
         world.timeline().runFor(chaosMillis);
@@ -78,6 +90,19 @@ final class SeededRun {
                 COMPLETION,
                 "a site never calls itself ready",
                 () -> living.stream().allMatch(Node::isReady));
+        if (housekeeping) {
+            demandRemoval(living);
+        }
+    }
+
+    private void demandRemoval(List<Node> living) {
+        if (world.oracle().valueOf(Names.OUTCOME + "job-1").orElseThrow().hasCommitted()) {
+            BooleanSupplier gone =
+                    () -> living.stream().allMatch(node -> node.store().partsOf("job-1") == 0);
+            demand(COMPLETION, "removed output is still stored", gone);
+            world.timeline().runFor(2 * SCRUB_MILLIS);
+            Violation.require(gone.getAsBoolean(), COMPLETION, "removed output has come back");
+        }
     }
 
     private void demandCopies(Nemesis nemesis) {

@@ -5,6 +5,7 @@ import com.google.protobuf.Message;
 import io.quorate.protocol.core.Timing;
 import io.quorate.protocol.model.Federation;
 import io.quorate.protocol.site.SiteCore;
+import io.quorate.protocol.voting.QueueLimits;
 import io.quorate.protocol.wire.Specification;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -32,6 +33,9 @@ final class World {
     private final Map<String, List<Node>> nodesBySite = new HashMap<>();
     private final Map<Specification, FakeJob> jobs = new HashMap<>();
     private final Map<ByteString, FakeDataset> datasets = new HashMap<>();
+
+    /** Read by each site as it starts. */
+    QueueLimits queueLimits = QueueLimits.DEFAULT;
 
     /** Whether a reducer may throw when it is fed a wrong segment. */
     boolean garbageThrows;

@@ -1,0 +1,94 @@
+package io.quorate.coordinator.store;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import io.quorate.protocol.model.Digests;
+import io.quorate.protocol.model.Manifests;
+import io.quorate.protocol.wire.ManifestFile;
+import io.quorate.protocol.wire.Tidy;
+import io.quorate.store.Store;
+import io.quorate.store.StorePaths;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class TidyingTest {
+    private static final Duration DAY = Duration.ofDays(1);
+
+    private final Tidy.Builder command = Tidy.newBuilder().setUnusedMillis(DAY.toMillis());
+    private long nowNanos;
+    private final UploadGuard guard = new UploadGuard(() -> nowNanos);
+
+    @TempDir
+    Path folder;
+
+    private Store store;
+    private Tidying tidying;
+
+    @BeforeEach
+    void open() throws IOException {
+        store = Store.open(folder.toString(), Map.of());
+        tidying = new Tidying(store, guard, () -> nowNanos);
+    }
+
+    @Test
+    void onlyWhatNothingNeedsGoesAndOnlyAfterADay() throws IOException {
+        ByteString code = store.blobs().put(ByteString.copyFromUtf8("code"));
+        ByteString stray = store.blobs().put(ByteString.copyFromUtf8("stray"));
+        ByteString bound = upload("bound");
+        ByteString unbound = upload("unbound");
+        Path delivered = Files.writeString(
+                Files.createDirectories(folder.resolve("inbox")).resolve("bank"), "x");
+        command.addKeptBlobs(code).addKeptManifests(bound).addKeptRoots(StorePaths.uploadRoot(bound));
+
+        tidyAfter(DAY);
+        tidyAfter(DAY.minusMinutes(1));
+        assertThat(store.blobs().exists(stray)).isTrue();
+
+        tidyAfter(Duration.ofMinutes(1));
+        assertThat(List.of(StorePaths.blob(stray), StorePaths.blob(unbound), StorePaths.uploadRoot(unbound)))
+                .noneMatch(path -> Files.exists(folder.resolve(path)));
+        assertThat(List.of(StorePaths.blob(code), StorePaths.blob(bound), StorePaths.uploadRoot(bound)))
+                .allMatch(path -> Files.exists(folder.resolve(path)));
+        assertThat(folder.resolve("indexes").toFile().list()).hasSize(1);
+        assertThat(delivered).exists();
+    }
+
+    @Test
+    void whatAClientHasJustAskedAboutOrIsWritingStays() throws IOException {
+        ByteString asked = store.blobs().put(ByteString.copyFromUtf8("code"));
+        String written = StorePaths.uploadRoot(upload("slow"));
+        guard.enter(written);
+        tidyAfter(Duration.ZERO);
+        nowNanos += DAY.toNanos();
+        guard.touch(StorePaths.blob(asked));
+        tidyAfter(Duration.ofMinutes(1));
+        assertThat(store.blobs().exists(asked)).isTrue();
+        assertThat(folder.resolve(written)).exists();
+    }
+
+    private void tidyAfter(Duration time) throws IOException {
+        nowNanos += time.toNanos();
+        tidying.run(command.build());
+    }
+
+    /** One file that is long enough to have an index. */
+    private ByteString upload(String word) throws IOException {
+        String text = word.repeat(Manifests.CHUNK_BYTES);
+        Files.writeString(Files.createDirectories(folder.resolve("draft")).resolve(word), text);
+        ManifestFile file = store.inputs()
+                .index(word, text.length(), List.of(store.inputs().hash("draft", word, 0, text.length())));
+        ByteString digest = store.blobs().put(Manifests.of(List.of(file)).toByteString());
+        Files.move(
+                folder.resolve("draft"),
+                Files.createDirectories(folder.resolve("uploads")).resolve(Digests.hex(digest)));
+        return digest;
+    }
+}

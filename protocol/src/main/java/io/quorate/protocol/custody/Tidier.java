@@ -1,0 +1,54 @@
+package io.quorate.protocol.custody;
+
+import com.google.common.collect.Sets;
+import io.quorate.protocol.wire.StoreCommand;
+import io.quorate.protocol.wire.Tidy;
+import java.util.Collection;
+import java.util.Set;
+import java.util.stream.Stream;
+
+/**
+ * Tells the store once a scrub period what the register's decisions need. The rest is code and uploads of requests
+ * that were never bound, or of what was removed. No peer's word enters into it.
+ */
+final class Tidier {
+    // A day by default: time for a client to resume a put, and for a site that was cut off to learn of a binding.
+    private static final int SCRUB_PERIODS_UNUSED = 24;
+
+    private final Surroundings site;
+    private final BlobKeeper blobs;
+    private final InputKeeper inputs;
+    private final OutputKeeper outputs;
+    private final Collection<Job> openJobs;
+    private final Agenda.Timer tidying;
+
+    /** @param openJobs a live view */
+    Tidier(Surroundings site, BlobKeeper blobs, InputKeeper inputs, OutputKeeper outputs, Collection<Job> openJobs) {
+        this.site = site;
+        this.blobs = blobs;
+        this.inputs = inputs;
+        this.outputs = outputs;
+        this.openJobs = openJobs;
+        this.tidying = site.agenda().timer(this::tidy);
+    }
+
+    void start() {
+        tidying.after(site.timing().scrubMillis());
+    }
+
+    private void tidy() {
+        if (site.host().isDeciding()) {
+            tidying.after(site.allowances(1));
+            return;
+        }
+        Tidy.Builder tidy = Tidy.newBuilder()
+                .setUnusedMillis(SCRUB_PERIODS_UNUSED * site.timing().scrubMillis());
+        inputs.kept().forEach(dataset -> tidy.addKeptRoots(dataset.root()).addKeptManifests(dataset.manifestDigest()));
+        Stream.concat(openJobs.stream(), outputs.recomputableJobs())
+                .flatMap(job -> job.blobs().stream())
+                .distinct()
+                .forEach(tidy::addKeptBlobs);
+        blobs.forgetIdle(Sets.union(Set.copyOf(tidy.getKeptBlobsList()), Set.copyOf(tidy.getKeptManifestsList())));
+        site.call(StoreCommand.newBuilder().setTidy(tidy), event -> start());
+    }
+}

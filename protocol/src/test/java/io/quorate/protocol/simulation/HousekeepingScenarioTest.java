@@ -1,0 +1,159 @@
+package io.quorate.protocol.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.quorate.protocol.core.Timing;
+import io.quorate.protocol.model.Names;
+import io.quorate.protocol.site.SiteCore;
+import io.quorate.protocol.voting.QueueLimits;
+import io.quorate.protocol.wire.JobBinding;
+import io.quorate.protocol.wire.Proposal;
+import io.quorate.protocol.wire.RemoveOutput;
+import io.quorate.protocol.wire.Request;
+import io.quorate.protocol.wire.Signed;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class HousekeepingScenarioTest {
+    private static final int SEEDS = Boolean.getBoolean("quorate.thorough") ? 20_000 : 300;
+
+    private final Scenario scenario = new Scenario();
+
+    @Test
+    void everyPromiseHoldsWithOneJobAtATimeAndOutputBeingRemoved() {
+        List<String> failures = new CopyOnWriteArrayList<>();
+        IntStream.range(0, SEEDS).parallel().forEach(seed -> {
+            try {
+                new SeededRun(seed).withHousekeeping().run();
+            } catch (RuntimeException | Violation cause) {
+                failures.add(new Seeds.Failure(seed, cause).toString());
+            }
+        });
+        assertThat(failures).isEmpty();
+    }
+
+    @Test
+    void aJobThatWaitsLongIsNoReasonForATakeover() {
+        limit(scenario, 1, 8);
+        FakeJob slow = scenario.submit(scenario.job("slow").taking(7_000));
+        scenario.pass(1_000);
+        FakeJob queued = scenario.submit(scenario.job("queued"));
+        scenario.pass(30_000);
+        assertThat(scenario.view("a", queued).getWarningsList()).anyMatch(warning -> warning.contains("queue"));
+        assertThat(scenario.attempts("a"))
+                .allMatch(attempt -> attempt.getJobId().equals(slow.id()));
+
+        scenario.awaitCommit(queued);
+        assertThat(scenario.attempts("a")).hasSize(2 * Scenario.TASKS);
+        assertThat(scenario.attempts("c")).isEmpty();
+        assertThat(scenario.distrustedBy("c")).isEmpty();
+    }
+
+    @Test
+    void sitesThatPickDifferentJobsDoNotWaitForEachOther() {
+        limit(scenario, 1, 8);
+        scenario.submit(scenario.job("first").taking(3_000));
+        scenario.pass(500);
+        FakeJob older = scenario.submit(scenario.job("z-older"));
+        scenario.pass(500);
+        FakeJob younger = scenario.submit(scenario.job("a-younger"));
+        scenario.pass(500);
+        // A site that restarts finds its jobs in order of name.
+        restart(scenario, "b");
+        scenario.awaitCommit(older);
+        scenario.awaitCommit(younger);
+        assertThat(scenario.attempts("c")).isEmpty();
+    }
+
+    @Test
+    void aJobThatIsStalledForEverDoesNotHoldUpTheQueue() {
+        limit(scenario, 1, 8);
+        FakeJob stalled = scenario.submit(scenario.job("random").nondeterministicAt(0));
+        scenario.pass(1_000);
+        scenario.run(scenario.job("sound"));
+        assertThat(scenario.hasEnded(stalled)).isFalse();
+    }
+
+    @Test
+    void aFullQueueSaysSoAndStillAnswersAResubmission() {
+        limit(scenario, 1, 1);
+        FakeJob first = scenario.submit(scenario.job("first"));
+        scenario.submit(scenario.job("second"));
+        scenario.pass(1_000);
+        FakeJob third = scenario.job("third");
+        assertThat(offer(third))
+                .isInstanceOfSatisfying(
+                        SiteCore.NotYet.class,
+                        answer -> assertThat(answer.reason()).contains("queue is full"));
+        assertThat(offer(first)).isInstanceOf(SiteCore.Taken.class);
+        scenario.run(third);
+    }
+
+    @Test
+    void removedOutputIsNotRestoredAndItsCodeGoesADayLater() {
+        Scenario brisk =
+                new Scenario(new World.Shape(4, 1, 2, new Timing(500, 4_000, 8_000, 20_000), 250), Scenario.MAPS);
+        FakeJob removed = brisk.job("removed");
+        FakeJob kept = brisk.job("kept");
+        brisk.run(removed);
+        brisk.run(kept);
+        brisk.world.network().cut(brisk.site("a"));
+        brisk.world.client().removeOutput(removed.id());
+        brisk.pass(60_000);
+        brisk.world.network().reconnect(brisk.site("a"));
+        restart(brisk, "b");
+        brisk.pass(30 * 20_000);
+
+        for (Node node : brisk.world.nodes()) {
+            assertThat(node.store().partsOf(removed.id())).isZero();
+            assertThat(node.store().holdsBlob(removed.specification().getCodeDigest()))
+                    .isFalse();
+            assertThat(node.store().holdsBlob(kept.specification().getCodeDigest()))
+                    .isTrue();
+            assertThat(node.isReady()).isTrue();
+        }
+        assertThat(brisk.fewestCopies()).isGreaterThanOrEqualTo(2);
+        assertThat(brisk.view("c", removed).getWarningsList()).anyMatch(warning -> warning.contains("removed by"));
+    }
+
+    @Test
+    void aSiteCannotHaveOutputRemoved() {
+        scenario.run(scenario.job("night"));
+        Request request = Request.newBuilder()
+                .setRemoveOutput(RemoveOutput.newBuilder().setJobId("night"))
+                .build();
+        Proposal forged = Proposal.newBuilder()
+                .setName(Names.OUTPUT_REMOVAL + "night")
+                .setOutputRemoval(scenario.world.keys().sign("d", request))
+                .build();
+        assertThat(scenario.site("a").core().offer(forged, scenario.site("a").nowMillis()))
+                .isInstanceOf(SiteCore.Refused.class);
+    }
+
+    private SiteCore.Answer offer(FakeJob job) {
+        Signed request = scenario.world
+                .keys()
+                .sign(
+                        Keys.CLIENT,
+                        Request.newBuilder().setSubmitJob(job.request()).build());
+        Proposal proposal = Proposal.newBuilder()
+                .setName(Names.JOB + job.id())
+                .setJob(JobBinding.newBuilder().setRequest(request))
+                .build();
+        return scenario.site("a").core().offer(proposal, scenario.site("a").nowMillis());
+    }
+
+    private static void limit(Scenario scenario, int running, int waiting) {
+        scenario.world.queueLimits = new QueueLimits(running, waiting);
+        scenario.world.federation().sites().forEach(site -> restart(scenario, site));
+        scenario.pass(Timing.DEFAULT.silenceMillis());
+    }
+
+    private static void restart(Scenario scenario, String site) {
+        scenario.site(site).crash();
+        scenario.site(site).start();
+        scenario.await(scenario.site(site)::isCaughtUp);
+    }
+}

@@ -1,0 +1,78 @@
+package io.quorate.store;
+
+import com.google.protobuf.ByteString;
+import io.quorate.protocol.wire.ManifestFile;
+import io.quorate.protocol.wire.Tidy;
+import java.io.FileNotFoundException;
+import java.io.IOException;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.SortedSet;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+
+/** Finds what a store holds beyond what is needed. It knows nothing of output, nor of delivered files. */
+public final class Leftovers {
+    private static final Pattern DIGEST = Pattern.compile("[0-9a-f]{64}");
+
+    private final Volume volume;
+
+    Leftovers(Volume volume) {
+        this.volume = volume;
+    }
+
+    /** The paths of the files and folders that the command does not keep. */
+    public SortedSet<String> beyond(Tidy tidy) throws IOException {
+        SortedSet<String> paths = new TreeSet<>();
+        for (String folder : List.of(StorePaths.BLOBS, StorePaths.UPLOADS, StorePaths.HASHED)) {
+            paths.addAll(entriesOf(folder));
+        }
+        Set<String> memories = entriesOf(StorePaths.HASHED);
+        tidy.getKeptBlobsList().forEach(digest -> paths.remove(StorePaths.blob(digest)));
+        tidy.getKeptManifestsList().forEach(digest -> paths.remove(StorePaths.blob(digest)));
+        for (String root : tidy.getKeptRootsList()) {
+            paths.remove(root);
+            paths.remove(StorePaths.hashed(root));
+        }
+        paths.addAll(unusedIndexesAndRepairs(tidy.getKeptManifestsList(), memories));
+        return paths;
+    }
+
+    /** Takes a path from {@link #beyond}. */
+    public void delete(String path) throws IOException {
+        volume.delete(path);
+    }
+
+    private Set<String> unusedIndexesAndRepairs(List<ByteString> manifests, Set<String> memories) throws IOException {
+        Set<String> paths = entriesOf(StorePaths.INDEXES);
+        paths.addAll(entriesOf(StorePaths.REPAIRS));
+        Consumer<ManifestFile> keep = file -> {
+            paths.remove(StorePaths.index(file.getDigest()));
+            paths.remove(StorePaths.repairs(file.getDigest()));
+        };
+        for (ByteString manifest : manifests) {
+            try {
+                new Blobs(volume).readManifest(manifest).getFilesList().forEach(keep);
+            } catch (FileNotFoundException | WrongBytesException lost) {
+                // Until it is fetched again, any of them may be that dataset's.
+                return Set.of();
+            }
+        }
+        for (String memory : memories) {
+            new HashMemory(volume).read(memory).getFilesList().forEach(each -> keep.accept(each.getFile()));
+        }
+        return paths;
+    }
+
+    /** Only those named by a digest, which Quorate wrote itself. */
+    private Set<String> entriesOf(String folder) throws IOException {
+        return volume.list(folder).stream()
+                .map(file -> file.path().replaceFirst("(?s)/.*", ""))
+                .filter(DIGEST.asMatchPredicate())
+                .map(name -> folder + "/" + name)
+                .collect(Collectors.toCollection(HashSet::new));
+    }
+}
