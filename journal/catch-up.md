@@ -82,6 +82,17 @@ Both left a name unbound, or a site catching up, beside a site that had gone dar
 - **46356.** A wiped site doubted a name, and was restarted while the only peer with that name open was down. The doubt came back from
   the journal without its instance, and only instances were looked at, so the site reported at once that it had caught up. The simulation
   then took another site away, and the doubt could never be settled. Such a doubt now holds the report back for the same ten seconds as any other.
-- **148025** still fails at the commit where it was found. A rollback went unexposed, because the only peer that had the site's last vote answered late. A later
+- **148025.** A rollback went unexposed, because the only peer that had the site's last vote answered late. A later
   start exposed it, and the site then rightly waited for all three peers. By the documented rule it still counted among the f, so the dark
   site was a second fault; the simulation stops counting a rollback once the names that were open are bound. The test was left as it is.
+
+| Option for 148025 | Verdict |
+|---|---|
+| Keep asking the peers that did not answer, and catch up again when one exposes the rollback | Not built. The site has voted on every open name by then, so it undoes nothing. And it would stop a running site in just the case of this seed, if the exposure came after the dark site went |
+| Skip ahead in the serials at each start, so that a later start cannot see the old votes | Not built: it throws the evidence away even while the name is open |
+| Let a mark prove its own age | Chosen |
+
+A site never votes on a name that it has decided. So if the mark is on a name that the disk held as decided when the site was last caught up,
+it was signed before that catch-up, and says nothing about this disk. While the name is open, the mark still stops the site. Decisions that
+arrive *during* a catch-up are noted in the journal and excuse nothing: otherwise a rolled-back site could fetch the decision, crash, and
+pass. With this change alone on commit d7483b5, the seed passes; three scenes in `CatchUpTest` hold it. The model has empty disks only, so it is unchanged.

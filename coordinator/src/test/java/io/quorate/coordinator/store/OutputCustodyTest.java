@@ -1,5 +1,7 @@
 package io.quorate.coordinator.store;
 
+import io.quorate.protocol.wire.Scrub;
+import io.quorate.protocol.wire.Part;
 import static io.quorate.coordinator.store.TestFederation.TIMING;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -75,6 +77,17 @@ class OutputCustodyTest {
         assertThat(federation.holdersOf("job")).containsExactly("a", "b");
         assertThat(a.files("outputs")).hasSize(3);
         assertThat(federation.recomputations()).isZero();
+    }
+
+    @Test
+    void theCheckBeforeAStatementFindsARottenPartAndDeletesNothing() throws IOException {
+        Proposal.Builder outcome = federation.compute("job", SMALL, INTERMEDIATE_BYTES);
+        List<Part> parts = outcome.getCommitted().getResult().getPartsList();
+        rot(a);
+        Scrub firstTwo = Scrub.newBuilder().setJobId("job").addAllParts(parts.subList(0, 2)).build();
+
+        assertThat(OutputScrub.check(a.store.outputs(), firstTwo).cardinality()).isOne();
+        assertThat(a.files("outputs")).hasSize(3);
     }
 
     @Test

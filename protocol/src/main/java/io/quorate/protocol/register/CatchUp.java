@@ -1,5 +1,6 @@
 package io.quorate.protocol.register;
 
+import io.quorate.protocol.core.Recovered;
 import com.google.common.collect.Iterables;
 import io.quorate.protocol.wire.RegisterMessage;
 import io.quorate.protocol.wire.RegisterMessage.OpenInstance;
@@ -40,11 +41,13 @@ final class CatchUp {
 
     private final Surroundings site;
     private final Instances instances;
+    private final Rollbacks rollbacks;
     private final Map<String, Follower> followers;
     private final SortedMap<String, Answer> answers = new TreeMap<>();
     private boolean isDone;
 
-    CatchUp(Surroundings site, Instances instances, Map<String, Follower> followers, long nowMillis) {
+    CatchUp(Surroundings site, Instances instances, Map<String, Follower> followers, Recovered journal, long nowMillis) {
+        rollbacks = new Rollbacks(site, journal);
         this.site = site;
         this.instances = instances;
         this.followers = followers;
@@ -79,6 +82,12 @@ final class CatchUp {
         return isDone;
     }
 
+    void learned(String name) {
+        if (!isDone) {
+            rollbacks.learned(name);
+        }
+    }
+
     void tick(long nowMillis) {
         answers.forEach((peer, answer) -> {
             if (!answer.isSurveyed && nowMillis >= answer.dueMillis) {
@@ -99,7 +108,7 @@ final class CatchUp {
         answer.nonce++;
         for (Signed mark :
                 Iterables.limit(page.getMarksList(), site.federation().size())) {
-            Vote.openEither(site.notary(), mark).ifPresent(site.disk()::note);
+            Vote.openEither(site.notary(), mark).ifPresent(rollbacks::judge);
         }
         for (OpenInstance instance : page.getInstancesList()) {
             String name = instance.getStanding().getName();
@@ -135,6 +144,7 @@ final class CatchUp {
             answered().forEach(peer -> answers.get(peer).rounds.forEach(instances::doubt));
             site.disk().trustAgain();
         }
+        rollbacks.caughtUp();
         isDone = true;
         answers.clear();
         instances.startVoting(nowMillis);

@@ -109,6 +109,18 @@ final class Disk {
         }
     }
 
+    boolean isOwnOfThisEra(Vote vote) {
+        return vote.site().equals(context.self()) && eraOf(vote.serial()) == eraOf(state.getSerial());
+    }
+
+    /** So that the site's next vote replaces a mark with this serial at its peers. */
+    void skipTo(long serial) {
+        if (serial > state.getSerial()) {
+            state.setSerial(serial);
+            save();
+        }
+    }
+
     List<Signed> marks() {
         return marks.values().stream().map(Vote::signed).toList();
     }

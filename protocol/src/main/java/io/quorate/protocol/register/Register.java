@@ -77,7 +77,7 @@ public final class Register {
         context.peers().forEach(peer -> followers.put(peer, new Follower(site, peer, nowMillis)));
         instances = new Instances(
                 site, journal, peer -> followers.get(peer).nudge(this.nowMillis), this::onOwnDecision, nowMillis);
-        catchUp = new CatchUp(site, instances, followers, nowMillis);
+        catchUp = new CatchUp(site, instances, followers, journal, nowMillis);
     }
 
     /**
@@ -230,6 +230,7 @@ public final class Register {
 
     private void learn(Proposal proposal, Decision decision) {
         site.log().add(proposal.getName(), decision);
+        catchUp.learned(proposal.getName());
         instances.close(proposal.getName());
         untold.add(proposal);
     }

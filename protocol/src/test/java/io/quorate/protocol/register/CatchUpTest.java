@@ -83,6 +83,63 @@ class CatchUpTest {
     }
 
     @Test
+    void aRollbackThatIsExposedOnlyAfterTheSiteCameBackAndKnewTheDecisionNeedsNoThirdPeer() {
+        String name = forgetAVoteThatOnlyDHas();
+        c.crash();
+        a.start();
+        awaitCaughtUp(a);
+
+        assertThat(a.label(name)).contains("v");
+        decide("job/next");
+    }
+
+    @Test
+    void aLaterRollbackIsStillExposedBesideOneThatIsPast() {
+        forgetAVoteThatOnlyDHas();
+        SortedMap<String, ByteString> backup = new TreeMap<>(a.journal);
+        network.hold(packet -> packet.from().equals(a) && packet.to().equals(d));
+        decide("job/later");
+        c.crash();
+        a.restartWith(backup);
+        network.hold(packet -> false);
+        network.run(5_000);
+
+        assertThat(a.register().catchUpStatus()).contains("hear from 3");
+    }
+
+    @Test
+    void aDecisionFetchedBeforeACrashInMidCatchUpDoesNotExcuseTheRollback() {
+        SortedMap<String, ByteString> backup = new TreeMap<>(a.journal);
+        decide("job/later");
+        d.crash();
+        network.hold(packet -> packet.message().hasOpenInstances());
+        a.restartWith(backup);
+        network.run(5_000);
+        assertThat(a.label("job/later")).contains("v");
+
+        a.start();
+        network.hold(packet -> false);
+        network.run(5_000);
+        assertThat(a.register().catchUpStatus()).contains("hear from 3");
+    }
+
+    /** Site a is rolled back, and catches up from b and c, who never saw it vote. */
+    private String forgetAVoteThatOnlyDHas() {
+        String name = network.nameProposedBy("b");
+        SortedMap<String, ByteString> backup = new TreeMap<>(a.journal);
+        network.hold(packet -> packet.from().equals(a) && !packet.to().equals(d));
+        b.offer(name, "v");
+        network.millisToDecide(name);
+        network.takeHeld();
+        network.hold(packet -> packet.from().equals(d));
+        a.restartWith(backup);
+        awaitCaughtUp(a);
+        network.hold(packet -> false);
+        network.run(1_000);
+        return name;
+    }
+
+    @Test
     void sitesWipedOneAfterAnotherKeepDecisionsAndEachOthersMarks() {
         SortedMap<String, ByteString> backup = new TreeMap<>(a.journal);
         decide("job/kept");
