@@ -1,5 +1,6 @@
 package io.quorate.protocol.custody;
 
+import io.quorate.protocol.core.Backoff;
 import io.quorate.protocol.wire.Announcement;
 import io.quorate.protocol.wire.Announcements;
 import io.quorate.protocol.wire.CustodyMessage;

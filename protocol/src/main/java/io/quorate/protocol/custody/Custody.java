@@ -111,6 +111,7 @@ public final class Custody {
         if (ledgersLost) {
             jobs.values().forEach(job -> job.budget().forfeit());
             site.outbox().erase(LEDGERS_LOST);
+            ledgersLost = false;
         }
         started = true;
         ordered.stream().filter(Proposal::hasDataset).forEach(this::checkInputOf);

@@ -1,5 +1,6 @@
 package io.quorate.protocol.custody;
 
+import io.quorate.protocol.core.Backoff;
 import static io.quorate.protocol.model.Manifests.CHUNK_BYTES;
 
 import io.quorate.protocol.model.Names;

@@ -1,5 +1,6 @@
 package io.quorate.protocol.custody;
 
+import io.quorate.protocol.core.Backoff;
 import io.quorate.protocol.core.Recovered;
 import io.quorate.protocol.wire.CustodyView;
 import io.quorate.protocol.wire.KnownDamage;

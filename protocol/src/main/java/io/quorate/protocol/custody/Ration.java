@@ -1,4 +1,5 @@
 package io.quorate.protocol.custody;
+import io.quorate.protocol.core.Backoff;
 
 /**
  * Limits what a peer can draw from this site outside the budget. A peer that keeps using up its

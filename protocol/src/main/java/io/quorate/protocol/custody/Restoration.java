@@ -1,5 +1,6 @@
 package io.quorate.protocol.custody;
 
+import io.quorate.protocol.core.Backoff;
 import io.quorate.protocol.wire.Fetch;
 import io.quorate.protocol.wire.JobResult;
 import io.quorate.protocol.wire.StoredItem;

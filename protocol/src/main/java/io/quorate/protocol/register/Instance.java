@@ -1,5 +1,6 @@
 package io.quorate.protocol.register;
 
+import io.quorate.protocol.core.Backoff;
 import io.quorate.protocol.core.Recovered;
 import io.quorate.protocol.wire.Decision;
 import io.quorate.protocol.wire.RegisterMessage;
@@ -22,6 +23,9 @@ import java.util.stream.Stream;
  * value, a polka or f+1 sites' votes, none of which liars can make up.
  */
 final class Instance {
+    /** An instance that is stuck then costs each link one small message in this time. */
+    static final long MAX_REPEAT_MILLIS = 30_000;
+
     /** A value this small is sent unasked to whoever may have to propose it, to save a round trip. */
     private static final int SMALL_VALUE_BYTES = 8 << 10;
 
@@ -30,7 +34,7 @@ final class Instance {
     private final Consensus consensus;
     private final Puller puller;
     private final InstanceJournal journal;
-    private final Backoff repeat = new Backoff();
+    private Backoff repeat;
     private Optional<Doubt> doubt = Optional.empty();
     private boolean isOpen;
     private boolean hasNewOffer;
@@ -41,12 +45,13 @@ final class Instance {
         consensus = new Consensus(site, name);
         puller = new Puller(site, name, consensus);
         journal = new InstanceJournal(site, name);
+        repeatAt(Long.MAX_VALUE);
     }
 
     void restore(Recovered recovered, long nowMillis) {
         journal.restore(recovered, consensus);
         isOpen = true;
-        repeat.restart(nowMillis, consensus.timeoutMillis() / 2);
+        repeatAt(nowMillis);
     }
 
     String name() {
@@ -240,7 +245,13 @@ final class Instance {
     }
 
     private void postponeRepeat(long nowMillis) {
-        repeat.restart(nowMillis + consensus.timeoutMillis() / 2, consensus.timeoutMillis() / 2);
+        repeatAt(nowMillis + consensus.timeoutMillis() / 2);
+    }
+
+    /** The waits after it start from the present round's timeout. */
+    private void repeatAt(long atMillis) {
+        repeat = new Backoff(consensus.timeoutMillis() / 2, MAX_REPEAT_MILLIS);
+        repeat.restartAt(atMillis);
     }
 
     /** The site must be past the horizon itself, so that it can prove that round to the next who forgets. */

@@ -1,5 +1,6 @@
 package io.quorate.protocol.register;
 
+import io.quorate.protocol.core.Backoff;
 import com.google.protobuf.ByteString;
 import io.quorate.protocol.model.Digests;
 import io.quorate.protocol.wire.RegisterMessage;
@@ -15,7 +16,7 @@ final class Puller {
     private static final long PATIENCE_MILLIS = 250;
 
     private static final class Source {
-        final Backoff backoff = new Backoff();
+        final Backoff backoff = new Backoff(PATIENCE_MILLIS, Instance.MAX_REPEAT_MILLIS);
         ByteString candidate = Vote.NIL;
         Optional<ByteString> wanted = Optional.empty();
         long wantedSinceMillis;
@@ -58,7 +59,7 @@ final class Puller {
             if (!wanted.equals(source.wanted)) {
                 source.wanted = wanted;
                 source.wantedSinceMillis = nowMillis;
-                source.backoff.restart(nowMillis, PATIENCE_MILLIS);
+                source.backoff.restartAt(nowMillis);
             }
         });
         if (nowMillis < quietUntilMillis) {
@@ -69,7 +70,7 @@ final class Puller {
                 .filter(entry -> entry.getValue().wanted.isPresent())
                 .filter(entry -> !mayArriveUnasked(entry.getKey())
                         || nowMillis >= entry.getValue().wantedSinceMillis + PATIENCE_MILLIS)
-                .min(Comparator.comparingLong(entry -> entry.getValue().backoff.dueMillis()))
+                .min(Comparator.comparingLong(entry -> entry.getValue().backoff.dueAtMillis()))
                 .filter(entry -> entry.getValue().backoff.fire(nowMillis))
                 .ifPresent(entry -> {
                     Want.Builder want = Want.newBuilder()

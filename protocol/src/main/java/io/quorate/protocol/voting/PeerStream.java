@@ -1,5 +1,6 @@
 package io.quorate.protocol.voting;
 
+import io.quorate.protocol.core.Backoff;
 import com.google.protobuf.ByteString;
 import io.quorate.protocol.wire.JobProgress;
 import io.quorate.protocol.wire.Resend;
@@ -95,10 +96,6 @@ final class PeerStream {
 
     /** An answer can be far larger than its request, so a liar that keeps asking gets few. */
     boolean mayAnswer() {
-        boolean due = answers.isDue(clock.millis());
-        if (due) {
-            answers.startWait(clock.millis());
-        }
-        return due;
+        return answers.fire(clock.millis());
     }
 }
