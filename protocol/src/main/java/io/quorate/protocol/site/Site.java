@@ -304,6 +304,12 @@ public final class Site implements SiteCore {
         }
 
         @Override
+        public long inputBytes(String jobId) {
+            Proposal binding = register.value(Names.JOB + jobId).orElseThrow();
+            return Requests.datasetOf(basisOf(binding).getDataset()).getTotalBytes();
+        }
+
+        @Override
         public void inputDamaged(String jobId, DamagedInput damage) {
             custody.inputDamaged(jobId, damage, clock.millis());
         }

@@ -1,5 +1,6 @@
 package io.quorate.protocol.voting;
 
+import java.util.List;
 import java.util.ArrayDeque;
 import java.util.BitSet;
 import java.util.Deque;
@@ -29,17 +30,19 @@ final class Backstop {
 
     private final JobClock clock;
     private final Tally tally;
+    private final RoundPace pace;
     private final Deque<Watch> watches = new ArrayDeque<>();
     private final BitSet voted = new BitSet();
     private final BitSet disputed = new BitSet();
     private final long firstVoteMillis;
     private long progressAtMillis;
 
-    Backstop(JobClock clock, Tally tally, long splitBytes) {
+    Backstop(JobClock clock, Tally tally, RoundPace pace, long splitBytes) {
         firstVoteMillis =
                 ALLOWANCES_WITHOUT_ANY_VOTE * clock.allowanceMillisAt(0) + splitBytes / SLOW_MAP_BYTES_PER_MILLI;
         this.clock = clock;
         this.tally = tally;
+        this.pace = pace;
     }
 
     boolean hasVote(int task) {
@@ -51,10 +54,21 @@ final class Backstop {
         return millisWithoutProgress() > clock.allowanceMillis() && voted.intersects(tally.unagreed());
     }
 
-    void firstVote(int task) {
-        voted.set(task);
-        watches.add(new Watch(task, clock.millis(), false));
-        progressed();
+    /** Returns whether it is the first vote on the task. */
+    boolean voted(String site, int task) {
+        boolean first = !voted.get(task);
+        pace.voted(site, task, first);
+        if (first) {
+            voted.set(task);
+            watches.add(new Watch(task, clock.millis(), false));
+            progressed();
+        }
+        return first;
+    }
+
+    /** Those of the sites that are overdue with their first vote on a round. Mending a dispute can hold up a round. */
+    List<String> lateForARound(List<String> sites) {
+        return disputed.isEmpty() && pace.isARoundNotBegun() ? pace.lateForARound(sites) : List.of();
     }
 
     void progressed() {
@@ -84,7 +98,7 @@ final class Backstop {
             boolean obsolete =
                     tally.agreed(oldest.task()).isPresent() || oldest.afterDispute() != disputed.get(oldest.task());
             if (!obsolete
-                    && !hasPassed(patience, oldest.sinceMillis(), clock.taskAllowanceMillisAt(oldest.sinceMillis()))) {
+                    && !hasPassed(patience, oldest.sinceMillis(), allowanceMillisOf(oldest))) {
                 break;
             }
             watches.remove();
@@ -93,6 +107,12 @@ final class Backstop {
             }
         }
         return OptionalInt.empty();
+    }
+
+    private long allowanceMillisOf(Watch watch) {
+        return Math.max(
+                clock.taskAllowanceMillisAt(watch.sinceMillis()),
+                watch.afterDispute() ? 0 : pace.stragglerMillis(watch.task()));
     }
 
     /** The last agreement is the last progress, so statements are timed from it. */

@@ -80,6 +80,7 @@ final class Claims {
                 .setRunning(running)
                 .setSteppedAside(Texts.fromPeer(reasonToStepAside().orElse("")))
                 .setDeadlocked(recovery.isDeadlocked())
+                .addAllInsistsOn(recovery.insistsOn())
                 .setKeptWaiting(isKeptWaiting())
                 .build();
         lineup.claimed(self, progress, clock.millis());
@@ -96,6 +97,7 @@ final class Claims {
     boolean areUrgent() {
         return (hasTakenOver() && !announced.getRunning())
                 || (!announced.getDeadlocked() && recovery.isDeadlocked())
+                || (announced.getInsistsOnCount() == 0 && !recovery.insistsOn().isEmpty())
                 || (!announced.getKeptWaiting() && isKeptWaiting())
                 || (announced.getSteppedAside().isEmpty() && reasonToStepAside().isPresent());
     }
@@ -110,15 +112,17 @@ final class Claims {
 
     /**
      * A standby times each round apart, so a liar could use up one allowance after another. Only a
-     * site that has run the job knows how long all of it should take. A dispute earns a second allowance.
+     * site that has run the job knows how long all of it should take. A dispute earns a little more.
      */
     private boolean isKeptWaiting() {
         if (hasOutcome || firstRunMillis.isEmpty()) {
             return false;
         }
-        int allowances = lineup.disputesOf(self).isEmpty() ? 1 : 2;
         long runMillis = firstRunMillis.getAsLong();
-        return clock.millis() > runMillis + allowances * clock.allowanceMillisAt(runMillis);
+        long allowanceMillis = lineup.disputesOf(self).isEmpty()
+                ? clock.allowanceMillisAt(runMillis)
+                : clock.disputedAllowanceMillisAt(runMillis);
+        return clock.millis() > runMillis + allowanceMillis;
     }
 
     private Optional<String> reasonToStepAside() {

@@ -77,9 +77,10 @@ final class Job {
         intake = new VoteIntake(context, job, tally, log);
         lineup = new Lineup(job, site.presence());
         exchange = new Exchange(context, job, clock, tally, lineup, announcer);
-        backstop = new Backstop(clock, tally, job.specification().getSplitBytes());
+        backstop = new Backstop(clock, tally, new RoundPace(layout, clock, context.federation().witnesses()), job.specification().getSplitBytes());
         forecast = new Forecast(job, clock);
-        standby = new Standby(context, job, tally, lineup, backstop, forecast);
+        HeadStart headStart = new HeadStart(context.timing(), clock, layout, site.surroundings().inputBytes(job.id()));
+        standby = new Standby(context, job, tally, lineup, backstop, forecast, headStart);
         diagnosis = new Diagnosis(context, job, clock, tally, site.presence(), lineup, backstop);
         disputes = new Disputes(context, job, tally, lineup, voter, recovery, standby, findings);
         claims = new Claims(context, job, record, clock, announcer, recovery, lineup, site.surroundings());
@@ -311,6 +312,11 @@ final class Job {
     }
 
     private void standBy() {
+        BitSet early = standby.takeHeadStart();
+        if (early.get(0)) {
+            findings.ofJob("Site " + self + " begins a few tasks, in case it has to take over.");
+        }
+        recovery.want(early);
         BitSet tieBreaks = standby.takeTieBreaks();
         standby.takeover(statements, tieBreaks).ifPresent(takeover -> {
             claims.takeOver();

@@ -8,7 +8,10 @@ final class JobClock {
      * A site 20% slower than its peer is late by a fifth of the time so far; twice that is slack. A
      * trickling site then costs one run, this share of it, and the standby's run: 2.4 runs.
      */
-    private static final double ALLOWANCE_SHARE = 0.4;
+    static final double ALLOWANCE_SHARE = 0.4;
+
+    /** With the least allowance on top, this keeps a site that lags and also votes wrongly under 2.5 runs and 10 s. */
+    private static final double DISPUTED_ALLOWANCE_SHARE = 0.45;
 
     /** The least that a core is planned to do: 17 MB/s. */
     private static final long MAP_BYTES_PER_MILLI = 17_000;
@@ -44,6 +47,11 @@ final class JobClock {
     /** The same for a task. Sites differ in their cores, so one may only start a map as its peer ends it. */
     long taskAllowanceMillisAt(long atMillis) {
         return Math.max(mapMillis, allowanceMillisAt(atMillis));
+    }
+
+    /** The same for a whole run in which something had to be mended. */
+    long disputedAllowanceMillisAt(long atMillis) {
+        return timing.allowanceMillis() + (long) (atMillis * DISPUTED_ALLOWANCE_SHARE);
     }
 
     long allowanceMillis() {

@@ -81,6 +81,13 @@ final class Lineup {
         return sites.stream().filter(site -> absence(site).isEmpty()).toList();
     }
 
+    /** Those that are present, and have been heard lately. */
+    List<String> prompt(List<String> sites, long leastQuietMillis) {
+        return present(sites).stream()
+                .filter(site -> !presence.isQuiet(site, leastQuietMillis))
+                .toList();
+    }
+
     /** Such as "site a is silent; site b stepped aside (...)". Empty if all are present. */
     String describeAbsences(List<String> sites) {
         return String.join(

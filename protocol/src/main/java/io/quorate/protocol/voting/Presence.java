@@ -8,10 +8,20 @@ import java.util.TreeMap;
 
 /** Which peers this site hears, and which of them say that they cannot compute. */
 public final class Presence {
+    /** A longer step means that this site was held up itself, and may not have read what was sent. */
+    private static final long LONGEST_LISTENING_STEP_MILLIS = 250;
+
+    /** A gap between a peer's messages counts for one such period at least, and two at most. */
+    private static final long GAP_MEMORY_MILLIS = 60_000;
+
     private final Context context;
     private final SortedMap<String, Long> heardAtMillis = new TreeMap<>();
     private final SortedMap<String, String> impediments = new TreeMap<>();
+    private final SortedMap<String, Long> heardAtListenedMillis = new TreeMap<>();
     private long nowMillis;
+    private long listenedMillis;
+    private long longestGapMillis;
+    private long earlierLongestGapMillis;
 
     public Presence(Context context, long nowMillis) {
         this.context = context;
@@ -20,10 +30,21 @@ public final class Presence {
     }
 
     public void advanceTo(long nowMillis) {
+        long period = listenedMillis / GAP_MEMORY_MILLIS;
+        listenedMillis += Math.min(LONGEST_LISTENING_STEP_MILLIS, nowMillis - this.nowMillis);
+        if (listenedMillis / GAP_MEMORY_MILLIS != period) {
+            earlierLongestGapMillis = longestGapMillis;
+            longestGapMillis = 0;
+        }
         this.nowMillis = nowMillis;
     }
 
     public void heard(String peer) {
+        // An outage says nothing about how late a working site can be.
+        if (!isSilent(peer)) {
+            longestGapMillis = Math.max(longestGapMillis, quietMillis(peer));
+        }
+        heardAtListenedMillis.put(peer, listenedMillis);
         heardAtMillis.put(peer, nowMillis);
     }
 
@@ -34,6 +55,19 @@ public final class Presence {
     public boolean isSilent(String site) {
         return nowMillis - heardAtMillis.getOrDefault(site, nowMillis)
                 > context.timing().silenceMillis();
+    }
+
+    /**
+     * Whether the site has sent nothing for twice as long as any peer has lately, and for the given time.
+     * That is too little to blame it, and enough for a {@link HeadStart}.
+     */
+    boolean isQuiet(String site, long leastMillis) {
+        long usualMillis = Math.max(context.timing().heartbeatMillis(), Math.max(longestGapMillis, earlierLongestGapMillis));
+        return quietMillis(site) > Math.max(leastMillis, 2 * usualMillis);
+    }
+
+    private long quietMillis(String site) {
+        return listenedMillis - heardAtListenedMillis.getOrDefault(site, listenedMillis);
     }
 
     public List<String> silent() {

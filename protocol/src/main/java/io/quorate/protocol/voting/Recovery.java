@@ -289,4 +289,14 @@ final class Recovery {
         }
         return false;
     }
+
+    /** The lowest disputed reduce, if any, that gave the same result when it was run again. */
+    List<Integer> insistsOn() {
+        for (int task = disputed.nextSetBit(layout.maps()); task >= 0; task = disputed.nextSetBit(task + 1)) {
+            if (results.state(task).timesAlike() > 1) {
+                return List.of(task);
+            }
+        }
+        return List.of();
+    }
 }

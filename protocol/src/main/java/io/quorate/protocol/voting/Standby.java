@@ -22,26 +22,29 @@ final class Standby {
     private final Lineup lineup;
     private final Backstop backstop;
     private final Forecast forecast;
+    private final HeadStart headStart;
     private final List<String> ahead;
+    private final BitSet disputedReduces = new BitSet();
     private final BitSet openDisputes = new BitSet();
     private final BitSet tiesBroken = new BitSet();
 
     /** @param suspects the sites whose fault the takeover seems to be */
     record Takeover(String reason, List<String> suspects) {}
 
-    Standby(Context context, BoundJob job, Tally tally, Lineup lineup, Backstop backstop, Forecast forecast) {
+    Standby(Context context, BoundJob job, Tally tally, Lineup lineup, Backstop backstop, Forecast forecast, HeadStart headStart) {
         this.context = context;
         this.job = job;
         this.tally = tally;
         this.lineup = lineup;
         this.backstop = backstop;
         this.forecast = forecast;
+        this.headStart = headStart;
         ahead = job.order().subList(0, job.order().indexOf(context.self()));
     }
 
     void voted(String site, int task) {
-        if (lineup.heeds(site) && !backstop.hasVote(task)) {
-            backstop.firstVote(task);
+        if (lineup.heeds(site) && backstop.voted(site, task)) {
+            headStart.firstVote(task);
             forecast.firstVote(task);
         }
     }
@@ -50,7 +53,22 @@ final class Standby {
         backstop.dispute(task);
         if (task < job.layout().maps()) {
             openDisputes.set(task);
+        } else {
+            disputedReduces.set(task);
         }
+    }
+
+    /** The tasks to begin now, because a site ahead has gone quiet or a reduce is disputed. */
+    BitSet takeHeadStart() {
+        if (!disputedReduces.isEmpty()) {
+            disputedReduces.and(tally.unagreed());
+        }
+        long leastQuietMillis = headStart.leastQuietMillis();
+        int faults = context.federation().faults();
+        // If more than f peers are quiet, the fault is more likely here.
+        boolean isAnotherSiteQuiet = lineup.prompt(ahead, leastQuietMillis).size() <= faults
+                && lineup.prompt(context.peers(), leastQuietMillis).size() >= context.peers().size() - faults;
+        return headStart.advance(isAnotherSiteQuiet || (!disputedReduces.isEmpty() && standbysAhead().isEmpty()));
     }
 
     /** The disputed maps that are now this site's turn: every standby ahead has tried, or cannot. */
@@ -78,7 +96,7 @@ final class Standby {
                             .toList());
         }
         List<String> standbys = standbysAhead();
-        if (isCalledFor(JobProgress::getDeadlocked)) {
+        if (isCalledFor(JobProgress::getDeadlocked) || (standbys.isEmpty() && doAllInsist())) {
             return because("a reduce is still disputed after it was run again", List.of());
         }
         if (isCalledFor(JobProgress::getKeptWaiting)) {
@@ -92,6 +110,13 @@ final class Standby {
                 > Math.max(TIE_BREAKS_WITHOUT_TAKEOVER, job.layout().maps() / 4)) {
             return because(tiesBroken.cardinality() + " maps were disputed", List.of());
         }
+        if (standbys.isEmpty() && isMostOfARoundDisputed()) {
+            return because(disputedReduces.cardinality() + " reduces are disputed", List.of());
+        }
+        List<String> late = standbys.isEmpty() ? backstop.lateForARound(job.active()) : List.of();
+        if (!late.isEmpty()) {
+            return because("site " + Texts.list(late) + " is overdue with its first vote on a round", late);
+        }
         if (standbys.isEmpty() && forecast.isLastMomentForStandby()) {
             return because("there is only just time left to meet the deadline if another site fails", List.of());
         }
@@ -100,6 +125,21 @@ final class Standby {
                 .max(Long::compare)
                 .orElse(0L);
         return overdue(new Backstop.Patience(standbys.size() + 1, shiftMillis), statements, tieBreaks);
+    }
+
+    /** Whether every active site has run the same open reduce again, and kept its result. */
+    private boolean doAllInsist() {
+        return disputedReduces.stream()
+                .limit(1)
+                .anyMatch(task -> job.active().stream()
+                        .allMatch(site -> lineup.claimOf(site).getInsistsOnList().contains(task)));
+    }
+
+    /** That is a bad site and not a bad machine, and running them all again would only put the takeover off. */
+    private boolean isMostOfARoundDisputed() {
+        int count = disputedReduces.cardinality();
+        return count > TIE_BREAKS_WITHOUT_TAKEOVER
+                && count > job.layout().size(job.layout().roundOf(disputedReduces.nextSetBit(0))) * 3L / 4;
     }
 
     private Optional<Takeover> overdue(Backstop.Patience patience, StatementBook statements, BitSet tieBreaks) {

@@ -18,6 +18,8 @@ public interface Surroundings {
     /** Why this site's copy of the job's input will not do. */
     Optional<String> cannotServe(String jobId);
 
+    long inputBytes(String jobId);
+
     void inputDamaged(String jobId, DamagedInput damage);
 
     /** Agreed intermediate data earns the budget for repairs and copies. */

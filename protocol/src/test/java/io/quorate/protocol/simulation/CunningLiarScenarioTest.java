@@ -49,6 +49,29 @@ class CunningLiarScenarioTest {
     }
 
     @ParameterizedTest
+    @ValueSource(ints = {1_000, 10_000, 50_000})
+    void aSiteThatAlsoCastsOneWrongVoteCostsNoMoreThanTrickling(int millisPerTask) {
+        Scenario plain = new Scenario();
+        long faultFreeMillis = plain.run(plain.job("night").taking(millisPerTask));
+        scenario.site("a").turnByzantine().boasts = true;
+        scenario.afflictAll("a", Defect.NEVER_FINISHES);
+        FakeJob job = scenario.submit(scenario.job("night").taking(millisPerTask));
+        long submittedAtMillis = scenario.nowMillis();
+        scenario.pass(500);
+        sendToAll("a", message(job).addBatches(votes("a", job, List.of(0), task -> job.output(task, 13))));
+        scenario.world.oracle().onSigning = (node, signed) -> {
+            if (node.site().equals("b") && signed instanceof VoteBatch batch) {
+                long delayMillis = Math.max(7_500, (scenario.nowMillis() - submittedAtMillis) * 38 / 100);
+                VotingMessage.Builder late = message(job).addBatches(votes("a", job, batch.getTasksList(), job::truth));
+                scenario.world.timeline().after(delayMillis, () -> sendToAll("a", late));
+            }
+        };
+
+        assertThat(scenario.awaitCommit(job)).isLessThanOrEqualTo(faultFreeMillis * 5 / 2 + 10_000);
+        assertThat(scenario.explanation("b", job)).contains("is disputed");
+    }
+
+    @ParameterizedTest
     @CsvSource({"c, d, 1000", "d, c, 1000", "c, d, 20000", "d, c, 20000"})
     void aStandbyThatVotesAndDisputesUnaskedAddsNoWork(String liar, String otherStandby, int millisPerTask) {
         scenario.site(liar).turnByzantine().boasts = true;

@@ -31,7 +31,7 @@ final class FakeJob {
 
     /** Jobs with one ID and different {@code code} race for the ID. */
     FakeJob(String id, String code, FakeDataset dataset, List<Integer> partitions) {
-        this(id, code, dataset, partitions, dataset.fileBytes());
+        this(id, code, dataset, partitions, dataset.splitBytes());
     }
 
     /** Splits that are larger than the files leave the number of maps as it is. */

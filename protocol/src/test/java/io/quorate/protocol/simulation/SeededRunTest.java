@@ -1,5 +1,7 @@
 package io.quorate.protocol.simulation;
 
+import static org.assertj.core.api.Assertions.assertThatCode;
+import java.util.stream.LongStream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -12,6 +14,15 @@ class SeededRunTest {
         assertThat(new Seeds().run(0, Seeds.IN_EVERY_BUILD, failure -> true))
                 .as("replay one with `scripts/simulate SEED`")
                 .isEmpty();
+    }
+
+    @Test
+    void everyPromiseHoldsWithJobsLargeEnoughForAHeadStart() {
+        LongStream.range(0, Long.getLong("quorate.largeSeeds", 300)).parallel().forEach(seed -> {
+            SeededRun run = new SeededRun(seed);
+            run.world().sizeFactor = 250;
+            assertThatCode(run::run).as("seed %d", seed).doesNotThrowAnyException();
+        });
     }
 
     @Test

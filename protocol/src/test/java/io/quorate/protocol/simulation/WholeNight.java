@@ -91,6 +91,12 @@ final class WholeNight {
             nights.add(new Night(
                     "a " + deed + " the last task", 2, (scenario, job) -> afflictA(scenario, defect, job::isLast)));
         }
+        nights.add(new Night(
+                "a never finishes one reduce",
+                2,
+                (scenario, job) -> afflictA(scenario, Machine.Defect.NEVER_FINISHES, task -> task == MAPS + 7)));
+        nights.add(new Night(
+                "No fault, but a is a fifth slower", 2, (scenario, job) -> scenario.engine("a").pacePercent = 125));
         return nights;
     }
 

@@ -20,7 +20,7 @@ final class Workload {
         this.withinMillis = withinMillis;
         dice = world.dice();
         Federation federation = world.federation();
-        dataset = FakeDataset.of("night", "payments", dice.anyScale(1, 20));
+        dataset = FakeDataset.of("night", "payments", dice.anyScale(1, 20)).enlarged(world.sizeFactor);
         holders = dice.chance(0.85)
                 ? federation.sites()
                 : dice.shuffled(federation.sites()).subList(0, federation.correctMajority());

@@ -42,6 +42,9 @@ final class World {
     /** From an output's error to the partitions that it spoils: see {@link Output}. */
     LongUnaryOperator spoiledPartitions = error -> 1;
 
+    /** The workload's files are said to be so many times their size, which is all that a standby knows of them. */
+    int sizeFactor = 1;
+
     World(Shape shape, Dice dice) {
         this.shape = shape;
         this.dice = dice;

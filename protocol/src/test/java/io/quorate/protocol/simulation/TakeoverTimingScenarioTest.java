@@ -1,0 +1,138 @@
+package io.quorate.protocol.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.quorate.protocol.simulation.Machine.Defect;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** When a standby starts, on a job of 2.2 GB that takes seven seconds. Times are simulated. */
+class TakeoverTimingScenarioTest {
+    private static final int MAPS = 520;
+    private static final int LAST_TASK = MAPS + 8;
+    private static final int TASK_MILLIS = 50;
+
+    private final Scenario scenario = newScenario();
+
+    @ParameterizedTest
+    @ValueSource(ints = {MAPS / 2, MAPS, LAST_TASK})
+    void aDarkSiteCostsOneMoreRunAndLittleOverASecond(int afterAttempts) {
+        long faultFreeMillis = faultFreeMillis(TASK_MILLIS);
+        long startMillis = scenario.nowMillis();
+        FakeJob job = scenario.submit(job(scenario, TASK_MILLIS));
+        scenario.awaitAttempts("a", afterAttempts);
+        scenario.world.network().cut(scenario.site("a"));
+        long darkAfterMillis = scenario.nowMillis() - startMillis;
+
+        assertThat(scenario.awaitCommit(job)).isLessThan(darkAfterMillis + 1_300 + faultFreeMillis);
+        assertThat(scenario.tasksRunAt("c")).hasSize(LAST_TASK + 1);
+        assertThat(scenario.tasksRunAt("d")).isEmpty();
+    }
+
+    @Test
+    void aShortPauseCostsNoWork() {
+        FakeJob job = scenario.submit(job(scenario, TASK_MILLIS));
+        pauseA(MAPS / 2, 700);
+        scenario.awaitCommit(job);
+
+        assertThat(scenario.tasksRunAt("c")).isEmpty();
+    }
+
+    @Test
+    void aLongerPauseCostsAFewTasksOnceAndIsHeldAgainstNobody() {
+        FakeJob job = scenario.submit(job(scenario, TASK_MILLIS));
+        pauseA(MAPS * 2 / 5, 1_500);
+        scenario.await(() -> !scenario.engine("c").isBusy());
+        List<Integer> begun = scenario.tasksRunAt("c");
+        pauseA(0, 1_500);
+        scenario.awaitCommit(job);
+
+        assertThat(begun).hasSizeBetween(1, MAPS / 3);
+        assertThat(scenario.tasksRunAt("c")).isEqualTo(begun);
+        assertThat(scenario.view("c", job).getActiveSitesList()).containsExactly("a", "b");
+        assertThat(scenario.distrustedBy("c")).isEmpty();
+    }
+
+    @Test
+    void aStandbyThatWasPausedItselfBeginsNothing() {
+        FakeJob job = scenario.submit(job(scenario, TASK_MILLIS));
+        scenario.awaitAttempts("a", MAPS / 2);
+        scenario.site("c").pause();
+        scenario.pass(3_000);
+        scenario.site("c").resume();
+        scenario.awaitCommit(job);
+
+        assertThat(scenario.tasksRunAt("c")).isEmpty();
+    }
+
+    @Test
+    void garbageInTheLastTaskCostsOneMoreRunAndNoWait() {
+        long faultFreeMillis = faultFreeMillis(TASK_MILLIS);
+        afflictA(Defect.REPEATS_ERROR, LAST_TASK);
+
+        assertThat(scenario.run(job(scenario, TASK_MILLIS))).isLessThan(2 * faultFreeMillis);
+    }
+
+    @Test
+    void aSiteWithOneMachineThatRepeatsItsErrorIsReplacedAfterOneMoreAttempt() {
+        Scenario small = new Scenario(World.Shape.of(1, 1), Scenario.MAPS);
+        small.engine("a").machines().get(0).afflict(Defect.REPEATS_ERROR, task -> task == Scenario.TASKS - 1, 99);
+        small.submit(small.job("night"));
+        small.awaitAttempts("a", Scenario.TASKS + 1);
+        small.pass(200);
+
+        assertThat(small.engine("c").isBusy()).isTrue();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {MAPS, LAST_TASK})
+    void aSiteThatKeptPaceAndThenBeginsNoReduceCostsLittleMoreThanADarkOne(int fromTask) {
+        long faultFreeMillis = faultFreeMillis(3_000);
+        scenario.site("a").turnByzantine().boasts = true;
+        afflictA(Defect.NEVER_FINISHES, fromTask);
+
+        assertThat(scenario.run(job(scenario, 3_000))).isLessThan(faultFreeMillis * 21 / 10);
+        assertThat(scenario.tasksRunAt("d")).isEmpty();
+    }
+
+    @Test
+    void aSiteThatNeedsASecondWaveOfReducesCausesNoTakeover() {
+        Scenario wide = new Scenario(World.Shape.of(1, 10), 360);
+        List<Long> millisByRound = List.of(20_000L, 300_000L, 250_000L);
+        wide.world.nodes().forEach(node -> node.engine().taskMillis =
+                (open, task) -> millisByRound.get(open.job.layout().roundOf(task)));
+        wide.engine("a").kill(wide.engine("a").machines().get(0));
+        wide.run(new FakeJob("night", "night", wide.dataset, List.of(20, 1), 667_000_000)
+                .preferring(wide.world.federation().sites()));
+
+        assertThat(wide.tasksRunAt("c")).isEmpty();
+    }
+
+    private void afflictA(Defect defect, int fromTask) {
+        scenario.engine("a").machines().forEach(machine -> machine.afflict(defect, task -> task >= fromTask, Integer.MAX_VALUE));
+    }
+
+    private void pauseA(int afterAttempts, long millis) {
+        scenario.awaitAttempts("a", afterAttempts);
+        scenario.site("a").pause();
+        scenario.pass(millis);
+        scenario.site("a").resume();
+    }
+
+    private static long faultFreeMillis(int taskMillis) {
+        Scenario plain = newScenario();
+        return plain.run(job(plain, taskMillis));
+    }
+
+    private static Scenario newScenario() {
+        return new Scenario(World.Shape.of(1, 2), MAPS);
+    }
+
+    private static FakeJob job(Scenario scenario, int taskMillis) {
+        return new FakeJob("night", "night", scenario.dataset, List.of(8, 1))
+                .preferring(scenario.world.federation().sites())
+                .taking(taskMillis);
+    }
+}
