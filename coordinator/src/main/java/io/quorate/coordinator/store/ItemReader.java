@@ -64,10 +64,13 @@ final class ItemReader {
             if (source.isEmpty() || offset >= Math.max(1, source.get().lengthBytes())) {
                 return Optional.empty();
             }
+            ByteString plain = source.get().pieces().at(offset);
+            Optional<ByteString> deflated = command.getDeflate() ? Deflation.deflate(plain) : Optional.empty();
             return Optional.of(FetchedPiece.newBuilder()
                     .setOffsetBytes(offset)
                     .setLengthBytes(source.get().lengthBytes())
-                    .setData(source.get().pieces().at(offset))
+                    .setData(deflated.orElse(plain))
+                    .setDeflated(deflated.isPresent())
                     .build());
         } catch (FileNotFoundException | DamagedInputException | WrongBytesException lost) {
             verified.invalidate(item);

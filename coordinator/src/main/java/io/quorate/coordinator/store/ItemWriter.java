@@ -16,6 +16,7 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Optional;
 
 /** Writes what peers send. An item gets its name in the store only once it is whole and has the right digest. Not thread-safe. */
 final class ItemWriter {
@@ -45,7 +46,13 @@ final class ItemWriter {
         }
         boolean goesOn = false;
         try {
-            piece.getData().writeTo(arriving.out());
+            Optional<ByteString> plain = piece.getInflatedBytes() == 0
+                    ? Optional.of(piece.getData())
+                    : Deflation.inflate(piece.getData(), piece.getInflatedBytes());
+            if (plain.isEmpty()) {
+                return false;
+            }
+            plain.get().writeTo(arriving.out());
             if (piece.getLast()) {
                 arriving.finish().run();
             }

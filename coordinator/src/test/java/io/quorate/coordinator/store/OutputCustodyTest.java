@@ -1,7 +1,5 @@
 package io.quorate.coordinator.store;
 
-import io.quorate.protocol.wire.Scrub;
-import io.quorate.protocol.wire.Part;
 import static io.quorate.coordinator.store.TestFederation.TIMING;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -11,7 +9,9 @@ import io.quorate.protocol.model.Names;
 import io.quorate.protocol.wire.Announcements;
 import io.quorate.protocol.wire.CustodyMessage;
 import io.quorate.protocol.wire.Fetch;
+import io.quorate.protocol.wire.Part;
 import io.quorate.protocol.wire.Proposal;
+import io.quorate.protocol.wire.Scrub;
 import io.quorate.protocol.wire.StorageProof;
 import io.quorate.protocol.wire.StoreEvent;
 import java.io.IOException;
@@ -84,7 +84,10 @@ class OutputCustodyTest {
         Proposal.Builder outcome = federation.compute("job", SMALL, INTERMEDIATE_BYTES);
         List<Part> parts = outcome.getCommitted().getResult().getPartsList();
         rot(a);
-        Scrub firstTwo = Scrub.newBuilder().setJobId("job").addAllParts(parts.subList(0, 2)).build();
+        Scrub firstTwo = Scrub.newBuilder()
+                .setJobId("job")
+                .addAllParts(parts.subList(0, 2))
+                .build();
 
         assertThat(OutputScrub.check(a.store.outputs(), firstTwo).cardinality()).isOne();
         assertThat(a.files("outputs")).hasSize(3);

@@ -1,9 +1,9 @@
 package io.quorate.protocol.custody;
 
-import io.quorate.protocol.core.Backoff;
 import static io.quorate.protocol.model.Manifests.CHUNK_BYTES;
 
 import com.google.protobuf.ByteString;
+import io.quorate.protocol.core.Backoff;
 import io.quorate.protocol.model.Digests;
 import io.quorate.protocol.model.Hasher;
 import io.quorate.protocol.wire.Challenge;

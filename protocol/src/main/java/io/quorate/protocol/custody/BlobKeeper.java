@@ -1,7 +1,7 @@
 package io.quorate.protocol.custody;
 
-import io.quorate.protocol.core.Backoff;
 import com.google.protobuf.ByteString;
+import io.quorate.protocol.core.Backoff;
 import io.quorate.protocol.model.Digests;
 import io.quorate.protocol.wire.Fetch;
 import io.quorate.protocol.wire.StoreCommand;

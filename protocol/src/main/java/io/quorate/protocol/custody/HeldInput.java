@@ -1,8 +1,8 @@
 package io.quorate.protocol.custody;
 
-import io.quorate.protocol.core.Backoff;
 import static io.quorate.protocol.model.Manifests.CHUNK_BYTES;
 
+import io.quorate.protocol.core.Backoff;
 import io.quorate.protocol.model.Names;
 import io.quorate.protocol.wire.Announcement;
 import io.quorate.protocol.wire.CheckInput;

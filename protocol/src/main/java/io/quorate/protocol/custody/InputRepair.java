@@ -1,8 +1,8 @@
 package io.quorate.protocol.custody;
 
-import io.quorate.protocol.core.Backoff;
 import static io.quorate.protocol.model.Manifests.CHUNK_BYTES;
 
+import io.quorate.protocol.core.Backoff;
 import io.quorate.protocol.model.Digests;
 import io.quorate.protocol.wire.DamagedFile;
 import io.quorate.protocol.wire.DamagedInput;

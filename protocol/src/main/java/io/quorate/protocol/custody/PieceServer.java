@@ -107,8 +107,10 @@ final class PieceServer {
                 refuse(fetch, true);
             } else {
                 reading.add(fetch);
-                ReadPiece.Builder read =
-                        ReadPiece.newBuilder().setItem(item.get()).setOffsetBytes(fetch.getOffsetBytes());
+                ReadPiece.Builder read = ReadPiece.newBuilder()
+                        .setItem(item.get())
+                        .setOffsetBytes(fetch.getOffsetBytes())
+                        .setDeflate(fetch.hasPart());
                 site.call(StoreCommand.newBuilder().setRead(read), event -> onRead(fetch, event));
             }
         }

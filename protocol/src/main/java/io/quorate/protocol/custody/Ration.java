@@ -1,4 +1,5 @@
 package io.quorate.protocol.custody;
+
 import io.quorate.protocol.core.Backoff;
 
 /**

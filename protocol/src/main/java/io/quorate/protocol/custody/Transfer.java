@@ -2,7 +2,6 @@ package io.quorate.protocol.custody;
 
 import static io.quorate.protocol.model.Manifests.CHUNK_BYTES;
 
-import com.google.protobuf.ByteString;
 import io.quorate.protocol.wire.CustodyMessage;
 import io.quorate.protocol.wire.Fetch;
 import io.quorate.protocol.wire.FetchRefused;
@@ -42,7 +41,7 @@ final class Transfer {
     private final Consumer<End> then;
     private final Agenda.Timer stall;
     private final Agenda.Timer deadline;
-    private final Map<Long, ByteString> early = new HashMap<>();
+    private final Map<Long, FetchedPiece> early = new HashMap<>();
     private OptionalLong lengthBytes;
     // Counted in pieces: written <= handed <= requested.
     private long requested;
@@ -97,12 +96,14 @@ final class Transfer {
                 : length >= 0 && length <= Custody.MAX_BLOB_BYTES;
         if (!plausibleLength
                 || piece.getOffsetBytes() != number * CHUNK_BYTES
-                || piece.getData().size() != Math.min(CHUNK_BYTES, length - piece.getOffsetBytes())) {
+                || (piece.getDeflated()
+                        ? piece.getData().size() >= plainBytesOf(piece)
+                        : piece.getData().size() != plainBytesOf(piece))) {
             fail(End.WRONG_BYTES);
             return;
         }
         lengthBytes = OptionalLong.of(length);
-        early.put(number, piece.getData());
+        early.put(number, piece);
         repeats = 0;
         stall.after(site.timing().silenceMillis());
         while (early.containsKey(handed)) {
@@ -136,9 +137,16 @@ final class Transfer {
         return Math.max(0, lengthBytes.orElseThrow() - 1) / CHUNK_BYTES + 1;
     }
 
-    private void write(long number, ByteString data) {
-        WritePiece.Builder write =
-                WritePiece.newBuilder().setTransfer(id).setData(data).setLast(number == pieces() - 1);
+    private static int plainBytesOf(FetchedPiece piece) {
+        return (int) Math.max(-1, Math.min(CHUNK_BYTES, piece.getLengthBytes() - piece.getOffsetBytes()));
+    }
+
+    private void write(long number, FetchedPiece piece) {
+        WritePiece.Builder write = WritePiece.newBuilder()
+                .setTransfer(id)
+                .setData(piece.getData())
+                .setInflatedBytes(piece.getDeflated() ? plainBytesOf(piece) : 0)
+                .setLast(number == pieces() - 1);
         if (number == 0) {
             write.setItem(want.item());
         }

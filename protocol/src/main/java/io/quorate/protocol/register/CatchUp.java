@@ -1,7 +1,7 @@
 package io.quorate.protocol.register;
 
-import io.quorate.protocol.core.Recovered;
 import com.google.common.collect.Iterables;
+import io.quorate.protocol.core.Recovered;
 import io.quorate.protocol.wire.RegisterMessage;
 import io.quorate.protocol.wire.RegisterMessage.OpenInstance;
 import io.quorate.protocol.wire.RegisterMessage.OpenInstances;
@@ -46,7 +46,12 @@ final class CatchUp {
     private final SortedMap<String, Answer> answers = new TreeMap<>();
     private boolean isDone;
 
-    CatchUp(Surroundings site, Instances instances, Map<String, Follower> followers, Recovered journal, long nowMillis) {
+    CatchUp(
+            Surroundings site,
+            Instances instances,
+            Map<String, Follower> followers,
+            Recovered journal,
+            long nowMillis) {
         rollbacks = new Rollbacks(site, journal);
         this.site = site;
         this.instances = instances;

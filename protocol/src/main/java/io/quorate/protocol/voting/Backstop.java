@@ -1,9 +1,9 @@
 package io.quorate.protocol.voting;
 
-import java.util.List;
 import java.util.ArrayDeque;
 import java.util.BitSet;
 import java.util.Deque;
+import java.util.List;
 import java.util.OptionalInt;
 
 /**
@@ -97,8 +97,7 @@ final class Backstop {
             Watch oldest = watches.peek();
             boolean obsolete =
                     tally.agreed(oldest.task()).isPresent() || oldest.afterDispute() != disputed.get(oldest.task());
-            if (!obsolete
-                    && !hasPassed(patience, oldest.sinceMillis(), allowanceMillisOf(oldest))) {
+            if (!obsolete && !hasPassed(patience, oldest.sinceMillis(), allowanceMillisOf(oldest))) {
                 break;
             }
             watches.remove();

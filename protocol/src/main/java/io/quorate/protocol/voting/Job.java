@@ -77,9 +77,14 @@ final class Job {
         intake = new VoteIntake(context, job, tally, log);
         lineup = new Lineup(job, site.presence());
         exchange = new Exchange(context, job, clock, tally, lineup, announcer);
-        backstop = new Backstop(clock, tally, new RoundPace(layout, clock, context.federation().witnesses()), job.specification().getSplitBytes());
+        backstop = new Backstop(
+                clock,
+                tally,
+                new RoundPace(layout, clock, context.federation().witnesses()),
+                job.specification().getSplitBytes());
         forecast = new Forecast(job, clock);
-        HeadStart headStart = new HeadStart(context.timing(), clock, layout, site.surroundings().inputBytes(job.id()));
+        HeadStart headStart = new HeadStart(
+                context.timing(), clock, layout, site.surroundings().inputBytes(job.id()));
         standby = new Standby(context, job, tally, lineup, backstop, forecast, headStart);
         diagnosis = new Diagnosis(context, job, clock, tally, site.presence(), lineup, backstop);
         disputes = new Disputes(context, job, tally, lineup, voter, recovery, standby, findings);

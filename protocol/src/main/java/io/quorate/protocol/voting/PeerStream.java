@@ -1,7 +1,7 @@
 package io.quorate.protocol.voting;
 
-import io.quorate.protocol.core.Backoff;
 import com.google.protobuf.ByteString;
+import io.quorate.protocol.core.Backoff;
 import io.quorate.protocol.wire.JobProgress;
 import io.quorate.protocol.wire.Resend;
 import io.quorate.protocol.wire.VotingMessage;

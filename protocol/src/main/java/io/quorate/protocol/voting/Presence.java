@@ -62,7 +62,8 @@ public final class Presence {
      * That is too little to blame it, and enough for a {@link HeadStart}.
      */
     boolean isQuiet(String site, long leastMillis) {
-        long usualMillis = Math.max(context.timing().heartbeatMillis(), Math.max(longestGapMillis, earlierLongestGapMillis));
+        long usualMillis =
+                Math.max(context.timing().heartbeatMillis(), Math.max(longestGapMillis, earlierLongestGapMillis));
         return quietMillis(site) > Math.max(leastMillis, 2 * usualMillis);
     }
 

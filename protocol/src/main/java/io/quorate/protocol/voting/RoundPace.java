@@ -74,9 +74,11 @@ final class RoundPace {
     boolean isARoundNotBegun() {
         for (int number = 1; number < rounds.size(); number++) {
             Round round = rounds.get(number);
-            double slowness = layout.size(number) < TASKS_THAT_AVERAGE_OUT ? SLOWEST_MACHINE : 1 + JobClock.ALLOWANCE_SHARE;
+            double slowness =
+                    layout.size(number) < TASKS_THAT_AVERAGE_OUT ? SLOWEST_MACHINE : 1 + JobClock.ALLOWANCE_SHARE;
             long dueAtMillis = Math.max(
-                    round.firstVoteAtMillis, rounds.get(number - 1).lastVoteAtMillis + (long) (round.taskMillis * slowness));
+                    round.firstVoteAtMillis,
+                    rounds.get(number - 1).lastVoteAtMillis + (long) (round.taskMillis * slowness));
             if (round.taskMillis > 0
                     && round.voters.size() < witnesses
                     && clock.millis() > dueAtMillis + clock.allowanceMillisAt(0)) {
@@ -88,7 +90,8 @@ final class RoundPace {
 
     List<String> lateForARound(List<String> sites) {
         return sites.stream()
-                .filter(site -> rounds.stream().anyMatch(round -> !round.voters.isEmpty() && !round.voters.contains(site)))
+                .filter(site ->
+                        rounds.stream().anyMatch(round -> !round.voters.isEmpty() && !round.voters.contains(site)))
                 .toList();
     }
 }

@@ -31,7 +31,14 @@ final class Standby {
     /** @param suspects the sites whose fault the takeover seems to be */
     record Takeover(String reason, List<String> suspects) {}
 
-    Standby(Context context, BoundJob job, Tally tally, Lineup lineup, Backstop backstop, Forecast forecast, HeadStart headStart) {
+    Standby(
+            Context context,
+            BoundJob job,
+            Tally tally,
+            Lineup lineup,
+            Backstop backstop,
+            Forecast forecast,
+            HeadStart headStart) {
         this.context = context;
         this.job = job;
         this.tally = tally;
@@ -67,8 +74,10 @@ final class Standby {
         int faults = context.federation().faults();
         // If more than f peers are quiet, the fault is more likely here.
         boolean isAnotherSiteQuiet = lineup.prompt(ahead, leastQuietMillis).size() <= faults
-                && lineup.prompt(context.peers(), leastQuietMillis).size() >= context.peers().size() - faults;
-        return headStart.advance(isAnotherSiteQuiet || (!disputedReduces.isEmpty() && standbysAhead().isEmpty()));
+                && lineup.prompt(context.peers(), leastQuietMillis).size()
+                        >= context.peers().size() - faults;
+        return headStart.advance(isAnotherSiteQuiet
+                || (!disputedReduces.isEmpty() && standbysAhead().isEmpty()));
     }
 
     /** The disputed maps that are now this site's turn: every standby ahead has tried, or cannot. */
@@ -132,7 +141,8 @@ final class Standby {
         return disputedReduces.stream()
                 .limit(1)
                 .anyMatch(task -> job.active().stream()
-                        .allMatch(site -> lineup.claimOf(site).getInsistsOnList().contains(task)));
+                        .allMatch(
+                                site -> lineup.claimOf(site).getInsistsOnList().contains(task)));
     }
 
     /** That is a bad site and not a bad machine, and running them all again would only put the takeover off. */

@@ -253,6 +253,7 @@ final class FakeStore {
                 item,
                 before.writtenBytes() + data.size(),
                 before.faithful()
+                        && write.getInflatedBytes() == 0
                         && data.size() <= Manifests.CHUNK_BYTES
                         && data.equals(bytesOf(item, before.writtenBytes(), data.size())));
         if (!write.getLast()) {

@@ -1,11 +1,11 @@
 package io.quorate.protocol.simulation;
 
-import static org.assertj.core.api.Assertions.assertThatCode;
-import java.util.stream.LongStream;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 class SeededRunTest {

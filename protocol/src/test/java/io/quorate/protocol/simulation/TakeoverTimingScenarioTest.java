@@ -101,8 +101,10 @@ class TakeoverTimingScenarioTest {
     void aSiteThatNeedsASecondWaveOfReducesCausesNoTakeover() {
         Scenario wide = new Scenario(World.Shape.of(1, 10), 360);
         List<Long> millisByRound = List.of(20_000L, 300_000L, 250_000L);
-        wide.world.nodes().forEach(node -> node.engine().taskMillis =
-                (open, task) -> millisByRound.get(open.job.layout().roundOf(task)));
+        wide.world
+                .nodes()
+                .forEach(node -> node.engine().taskMillis =
+                        (open, task) -> millisByRound.get(open.job.layout().roundOf(task)));
         wide.engine("a").kill(wide.engine("a").machines().get(0));
         wide.run(new FakeJob("night", "night", wide.dataset, List.of(20, 1), 667_000_000)
                 .preferring(wide.world.federation().sites()));
@@ -111,7 +113,9 @@ class TakeoverTimingScenarioTest {
     }
 
     private void afflictA(Defect defect, int fromTask) {
-        scenario.engine("a").machines().forEach(machine -> machine.afflict(defect, task -> task >= fromTask, Integer.MAX_VALUE));
+        scenario.engine("a")
+                .machines()
+                .forEach(machine -> machine.afflict(defect, task -> task >= fromTask, Integer.MAX_VALUE));
     }
 
     private void pauseA(int afterAttempts, long millis) {
