@@ -3,6 +3,7 @@ package io.quorate.kernel;
 import io.quorate.api.Bytes;
 import io.quorate.api.Partitioner;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 
 /** The context of a task that feeds a round: sorts what is emitted, and spills what does not fit. */
@@ -61,11 +62,12 @@ final class Collector extends TaskContext {
 
     /** All that was emitted. Repeated pairs are never spilled, since a spill has no place for their counts. */
     Run sorted() throws IOException {
+        List<Run> runs = new ArrayList<>();
         if (repeated != null) {
             repeated.flush();
+            runs.addAll(repeated.sort());
         }
-        Run plain = buffer.sort(task.workspace().index());
-        boolean counted = repeated != null && !repeated.isEmpty();
-        return spills.mergeWith(counted ? List.of(plain, repeated.sort()) : List.of(plain));
+        runs.add(buffer.sort(task.workspace().index()));
+        return spills.mergeWith(runs);
     }
 }

@@ -97,6 +97,17 @@ final class Records {
         return word;
     }
 
+    /** Like {@link #prefix}, but with no branch on a length that cannot be predicted, which may be below zero too. */
+    static long shortPrefix(byte[] array, int offset, int length) {
+        if (offset > array.length - Long.BYTES) {
+            return prefix(array, offset, Math.max(0, length));
+        }
+        int positive = length & ~(length >> 31);
+        int missing = (Long.BYTES - positive) & ((positive - Long.BYTES) >> 31);
+        // In two steps, since Java takes a shift by 64 for a shift by 0.
+        return (long) LONGS.get(array, offset) & (-1L << 4 * missing << 4 * missing);
+    }
+
     /** Quicker than the JDK for a few bytes, which that compares one by one. */
     static boolean equal(byte[] left, int leftOffset, byte[] right, int rightOffset, int length) {
         if (length > MAX_SHORT_BYTES) {

@@ -2,10 +2,13 @@ package io.quorate.kernel;
 
 import io.quorate.api.Bytes;
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
 
 /**
  * Keeps a pair that is emitted again and again as one record and a count. The combiner is still shown every copy, so
  * which pairs are counted here and which take the usual way changes no result, whatever the combiner does.
+ * Short pairs have a table of their own, {@link ShortPairs}.
  *
  * <p>Counting is wasted on a task whose pairs all differ. So pairs are judged in windows: a trial window only looks
  * for hashes that it has seen before, counting goes on for as long as it pays, and a rest follows when it does not.
@@ -47,6 +50,7 @@ final class RepeatedPairs {
 
     private final Pages pages;
     private final SortBuffer buffer;
+    private final ShortPairs shortPairs;
     private final long limitBytes;
     private final Sink others;
     private final Cursor stored = new Cursor();
@@ -74,6 +78,7 @@ final class RepeatedPairs {
     RepeatedPairs(Workspace workspace, int partitions, long limitBytes, Sink others) {
         this.pages = new Pages(workspace);
         this.buffer = SortBuffer.counting(pages, partitions, limitBytes);
+        this.shortPairs = new ShortPairs(workspace, partitions, limitBytes, others);
         this.limitBytes = limitBytes;
         this.others = others;
     }
@@ -83,11 +88,22 @@ final class RepeatedPairs {
         if (--pairsLeftInMode < 0) {
             changeMode();
         }
+        if (mode == Mode.COUNTING && ShortPairs.fits(key, value)) {
+            if (shortPairs.add(partition, key, value)) {
+                shortPairs.flush(limitBytes - usedBytes);
+            }
+            return true;
+        }
         return mode != Mode.RESTING && examine(partition, key, value);
     }
 
     /** Looks up the pairs that are waiting. */
     void flush() throws IOException {
+        shortPairs.flush(limitBytes - usedBytes);
+        flushLongPairs();
+    }
+
+    private void flushLongPairs() throws IOException {
         prefetch();
         for (int index = 0, start = 0; index < batchPairs; index++, start = waiting.end()) {
             waiting.moveTo(batch, start);
@@ -97,22 +113,26 @@ final class RepeatedPairs {
         batchBytes = 0;
     }
 
-    boolean isEmpty() {
-        return pairs == 0;
-    }
-
     long usedBytes() {
-        return usedBytes;
+        return usedBytes + shortPairs.usedBytes();
     }
 
     /** Ends the counting, after a {@link #flush}. Each record comes once, with its {@link Cursor#copies}. */
-    Run sort() {
+    List<Run> sort() {
         slots = new long[0];
-        return buffer.sort(new SortIndex());
+        List<Run> runs = new ArrayList<>();
+        if (pairs > 0) {
+            runs.add(buffer.sort(new SortIndex()));
+        }
+        if (!shortPairs.isEmpty()) {
+            runs.add(shortPairs.sort());
+        }
+        return runs;
     }
 
     void release() {
         buffer.clear();
+        shortPairs.release();
     }
 
     private void changeMode() {
@@ -125,7 +145,7 @@ final class RepeatedPairs {
         if (mode == Mode.RESTING) {
             mode = Mode.TRYING;
         } else {
-            mode = repeatsInWindow >= MIN_REPEATS_PER_WINDOW ? Mode.COUNTING : Mode.RESTING;
+            mode = repeatsInWindow + shortPairs.takeRepeats() >= MIN_REPEATS_PER_WINDOW ? Mode.COUNTING : Mode.RESTING;
         }
         pairsLeftInMode = mode == Mode.RESTING ? REST_PAIRS : WINDOW_PAIRS;
         repeatsInWindow = 0;
@@ -146,7 +166,7 @@ final class RepeatedPairs {
         batchPartitions[batchPairs] = partition;
         batchBytes = Records.write(key, value, batch, batchBytes);
         if (++batchPairs == BATCH_PAIRS) {
-            flush();
+            flushLongPairs();
         }
         return true;
     }
@@ -200,7 +220,7 @@ final class RepeatedPairs {
     private void keepWaiting(int hash, int partition, int freeSlot) throws IOException {
         waitingKey.view(batch, waiting.keyOffset, waiting.keyLength);
         waitingValue.view(batch, waiting.valueOffset(), waiting.valueLength);
-        if (freeSlot < 0 || buffer.isFull(limitBytes - (long) pairs * SLOT_BYTES_PER_PAIR)) {
+        if (freeSlot < 0 || buffer.isFull(limitBytes - shortPairs.usedBytes() - (long) pairs * SLOT_BYTES_PER_PAIR)) {
             others.add(partition, waitingKey, waitingValue);
             return;
         }

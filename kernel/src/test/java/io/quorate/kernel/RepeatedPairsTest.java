@@ -9,7 +9,9 @@ import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.quorate.api.Bytes;
 import io.quorate.api.Combiner;
+import io.quorate.api.Plan;
 import io.quorate.api.Round;
 import io.quorate.kernel.Tasks.Pair;
 import java.io.IOException;
@@ -66,6 +68,28 @@ class RepeatedPairsTest {
     }
 
     @Test
+    void moreCopiesThanASlotCanCountAreAllShown() throws Exception {
+        int copies = (1 << 24) + 50_000;
+        Combiner counting = (key, values, combined) -> {
+            long count = 0;
+            while (values.next()) {
+                count++;
+            }
+            combined.appendDecimal(count);
+        };
+        Bytes empty = new Bytes();
+        Plan plan = Plan.map(Tasks.atStart(context -> {
+            for (int copy = 0; copy < copies; copy++) {
+                context.emit(empty, empty);
+            }
+        }));
+        LoadedJob counted = job(plan.reduce(copying().combinedBy(() -> counting)), 1);
+        LoadedJob byHand = job(emitting(List.of(new Pair("", "" + copies))).reduce(copying()), 1);
+        assertThat(Tasks.map(counted, 0, resources(ROOMY, false)).outcome())
+                .isEqualTo(Tasks.map(byHand, 0, resources(ROOMY, false)).outcome());
+    }
+
+    @Test
     void aTaskCanBeCancelledWhileItsCombinerReadsCopies() {
         AtomicBoolean cancelled = new AtomicBoolean();
         AtomicBoolean readAll = new AtomicBoolean();
@@ -114,7 +138,7 @@ class RepeatedPairsTest {
     /** Enough for counting to start, then perhaps a stretch without repeats for it to stop. Some are long or empty. */
     private static List<Pair> skewedPairs(Random random) {
         List<String> stems = List.of("", "\0", "k".repeat(7), "k".repeat(14), "k".repeat(126), "k".repeat(508));
-        List<String> values = List.of("", "\0", "1", "1", "1", "12345678");
+        List<String> values = List.of("", "\0", "1", "1", "1", "12345678", "123456789");
         List<Pair> pairs = new ArrayList<>();
         for (int left = 20_000 + random.nextInt(30_000); left > 0; left--) {
             int rank = (int) Math.pow(5_000, random.nextDouble()) - 1;
