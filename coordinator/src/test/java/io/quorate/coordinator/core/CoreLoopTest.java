@@ -3,6 +3,7 @@ package io.quorate.coordinator.core;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.quorate.protocol.wire.JobChart;
 import com.google.protobuf.ByteString;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.quorate.protocol.core.Effects;
@@ -135,6 +136,11 @@ class CoreLoopTest {
         }
 
         @Override
+ public Optional<JobChart> jobChart(String jobId) {
+ return Optional.empty();
+ }
+
+ @Override
         public SiteView view() {
             return SiteView.getDefaultInstance();
         }

@@ -1,5 +1,6 @@
 package io.quorate.faults.coordinator;
 
+import io.quorate.protocol.wire.JobChart;
 import com.google.protobuf.ByteString;
 import io.quorate.faults.control.Fault;
 import io.quorate.faults.control.FaultFolder.Order;
@@ -111,6 +112,11 @@ final class Liar implements SiteCore {
     }
 
     @Override
+ public Optional<JobChart> jobChart(String jobId) {
+ return core.jobChart(jobId);
+ }
+
+ @Override
     public SiteView view() {
         return core.view();
     }

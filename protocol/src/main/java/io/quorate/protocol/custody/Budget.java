@@ -2,6 +2,7 @@ package io.quorate.protocol.custody;
 
 import static io.quorate.protocol.model.Manifests.CHUNK_BYTES;
 
+import io.quorate.protocol.model.TrafficBound;
 import io.quorate.protocol.model.TaskLayout;
 import io.quorate.protocol.wire.Ledger;
 import io.quorate.protocol.wire.Specification;
@@ -13,10 +14,6 @@ import io.quorate.protocol.wire.Specification;
 final class Budget {
     static final String KEY = "custody/ledger/";
 
-    // The floor of the bound at n = 4. It grows with the number of ordered pairs of sites.
-    private static final long FLOOR_BYTES = 256_000;
-    private static final long FLOOR_BYTES_PER_TASK = 1_000;
-    private static final int PAIRS_OF_FOUR_SITES = 12;
 
     // At n = 4: an active site's votes and reveals take about 205 bytes a task, and any site's
     // part in binding a job and its outcome about 10 KB.
@@ -127,10 +124,7 @@ final class Budget {
 
     private long share(long intermediate) {
         int sites = site.federation().size();
-        long floor = (FLOOR_BYTES + FLOOR_BYTES_PER_TASK * layout.tasks())
-                * Math.max(PAIRS_OF_FOUR_SITES, sites * (sites - 1))
-                / PAIRS_OF_FOUR_SITES;
-        return Math.max(intermediate / 100, floor) / sites;
+        return TrafficBound.bytes(sites, layout.tasks(), intermediate) / sites;
     }
 
     /** What a site sends grows with its peers, of which the figures above assume three. */

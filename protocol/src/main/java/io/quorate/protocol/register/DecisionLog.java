@@ -2,6 +2,7 @@ package io.quorate.protocol.register;
 
 import static com.google.common.base.Preconditions.checkState;
 
+import io.quorate.protocol.core.JournalKeys;
 import com.google.common.collect.Iterables;
 import io.quorate.protocol.core.Context;
 import io.quorate.protocol.core.Recovered;
@@ -17,7 +18,7 @@ import java.util.SortedMap;
 
 /** The decided names, in order of name for the site and in order of arrival for its peers. */
 final class DecisionLog {
-    private static final String KEYS = "register/decided/";
+    private static final String KEYS = JournalKeys.DECISIONS;
 
     /** At most 140 KB. */
     static final int NAMES_PER_LISTING = 1_024;

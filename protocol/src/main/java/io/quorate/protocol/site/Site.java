@@ -1,5 +1,6 @@
 package io.quorate.protocol.site;
 
+import io.quorate.protocol.wire.JobChart;
 import com.google.protobuf.ByteString;
 import io.quorate.protocol.core.Context;
 import io.quorate.protocol.core.Effects;
@@ -230,6 +231,11 @@ public final class Site implements SiteCore {
     }
 
     @Override
+ public Optional<JobChart> jobChart(String jobId) {
+ return jobs.chart(jobId);
+ }
+
+ @Override
     public SiteView view() {
         SiteView.Builder view = SiteView.newBuilder()
                 .setName(context.self())
@@ -242,6 +248,7 @@ public final class Site implements SiteCore {
             view.addPeers(PeerView.newBuilder()
                     .setName(peer)
                     .setSilent(presence.isSilent(peer))
+.setAbsence(presence.absence(peer).orElse(""))
                     .setDemerits(demerits.size())
                     .setLastDemerit(
                             demerits.isEmpty()

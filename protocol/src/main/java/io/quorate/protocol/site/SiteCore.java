@@ -1,5 +1,6 @@
 package io.quorate.protocol.site;
 
+import io.quorate.protocol.wire.JobChart;
 import com.google.protobuf.ByteString;
 import io.quorate.protocol.core.Effects;
 import io.quorate.protocol.wire.Decision;
@@ -36,6 +37,9 @@ public interface SiteCore {
     List<Decision> decisions(String namePrefix);
 
     Optional<JobView> jobView(String jobId, boolean withIncidents);
+
+    /** Empty also for a job that began and ended while this site was away. */
+    Optional<JobChart> jobChart(String jobId);
 
     SiteView view();
 

@@ -1,5 +1,6 @@
 package io.quorate.protocol.voting;
 
+import io.quorate.protocol.wire.Incident;
 import io.quorate.protocol.wire.Attempt;
 import io.quorate.protocol.wire.FailureKind;
 import io.quorate.protocol.wire.TaskResult;
@@ -30,10 +31,23 @@ final class Findings {
         history.note(job.id(), clock.millis(), sentence);
     }
 
+    void takeover(String sentence) {
+        history.note(job.id(), incident(Incident.Kind.TAKEOVER, sentence).build());
+    }
+
     void ofTask(int task, String predicate) {
+        ofTask(task, "", predicate);
+    }
+
+    void ofTask(int task, String machine, String predicate) {
         String name = job.layout().describe(task);
+        String sentence = Character.toUpperCase(name.charAt(0)) + name.substring(1) + " " + predicate;
         history.noteOfTask(
-                job.id(), clock.millis(), Character.toUpperCase(name.charAt(0)) + name.substring(1) + " " + predicate);
+                job.id(), incident(Incident.Kind.TASK, sentence).setTask(task).setMachine(machine).build());
+    }
+
+    private Incident.Builder incident(Incident.Kind kind, String sentence) {
+        return Incident.newBuilder().setAfterMillis(clock.millis()).setKind(kind).setText(sentence);
     }
 
     void countDispute(int task) {
@@ -44,8 +58,17 @@ final class Findings {
         return disputed.cardinality();
     }
 
+    /** Not a copy, like the next. */
+    BitSet disputed() {
+        return disputed;
+    }
+
+    BitSet lostBy(String site) {
+        return lost.computeIfAbsent(site, any -> new BitSet());
+    }
+
     void siteLost(String site, int task, TaskResult agreed, SortedSet<String> winners) {
-        BitSet tasks = lost.computeIfAbsent(site, any -> new BitSet());
+        BitSet tasks = lostBy(site);
         if (tasks.get(task)) {
             return;
         }
@@ -80,7 +103,7 @@ final class Findings {
                 : " "
                         + trust.quarantine(
                                 machine, job.id(), "spoiled " + job.layout().describe(task));
-        ofTask(task, predicate + consequence);
+        ofTask(task, machine, predicate + consequence);
     }
 
     /** The task has long got nowhere on these machines. */

@@ -1,5 +1,7 @@
 package io.quorate.protocol.voting;
 
+import io.quorate.protocol.wire.JobChart;
+import io.quorate.protocol.core.JournalKeys;
 import com.google.common.base.Strings;
 import io.quorate.protocol.core.Outbox;
 import io.quorate.protocol.core.Recovered;
@@ -13,8 +15,9 @@ import java.util.Optional;
 
 /** What this site can tell people about its jobs, kept across restarts: incidents, and each job's last view. */
 final class History {
-    private static final String INCIDENTS = "history/incident/";
+    private static final String INCIDENTS = JournalKeys.INCIDENTS;
     private static final String VIEWS = "history/view/";
+    private static final String CHARTS = "history/chart/";
 
     /** A site that corrupts everything causes one for each task, and the first few tell the story. */
     private static final int MAX_TASK_INCIDENTS = 60;
@@ -24,33 +27,34 @@ final class History {
     private final Outbox outbox;
     private final Map<String, List<Incident>> incidents = new HashMap<>();
     private final Map<String, JobView> lastViews;
+    private final Map<String, JobChart> lastCharts;
 
     History(Outbox outbox, Recovered journal) {
         this.outbox = outbox;
         lastViews = journal.readAll(VIEWS, JobView.parser());
+        lastCharts = journal.readAll(CHARTS, JobChart.parser());
         journal.readAll(INCIDENTS, Incident.parser())
                 .forEach((key, incident) ->
                         listOf(key.substring(0, key.indexOf('/'))).add(incident));
     }
 
     /** About one task. These leave room for the rarer ones about the whole job. */
-    void noteOfTask(String jobId, long afterMillis, String text) {
+    void noteOfTask(String jobId, Incident incident) {
         int count = incidentsOf(jobId).size();
-        if (count <= MAX_TASK_INCIDENTS) {
-            note(
-                    jobId,
-                    afterMillis,
-                    count < MAX_TASK_INCIDENTS ? text : "Further incidents of single tasks are not listed.");
+        if (count < MAX_TASK_INCIDENTS) {
+            note(jobId, incident);
+        } else if (count == MAX_TASK_INCIDENTS) {
+            note(jobId, incident.getAfterMillis(), "Further incidents of single tasks are not listed.");
         }
     }
 
     void note(String jobId, long afterMillis, String text) {
+        note(jobId, Incident.newBuilder().setAfterMillis(afterMillis).setText(text).build());
+    }
+
+    void note(String jobId, Incident incident) {
         List<Incident> list = listOf(jobId);
         if (list.size() < MAX_INCIDENTS) {
-            Incident incident = Incident.newBuilder()
-                    .setAfterMillis(afterMillis)
-                    .setText(text)
-                    .build();
             outbox.save(INCIDENTS + jobId + "/" + Strings.padStart(Integer.toString(list.size()), 3, '0'), incident);
             list.add(incident);
         }
@@ -76,6 +80,15 @@ final class History {
 
     Optional<JobView> lastView(String jobId) {
         return Optional.ofNullable(lastViews.get(jobId));
+    }
+
+    void keepChart(String jobId, JobChart chart) {
+        lastCharts.put(jobId, chart);
+        outbox.save(CHARTS + jobId, chart);
+    }
+
+    Optional<JobChart> lastChart(String jobId) {
+        return Optional.ofNullable(lastCharts.get(jobId));
     }
 
     private List<Incident> listOf(String jobId) {

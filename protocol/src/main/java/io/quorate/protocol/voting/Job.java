@@ -1,5 +1,6 @@
 package io.quorate.protocol.voting;
 
+import io.quorate.protocol.wire.JobChart;
 import com.google.protobuf.ByteString;
 import io.quorate.protocol.core.Context;
 import io.quorate.protocol.core.Recovered;
@@ -52,6 +53,7 @@ final class Job {
     private final Diagnosis diagnosis;
     private final Disputes disputes;
     private final Claims claims;
+    private final Chart chart;
     private boolean statementsChanged = true;
     private boolean hasBlobs;
 
@@ -89,6 +91,7 @@ final class Job {
         diagnosis = new Diagnosis(context, job, clock, tally, site.presence(), lineup, backstop);
         disputes = new Disputes(context, job, tally, lineup, voter, recovery, standby, findings);
         claims = new Claims(context, job, record, clock, announcer, recovery, lineup, site.surroundings());
+        chart = new Chart(self, job, clock, tally, lineup, findings);
         replay(journal, record);
     }
 
@@ -139,6 +142,9 @@ final class Job {
         if (!counted) {
             claims.countAttempt();
         }
+        if (!attempt.getRepeated() && state.latest().isPresent()) {
+            chart.ranAgainHere(task);
+        }
         boolean hadTrouble = state.trouble().isPresent();
         state.record(attempt);
         if (attempt.hasTrouble()) {
@@ -167,7 +173,7 @@ final class Job {
         if (trouble.getMachineAtFault()) {
             findings.machineAtFault(attempt.getMachine(), attempt.getTask(), predicate);
         } else if (!hadTrouble) {
-            findings.ofTask(attempt.getTask(), predicate);
+            findings.ofTask(attempt.getTask(), attempt.getMachine(), predicate);
         }
     }
 
@@ -225,6 +231,7 @@ final class Job {
     private void keepTrack(Tally.Change change) {
         if (change instanceof Tally.Voted voted) {
             standby.voted(voted.site(), voted.task());
+            chart.voted(voted.site(), voted.task());
         } else if (change instanceof Tally.Settled) {
             backstop.progressed();
         } else if (change instanceof Tally.RoundAgreed && tally.isAllAgreed()) {
@@ -286,6 +293,7 @@ final class Job {
     void advance(long nowMillis, boolean engineAttached) {
         clock.advanceTo(nowMillis);
         parts.takeAnswer().ifPresent(this::onPartsChecked);
+        chart.watchSites();
         statementsChanged |= voter.state(recovery.isDone());
         if (!lineup.heedsStandbys() && (claims.hasTakenOver() || lineup.isAnActiveSiteAbsent() || backstop.isStuck())) {
             disputes.heedStandbys();
@@ -326,7 +334,7 @@ final class Job {
         standby.takeover(statements, tieBreaks).ifPresent(takeover -> {
             claims.takeOver();
             statementsChanged = true;
-            findings.ofJob("Site " + self + " takes over from its own input: " + takeover.reason() + ".");
+            findings.takeover("Site " + self + " takes over from its own input: " + takeover.reason() + ".");
             if (!site.presence().seemsCutOff()) {
                 takeover.suspects().forEach(suspect -> findings.demerit(suspect, "had to be replaced"));
             }
@@ -378,6 +386,10 @@ final class Job {
                     .filter(site.presence()::isSilent)
                     .forEach(dark -> findings.demerit(dark, "went dark"));
         }
+    }
+
+    JobChart chart() {
+        return chart.draw();
     }
 
     JobView view() {

@@ -1,5 +1,6 @@
 package io.quorate.protocol.voting;
 
+import io.quorate.protocol.wire.JobChart;
 import com.google.protobuf.ByteString;
 import io.quorate.protocol.core.Context;
 import io.quorate.protocol.core.Recovered;
@@ -103,6 +104,7 @@ public final class Jobs {
                     .forEach(view::addActiveSites);
         }
         history.ended(view.build());
+        job.ifPresent(ended -> history.keepChart(bound.id(), ended.chart()));
         job.ifPresent(Job::blameTheSilent);
         site.trust().jobEnded(bound.id());
         recoveredVotes(bound.id()).clear();
@@ -223,6 +225,10 @@ public final class Jobs {
                         .setSentBytes(view.getSentBytes() + site.surroundings().bulkBytesSent(jobId))
                         .addAllIncidents(withIncidents ? history.incidentsOf(jobId) : List.of())
                         .build());
+    }
+
+    public Optional<JobChart> chart(String jobId) {
+        return find(jobId).map(Job::chart).or(() -> history.lastChart(jobId));
     }
 
     private Optional<Job> find(String jobId) {

@@ -81,7 +81,7 @@ public final class Presence {
     }
 
     /** Why the site cannot be counted on for any job, in words that follow its name. */
-    Optional<String> absence(String site) {
+    public Optional<String> absence(String site) {
         if (isSilent(site)) {
             return Optional.of("is silent");
         }

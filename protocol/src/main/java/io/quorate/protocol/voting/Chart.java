@@ -1,0 +1,112 @@
+package io.quorate.protocol.voting;
+
+import io.quorate.protocol.wire.Incident;
+import io.quorate.protocol.wire.JobChart;
+import io.quorate.protocol.wire.SiteChart;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.IntConsumer;
+
+/**
+ * Who has voted on what, and which sites came and went, for the console. It decides nothing and holds
+ * no digest. A vote costs it one bit, so that drawing it never means walking the ballots.
+ */
+final class Chart {
+    /** A site that flaps would add two a minute for as long as the job is stalled. */
+    private static final int MAX_CHANGES = 40;
+
+    private static final class Row {
+        final BitSet voted = new BitSet();
+        final BitSet rerun = new BitSet();
+        boolean absent;
+        boolean running;
+    }
+
+    private final String self;
+    private final JobClock clock;
+    private final Tally tally;
+    private final Lineup lineup;
+    private final Findings findings;
+    private final int tasks;
+    private final Map<String, Row> rows = new LinkedHashMap<>();
+    private final List<Incident> changes = new ArrayList<>();
+
+    Chart(String self, BoundJob job, JobClock clock, Tally tally, Lineup lineup, Findings findings) {
+        this.self = self;
+        this.clock = clock;
+        this.tally = tally;
+        this.lineup = lineup;
+        this.findings = findings;
+        tasks = job.layout().tasks();
+        job.order().forEach(site -> rows.put(site, new Row()));
+        job.active().forEach(site -> rows.get(site).running = true);
+    }
+
+    /** A site votes again only when it has run the task again, with another result. */
+    void voted(String site, int task) {
+        Row row = rows.get(site);
+        (row.voted.get(task) ? row.rerun : row.voted).set(task);
+    }
+
+    void ranAgainHere(int task) {
+        rows.get(self).rerun.set(task);
+    }
+
+    void watchSites() {
+        rows.forEach((site, row) -> {
+            Optional<String> absence = lineup.absence(site);
+            if (absence.isPresent() != row.absent) {
+                row.absent = absence.isPresent();
+                note(row.absent ? Incident.Kind.OUTAGE : Incident.Kind.RETURN, site, absence.orElse("is back"));
+            }
+            // This site's own takeover is an incident already, with its reason.
+            if (!row.running && !site.equals(self) && lineup.runningSinceMillis(site).isPresent()) {
+                row.running = true;
+                note(Incident.Kind.TAKEOVER, site, "says that it has taken over, from its own input");
+            }
+        });
+    }
+
+    private void note(Incident.Kind kind, String site, String predicate) {
+        if (changes.size() == MAX_CHANGES) {
+            changes.remove(MAX_CHANGES / 2);
+        }
+        changes.add(Incident.newBuilder()
+                .setAfterMillis(clock.millis())
+                .setKind(kind)
+                .setText("Site " + site + " " + predicate + ".")
+                .build());
+    }
+
+    JobChart draw() {
+        JobChart.Builder chart =
+                JobChart.newBuilder().setElapsedMillis(clock.millis()).addAllChanges(changes);
+        BitSet agreed = tally.unagreed();
+        agreed.flip(0, tasks);
+        addEdges(agreed, chart::addAgreed);
+        addEdges(findings.disputed(), chart::addDisputed);
+        rows.forEach((site, row) -> {
+            SiteChart.Builder drawn =
+                    SiteChart.newBuilder().setName(site).setAbsence(lineup.absence(site).orElse(""));
+            lineup.runningSinceMillis(site).ifPresent(drawn::setRunningSinceMillis);
+            addEdges(row.voted, drawn::addVoted);
+            addEdges(findings.lostBy(site), drawn::addOutvoted);
+            addEdges(row.rerun, drawn::addRerun);
+            chart.addSites(drawn);
+        });
+        return chart.build();
+    }
+
+    private static void addEdges(BitSet tasks, IntConsumer edges) {
+        for (int first = tasks.nextSetBit(0); first >= 0; ) {
+            int end = tasks.nextClearBit(first);
+            edges.accept(first);
+            edges.accept(end);
+            first = tasks.nextSetBit(end);
+        }
+    }
+}
