@@ -1,0 +1,20 @@
+package io.quorate.coordinator.console;
+
+import java.time.Instant;
+import java.util.Optional;
+
+/**
+ * A client's request that took effect. The register holds it with the client's signature, at every site.
+ *
+ * @param action the kind of request, such as submit_job or remove_dataset
+ * @param kind of the subject: job or dataset
+ */
+record AuditEntry(Optional<Instant> at, String client, String action, String kind, String subject) {
+    static Optional<AuditEntry> of(Bound bound) {
+        return bound.order().map(order -> {
+            String action = Texts.label(order.request().getKindCase());
+            return new AuditEntry(
+                    bound.at(), order.client(), action, action.contains("dataset") ? "dataset" : "job", bound.subject());
+        });
+    }
+}

@@ -1,0 +1,93 @@
+package io.quorate.coordinator.console;
+
+import com.google.protobuf.ByteString;
+import io.quorate.protocol.wire.Committed;
+import io.quorate.protocol.wire.Decision;
+import io.quorate.protocol.model.Digests;
+import io.quorate.protocol.wire.FailureStatement;
+import java.time.Instant;
+import com.google.protobuf.InvalidProtocolBufferException;
+import io.quorate.protocol.wire.JobResult;
+import java.util.List;
+import com.google.protobuf.Message;
+import io.quorate.protocol.model.Names;
+import java.util.Optional;
+import com.google.protobuf.Parser;
+import io.quorate.protocol.wire.Part;
+import io.quorate.protocol.wire.Proposal;
+import io.quorate.protocol.wire.Request;
+import io.quorate.protocol.wire.Signed;
+import java.util.stream.Stream;
+
+/**
+ * One of the register's decisions, without its bulk.
+ *
+ * @param at when this site learned of it; empty if that was before it kept dates
+ * @param order empty for an outcome that no client asked for
+ * @param result only for a job that is committed
+ * @param failures only for a job that failed
+ */
+record Bound(String name, Optional<Instant> at, Optional<Order> order, Optional<Result> result, List<Account> failures) {
+    /** A client's request, whose signature the register has checked. */
+    record Order(String client, Request request) {}
+
+    /**
+     * @param witnesses the sites that vouch for the result
+     * @param signers the sites that bound it to the job's ID
+     */
+    record Result(String resultDigest, int parts, long bytes, List<String> witnesses, List<String> signers) {}
+
+    record Account(String site, FailureStatement statement) {}
+
+    static Bound of(Decision decision, Optional<Instant> at) {
+        Proposal proposal = parse(Proposal.parser(), decision.getProposal());
+        Optional<Order> order = requestIn(proposal)
+                .map(signed -> new Order(signed.getSigner(), parse(Request.parser(), signed.getPayload())));
+        List<Account> failures = proposal.getFailed().getStatementsList().stream()
+                .map(signed -> new Account(signed.getSigner(), parse(FailureStatement.parser(), signed.getPayload())))
+                .toList();
+        Optional<Result> result =
+                proposal.hasCommitted() ? Optional.of(result(proposal.getCommitted(), decision)) : Optional.empty();
+        return new Bound(proposal.getName(), at, order, result, failures);
+    }
+
+    String subject() {
+        return Names.subjectOf(name);
+    }
+
+    /** Only for a name that a client binds. */
+    Request request() {
+        return order.orElseThrow().request();
+    }
+
+    static <T> T parse(Parser<T> parser, ByteString bytes) {
+        try {
+            return parser.parseFrom(bytes);
+        } catch (InvalidProtocolBufferException e) {
+            throw new IllegalStateException("the journal holds a value that was never checked", e);
+        }
+    }
+
+    /** Found by its type, so that a new kind of request cannot be missing from the audit trail. */
+    private static Optional<Signed> requestIn(Message message) {
+        return message.getAllFields().values().stream()
+                .filter(Message.class::isInstance)
+                .map(Message.class::cast)
+                .flatMap(field -> field instanceof Signed signed ? Stream.of(signed) : requestIn(field).stream())
+                .findFirst();
+    }
+
+    private static Result result(Committed committed, Decision decision) {
+        JobResult result = committed.getResult();
+        return new Result(
+                Digests.hex(Digests.ofParts(result.getPartsList())),
+                result.getPartsCount(),
+                result.getPartsList().stream().mapToLong(Part::getLengthBytes).sum(),
+                signers(committed.getStatementsList()),
+                signers(decision.getPrecommitsList()));
+    }
+
+    private static List<String> signers(List<Signed> signatures) {
+        return signatures.stream().map(Signed::getSigner).sorted().toList();
+    }
+}

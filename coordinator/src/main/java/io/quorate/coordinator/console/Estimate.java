@@ -1,0 +1,65 @@
+package io.quorate.coordinator.console;
+
+import io.quorate.protocol.wire.JobChart;
+import java.util.List;
+import java.util.Optional;
+import io.quorate.protocol.wire.SiteChart;
+import io.quorate.protocol.model.TaskLayout;
+
+/**
+ * When a running job will end. That is when the (f+1)-th site ends its run, so the fastest site's
+ * pace says little once a standby has had to begin again.
+ *
+ * @param remainingMillis from now
+ * @param runMillis what one whole run takes at the fastest site
+ */
+record Estimate(long remainingMillis, long runMillis) {
+    /** The maps' share of a run, from the settlement job's profile. */
+    private static final double MAP_SHARE = 0.7;
+
+    /** Before this, starting up says more than the job does. */
+    private static final double LEAST_PROGRESS = 0.05;
+
+    /** Empty until some site has got far enough to show a pace. */
+    static Optional<Estimate> of(JobChart chart, TaskLayout layout, int witnesses) {
+        Optional<Double> fastest = chart.getSitesList().stream()
+                .flatMap(site -> runMillisAt(site, chart, layout).stream())
+                .min(Double::compare);
+        return fastest.flatMap(fastestMillis -> chart.getSitesList().stream()
+                .filter(site -> site.getAbsence().isEmpty())
+                .map(site -> site.hasRunningSinceMillis()
+                        ? runMillisAt(site, chart, layout).orElse(fastestMillis) * (1 - progress(site, layout))
+                        : fastestMillis)
+                .sorted()
+                .skip(witnesses - 1)
+                .findFirst()
+                .map(remaining -> new Estimate(remaining.longValue(), fastestMillis.longValue())));
+    }
+
+    /** The share of a run that these tasks are. */
+    static double shareOf(List<Integer> edges, TaskLayout layout) {
+        return MAP_SHARE * count(edges, 0, layout.maps()) / layout.maps()
+                + (1 - MAP_SHARE) * count(edges, layout.maps(), layout.tasks()) / layout.reduces();
+    }
+
+    private static Optional<Double> runMillisAt(SiteChart site, JobChart chart, TaskLayout layout) {
+        double progress = progress(site, layout);
+        return site.hasRunningSinceMillis() && progress >= LEAST_PROGRESS
+                ? Optional.of((chart.getElapsedMillis() - site.getRunningSinceMillis()) / progress)
+                : Optional.empty();
+    }
+
+    /** A vote that lost is no progress until the task is run again. */
+    private static double progress(SiteChart site, TaskLayout layout) {
+        double wasted = shareOf(site.getOutvotedList(), layout) - shareOf(site.getRerunList(), layout);
+        return Math.min(1, shareOf(site.getVotedList(), layout) - Math.max(0, wasted));
+    }
+
+    static int count(List<Integer> edges, int first, int end) {
+        int count = 0;
+        for (int index = 0; index < edges.size(); index += 2) {
+            count += Math.max(0, Math.min(end, edges.get(index + 1)) - Math.max(first, edges.get(index)));
+        }
+        return count;
+    }
+}

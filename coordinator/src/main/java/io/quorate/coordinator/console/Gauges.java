@@ -1,0 +1,124 @@
+package io.quorate.coordinator.console;
+
+import java.util.ArrayList;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import io.micrometer.core.instrument.MultiGauge;
+import java.util.function.Predicate;
+import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import java.util.stream.Stream;
+import io.micrometer.core.instrument.Tags;
+
+/** The console's facts as metrics, taken when Prometheus asks. Only open jobs have series of their own. */
+final class Gauges {
+    /** A stuck core is when the other metrics are wanted most, so a scrape does not wait long for it. */
+    private static final Duration PATIENCE = Duration.ofSeconds(1);
+
+    private record Family(MultiGauge gauge, List<MultiGauge.Row<?>> rows) {
+        void add(double value, String... labels) {
+            rows.add(MultiGauge.Row.of(Tags.of(labels), value));
+        }
+
+        void add(boolean truth, String... labels) {
+            add(truth ? 1 : 0, labels);
+        }
+    }
+
+    private final Reports reports;
+    private final PrometheusMeterRegistry registry;
+    private final Map<String, Family> families = new HashMap<>();
+
+    Gauges(Reports reports, PrometheusMeterRegistry registry) {
+        this.reports = reports;
+        this.registry = registry;
+    }
+
+    synchronized String scrape() {
+        families.values().forEach(family -> family.rows().clear());
+        Family answers = family("core.answers", "1 if the core thread answered this scrape");
+        try {
+            ofSite(reports.site(PATIENCE));
+            ofJobs(reports.open(), reports.ended());
+            answers.add(true);
+        } catch (Observer.NoAnswer e) {
+            answers.add(false);
+        }
+        families.values().forEach(family -> family.gauge().register(family.rows(), true));
+        return registry.scrape();
+    }
+
+    private void ofSite(SiteReport site) {
+        family("ready", "1 if /ready says so").add(site.whyNotReady().isEmpty());
+        family("sites.heard", "Sites that this one hears, itself included")
+                .add(count(site.sites(), each -> !each.silent()));
+        family("sites.quorum", "Sites that it takes to accept or commit a job").add(site.quorum());
+        family("faults.tolerated", "The federation's f").add(site.faults());
+        for (SiteReport.Member peer : site.sites()) {
+            if (!peer.name().equals(site.name())) {
+                family("peer.absent", "1 if the peer is silent, or says that it cannot compute")
+                        .add(peer.absence().isPresent(), "peer", peer.name());
+                family("peer.demerits", "Recent jobs in which the peer lost a vote or went dark")
+                        .add(peer.demerits(), "peer", peer.name());
+            }
+        }
+        family("machines.alive", "This site's live machines").add(count(site.machines(), SiteReport.Machine::alive));
+        family("machines.quarantined", "This site's machines in quarantine")
+                .add(count(site.machines(), each -> each.quarantineReason().isPresent()));
+        site.datasets()
+                .forEach(dataset -> family("dataset.holders", "Sites that hold the dataset")
+                        .add(dataset.holders().size(), "dataset", dataset.name()));
+        family("outputs.short", "Committed jobs that have a part with fewer than f+1 copies")
+                .add(site.shortOutputs().size());
+    }
+
+    private void ofJobs(List<JobReport> open, List<JobSummary> ended) {
+        List<JobSummary> all = Stream.concat(open.stream().map(JobReport::job), ended.stream())
+                .toList();
+        for (JobSummary.State state : JobSummary.State.values()) {
+            family("jobs", "Jobs, by state").add(count(all, job -> job.state() == state), "state", Texts.label(state));
+            ended.stream()
+                    .filter(job -> job.state() == state)
+                    .findFirst()
+                    .flatMap(JobSummary::endedAt)
+                    .ifPresent(at -> family("last.end.timestamp.seconds", "When a job last ended in this state")
+                            .add(at.toEpochMilli() / 1e3, "state", Texts.label(state)));
+        }
+        open.forEach(this::ofOpenJob);
+    }
+
+    private void ofOpenJob(JobReport report) {
+        JobSummary job = report.job();
+        // Prometheus keeps the label "job" for itself.
+        String[] id = {"job_id", job.id()};
+        family("job.stalled", "1 if the job is stalled").add(job.state() == JobSummary.State.STALLED, id);
+        job.progress()
+                .ifPresent(share -> family("job.progress.ratio", "The agreed share of the job's work").add(share, id));
+        job.deadline()
+                .ifPresent(at -> family("job.deadline.timestamp.seconds", "When the job is due")
+                        .add(at.toEpochMilli() / 1e3, id));
+        job.expectedAt()
+                .ifPresent(at -> family("job.expected.timestamp.seconds", "When the job is expected to commit")
+                        .add(at.toEpochMilli() / 1e3, id));
+        report.votes()
+                .ifPresent(votes -> family("job.disputes", "The job's tasks that were disputed")
+                        .add(Estimate.count(votes.disputed(), 0, Integer.MAX_VALUE), id));
+        report.traffic().ifPresent(traffic -> {
+            family("job.sent.bytes", "What this site has sent its peers for the job").add((double) traffic.sentBytes(), id);
+            family("job.traffic.bound.bytes", "What all sites together may send for the job, so far")
+                    .add((double) traffic.boundBytes(), id);
+        });
+    }
+
+    private Family family(String name, String help) {
+        return families.computeIfAbsent(
+                name,
+                any -> new Family(
+                        MultiGauge.builder("quorate." + name).description(help).register(registry), new ArrayList<>()));
+    }
+
+    private static <T> int count(List<T> items, Predicate<T> test) {
+        return (int) items.stream().filter(test).count();
+    }
+}

@@ -1,0 +1,109 @@
+package io.quorate.coordinator.console;
+
+import java.util.ArrayList;
+import io.quorate.protocol.model.Federation;
+import io.quorate.protocol.wire.JobChart;
+import java.util.List;
+import java.util.Optional;
+import io.quorate.protocol.wire.PeerView;
+import io.quorate.protocol.wire.SiteChart;
+import io.quorate.protocol.wire.SiteView;
+
+/** What to do about a job, the most useful thing first. Often that is nothing, which is worth saying too. */
+final class JobAdvice {
+    private final JobSummary job;
+    private final List<SiteChart> sites;
+    private final SiteView site;
+    private final Federation federation;
+    private final List<Advice> advice = new ArrayList<>();
+
+    private JobAdvice(JobSummary job, List<SiteChart> sites, SiteView site, Federation federation) {
+        this.job = job;
+        this.sites = sites;
+        this.site = site;
+        this.federation = federation;
+    }
+
+    static List<Advice> on(JobSummary job, Optional<JobChart> chart, SiteView site, Federation federation) {
+        JobAdvice author = new JobAdvice(job, chart.map(JobChart::getSitesList).orElse(List.of()), site, federation);
+        author.write();
+        return List.copyOf(author.advice);
+    }
+
+    private void write() {
+        switch (job.verdict()) {
+            case COMMITTED, COMMITTED_LATE ->
+                advise("Fetch the result. The command checks the receipt and every byte.", "get %s result");
+            case FAILED ->
+                advise(
+                        "The task failed alike at independent sites, so it would fail again."
+                                + " Mend the job or its input, and submit it under a new ID.",
+                        "logs %s");
+            case CANCELLED -> advice.add(new Advice("Its ID stays taken. To run it after all, submit it under a new one."));
+            case UNKNOWN -> advise("This site is catching up with its peers. The job does not wait for it.", "status %s");
+            case STALLED -> onStall();
+            case LATE, OVERDUE -> {
+                advice.add(new Advice("Tell whoever waits for the result. Leave the job running:"
+                        + " submitting it again would begin from nothing."));
+                onAbsences();
+                advise("See whether a site is short of machines.", "sites");
+            }
+            case TIGHT -> {
+                advice.add(new Advice("Restart nothing until it is committed."));
+                onAbsences();
+            }
+            case STARTING, ON_TIME, RUNNING -> onAbsences();
+        }
+    }
+
+    private void onStall() {
+        long silent = site.getPeersList().stream().filter(PeerView::getSilent).count();
+        if (silent == site.getPeersCount() && silent > 0) {
+            advise(
+                    "This site hears no other, so it may be the one that is cut off, while the job goes on without it."
+                            + " Ask from a machine elsewhere.",
+                    "status %s");
+            advice.add(new Advice("Check the network of site " + site.getName() + "."));
+            return;
+        }
+        List<String> absent = absent().stream().map(SiteChart::getName).toList();
+        if (!absent.isEmpty()) {
+            advise(
+                    "Have site " + String.join(" or ", absent) + " brought back: its coordinator, engine and network."
+                            + " The job then goes on by itself, with the work that is done.",
+                    "sites");
+        }
+        advise("Hear every site's side. Nothing is published meanwhile.", "explain %s");
+    }
+
+    private void onAbsences() {
+        for (SiteChart gone : absent()) {
+            advice.add(new Advice("Site " + gone.getName() + " " + gone.getAbsence() + ". " + consequenceOf(gone)));
+        }
+        long silent = site.getPeersList().stream().filter(PeerView::getSilent).count();
+        if (silent > 0 && federation.size() - silent == federation.quorum()) {
+            advise("Have it brought back soon: if one more site goes silent, the job stalls.", "sites");
+        }
+    }
+
+    private String consequenceOf(SiteChart gone) {
+        if (!gone.hasRunningSinceMillis()) {
+            return "It is a standby, so the job loses no time.";
+        }
+        List<String> working = sites.stream()
+                .filter(each -> each.hasRunningSinceMillis() && each.getAbsence().isEmpty())
+                .map(SiteChart::getName)
+                .toList();
+        return working.size() >= federation.witnesses()
+                ? "The job goes on without it, at " + String.join(" and ", working) + "."
+                : "A standby takes its place by itself.";
+    }
+
+    private List<SiteChart> absent() {
+        return sites.stream().filter(each -> !each.getAbsence().isEmpty()).toList();
+    }
+
+    private void advise(String text, String command) {
+        advice.add(new Advice(text, "quorate " + command.replace("%s", job.id())));
+    }
+}

@@ -1,0 +1,130 @@
+package io.quorate.coordinator.console;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import io.quorate.protocol.model.Federation;
+import io.quorate.protocol.wire.Incident;
+import java.util.stream.IntStream;
+import io.quorate.protocol.wire.JobChart;
+import io.quorate.protocol.wire.JobView;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import io.quorate.protocol.wire.SiteChart;
+import io.quorate.protocol.wire.SiteView;
+import java.util.stream.Stream;
+import io.quorate.protocol.model.TaskLayout;
+import io.quorate.protocol.model.TrafficBound;
+import java.util.TreeMap;
+
+/**
+ * All that the console tells of one job. docs/console.md describes the fields.
+ *
+ * @param votes empty if the job began and ended while this site was away
+ */
+record JobReport(
+        JobSummary job,
+        List<Advice> advice,
+        List<Round> rounds,
+        Optional<Votes> votes,
+        List<Happening> timeline,
+        List<Failure> failures,
+        Optional<Traffic> traffic,
+        Map<String, Long> counters,
+        Optional<Bound.Result> receipt) {
+
+    record Round(int firstTask, int tasks) {}
+
+    /** Sets of tasks are written as in {@link JobChart}. */
+    record Votes(List<Integer> agreed, List<Integer> disputed, List<SiteVotes> sites) {}
+
+    record SiteVotes(
+            String name,
+            Role role,
+            Optional<String> absence,
+            int attempts,
+            List<Integer> voted,
+            List<Integer> outvoted,
+            List<Integer> rerun) {}
+
+    enum Role {
+        ACTIVE,
+        STANDBY,
+        TAKEOVER
+    }
+
+    record Happening(long afterMillis, Incident.Kind kind, String text) {}
+
+    /** One site's word on the task that failed. */
+    record Failure(String site, String input, String log) {}
+
+    /** @param shareBytes this site's part of the bound, which is for all sites together */
+    record Traffic(long sentBytes, long shareBytes, long boundBytes, long intermediateBytes) {
+        static Traffic of(JobView view, TaskLayout layout, Federation federation) {
+            long bound = TrafficBound.bytes(federation.size(), layout.tasks(), view.getIntermediateBytes());
+            return new Traffic(view.getSentBytes(), bound / federation.size(), bound, view.getIntermediateBytes());
+        }
+    }
+
+    static JobReport of(
+            JobSummary summary,
+            Bound job,
+            Optional<Bound> outcome,
+            Observer.Sighting seen,
+            SiteView site,
+            Federation federation) {
+        TaskLayout layout = JobSummary.layoutOf(job);
+        JobView view = seen.view().orElse(JobView.getDefaultInstance());
+        Map<String, Long> counters = new TreeMap<>();
+        view.getCountersList().forEach(counter -> counters.put(counter.getName(), counter.getValue()));
+        return new JobReport(
+                summary,
+                JobAdvice.on(summary, seen.chart(), site, federation),
+                IntStream.rangeClosed(0, layout.lastRound())
+                        .mapToObj(round -> new Round(layout.first(round), layout.size(round)))
+                        .toList(),
+                seen.chart().map(chart -> votes(chart, view, summary, layout, replicasOf(job, federation))),
+                timeline(view, seen.chart().orElse(JobChart.getDefaultInstance())),
+                // Only from the outcome: until then a failure is a sealed vote, whose text would give its digest away.
+                outcome.stream()
+                        .flatMap(bound -> bound.failures().stream())
+                        .map(each -> new Failure(
+                                each.site(),
+                                each.statement().getInput(),
+                                each.statement().getDetail()))
+                        .toList(),
+                seen.view().map(known -> Traffic.of(known, layout, federation)),
+                counters,
+                outcome.flatMap(Bound::result));
+    }
+
+    private static int replicasOf(Bound job, Federation federation) {
+        return Math.max(federation.witnesses(), job.request().getSubmitJob().getReplicas());
+    }
+
+    private static Votes votes(JobChart chart, JobView view, JobSummary summary, TaskLayout layout, int replicas) {
+        List<SiteVotes> sites = new ArrayList<>();
+        for (SiteChart site : chart.getSitesList()) {
+            boolean ran = site.hasRunningSinceMillis() || view.getActiveSitesList().contains(site.getName());
+            sites.add(new SiteVotes(
+                    site.getName(),
+                    sites.size() < replicas ? Role.ACTIVE : ran ? Role.TAKEOVER : Role.STANDBY,
+                    Texts.unlessEmpty(site.getAbsence()),
+                    view.getAttemptsOrDefault(site.getName(), 0),
+                    site.getVotedList(),
+                    site.getOutvotedList(),
+                    site.getRerunList()));
+        }
+        // The register can bind the outcome before the last reveals have reached a standby.
+        List<Integer> agreed =
+                summary.state() == JobSummary.State.COMMITTED ? List.of(0, layout.tasks()) : chart.getAgreedList();
+        return new Votes(agreed, chart.getDisputedList(), sites);
+    }
+
+    private static List<Happening> timeline(JobView view, JobChart chart) {
+        return Stream.concat(chart.getChangesList().stream(), view.getIncidentsList().stream())
+                .map(incident -> new Happening(incident.getAfterMillis(), incident.getKind(), incident.getText()))
+                .sorted(Comparator.comparingLong(Happening::afterMillis))
+                .toList();
+    }
+}

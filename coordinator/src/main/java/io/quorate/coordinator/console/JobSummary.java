@@ -1,0 +1,172 @@
+package io.quorate.coordinator.console;
+
+import java.util.stream.Collectors;
+import io.quorate.protocol.model.Federation;
+import java.time.Instant;
+import io.quorate.protocol.wire.JobChart;
+import io.quorate.protocol.wire.JobView;
+import java.util.Optional;
+import io.quorate.protocol.wire.Specification;
+import io.quorate.protocol.model.TaskLayout;
+
+/**
+ * A job in one line: will it make it? Times are by this site's clock.
+ *
+ * @param progress the agreed share of the work, from 0 to 1; empty for a job that has ended
+ * @param safeUntil the last moment at which a standby could begin a whole run and still meet the deadline
+ */
+record JobSummary(
+        String id,
+        State state,
+        Verdict verdict,
+        Optional<String> reason,
+        String input,
+        String className,
+        String submittedBy,
+        Optional<Instant> submittedAt,
+        Optional<Instant> deadline,
+        Optional<Instant> expectedAt,
+        Optional<Instant> safeUntil,
+        Optional<Instant> endedAt,
+        Optional<Double> progress) {
+
+    enum State {
+        RUNNING,
+        STALLED,
+        COMMITTED,
+        FAILED,
+        CANCELLED
+    }
+
+    /** The most pressing come first. */
+    enum Verdict {
+        STALLED,
+        /** The deadline has passed. */
+        OVERDUE,
+        /** It will, at this pace. */
+        LATE,
+        /** In time, unless a site fails from now on. */
+        TIGHT,
+        /** This site is catching up, and knows nothing of the job's progress. */
+        UNKNOWN,
+        /** No estimate yet. */
+        STARTING,
+        ON_TIME,
+        /** It has no deadline. */
+        RUNNING,
+        FAILED,
+        CANCELLED,
+        COMMITTED_LATE,
+        COMMITTED
+    }
+
+    static JobSummary ended(Bound job, Bound outcome) {
+        Optional<Instant> deadline = deadline(job, job.at());
+        State state = outcome.result().isPresent()
+                ? State.COMMITTED
+                : outcome.failures().isEmpty() ? State.CANCELLED : State.FAILED;
+        Verdict verdict = state == State.COMMITTED && isAfter(outcome.at(), deadline)
+                ? Verdict.COMMITTED_LATE
+                : Verdict.valueOf(state.name());
+        Optional<String> reason = outcome.order()
+                .map(order -> "cancelled by " + order.client())
+                .or(() -> failure(outcome, layoutOf(job)));
+        Specification specification = job.request().getSubmitJob().getSpecification();
+        return new JobSummary(
+                job.subject(),
+                state,
+                verdict,
+                reason,
+                specification.getDataset(),
+                specification.getClassName(),
+                job.order().orElseThrow().client(),
+                job.at(),
+                deadline,
+                Optional.empty(),
+                Optional.empty(),
+                outcome.at(),
+                Optional.empty());
+    }
+
+    static JobSummary open(Bound job, Observer.Sighting seen, Federation federation, Instant now) {
+        TaskLayout layout = layoutOf(job);
+        Optional<Instant> submittedAt =
+                job.at().or(() -> seen.chart().map(chart -> now.minusMillis(chart.getElapsedMillis())));
+        Optional<Instant> deadline = deadline(job, submittedAt);
+        Optional<String> stall = seen.view().map(JobView::getStallReason).flatMap(Texts::unlessEmpty);
+        Optional<Estimate> estimate = seen.chart()
+                .filter(any -> stall.isEmpty())
+                .flatMap(chart -> Estimate.of(chart, layout, federation.witnesses()));
+        Optional<Instant> expectedAt = estimate.map(each -> now.plusMillis(each.remainingMillis()));
+        Optional<Instant> safeUntil = estimate.flatMap(each -> deadline.map(due -> due.minusMillis(each.runMillis())));
+        Verdict verdict;
+        if (stall.isPresent()) {
+            verdict = Verdict.STALLED;
+        } else if (seen.view().isEmpty()) {
+            verdict = Verdict.UNKNOWN;
+        } else if (deadline.isEmpty()) {
+            verdict = Verdict.RUNNING;
+        } else if (now.isAfter(deadline.get())) {
+            verdict = Verdict.OVERDUE;
+        } else if (estimate.isEmpty()) {
+            verdict = Verdict.STARTING;
+        } else if (isAfter(expectedAt, deadline)) {
+            verdict = Verdict.LATE;
+        } else {
+            boolean covered = running(seen.chart().orElseThrow()) > federation.witnesses();
+            verdict = !covered && now.isAfter(safeUntil.orElseThrow()) ? Verdict.TIGHT : Verdict.ON_TIME;
+        }
+        Specification specification = job.request().getSubmitJob().getSpecification();
+        return new JobSummary(
+                job.subject(),
+                stall.isPresent() ? State.STALLED : State.RUNNING,
+                verdict,
+                stall,
+                specification.getDataset(),
+                specification.getClassName(),
+                job.order().orElseThrow().client(),
+                submittedAt,
+                deadline,
+                expectedAt,
+                safeUntil,
+                Optional.empty(),
+                seen.chart().map(chart -> Estimate.shareOf(chart.getAgreedList(), layout)));
+    }
+
+    boolean isOpen() {
+        return state == State.RUNNING || state == State.STALLED;
+    }
+
+    static TaskLayout layoutOf(Bound job) {
+        return new TaskLayout(job.request().getSubmitJob().getSpecification());
+    }
+
+    private static long running(JobChart chart) {
+        return chart.getSitesList().stream()
+                .filter(site -> site.hasRunningSinceMillis() && site.getAbsence().isEmpty())
+                .count();
+    }
+
+    private static Optional<Instant> deadline(Bound job, Optional<Instant> submittedAt) {
+        long millis = job.request().getSubmitJob().getDeadlineMillis();
+        return submittedAt.filter(any -> millis > 0).map(at -> at.plusMillis(millis));
+    }
+
+    private static boolean isAfter(Optional<Instant> time, Optional<Instant> limit) {
+        return time.isPresent() && limit.isPresent() && time.get().isAfter(limit.get());
+    }
+
+    private static Optional<String> failure(Bound outcome, TaskLayout layout) {
+        return outcome.failures().stream().findFirst().map(Bound.Account::statement).map(failure -> {
+            String how = switch (failure.getKind()) {
+                case FAILURE_KIND_EXIT_CODE -> " exited with an error";
+                case FAILURE_KIND_HANG -> " hung";
+                case FAILURE_KIND_DEAD_JVM -> " killed its JVM";
+                case FAILURE_KIND_OUT_OF_MEMORY -> " ran out of memory";
+                default -> " threw an exception";
+            };
+            return layout.describe(failure.getTask()) + how + " at sites "
+                    + outcome.failures().stream().map(Bound.Account::site).collect(Collectors.joining(", "));
+        });
+    }
+}

@@ -1,0 +1,86 @@
+package io.quorate.coordinator.console;
+
+import java.util.ArrayList;
+import java.util.stream.Collectors;
+import java.util.Comparator;
+import java.time.Duration;
+import io.quorate.protocol.model.Federation;
+import java.time.InstantSource;
+import java.util.List;
+import io.quorate.protocol.model.Names;
+import java.util.Optional;
+import java.util.Set;
+import io.quorate.protocol.wire.SiteView;
+import java.net.URI;
+
+/** Joins what the register has bound, from the {@link Chronicle}, to what the core sees now. */
+record Reports(
+        Observer observer, Chronicle chronicle, Federation federation, Optional<URI> sparkUi, InstantSource clock) {
+
+    /** @param total how many there are, beside those that are listed */
+    record Jobs(int total, List<JobSummary> jobs) {}
+
+    record Audit(int total, List<AuditEntry> entries) {}
+
+    SiteReport site(Duration patience) throws Observer.NoAnswer {
+        return SiteReport.of(observer.site(patience), federation, chronicle, sparkUi, clock.instant());
+    }
+
+    /** Every open job, the most pressing first, and then so many of those that have ended, the newest first. */
+    Jobs jobs(int limit) throws Observer.NoAnswer {
+        List<JobSummary> jobs =
+                new ArrayList<>(open().stream().map(JobReport::job).toList());
+        Set<String> listed = jobs.stream().map(JobSummary::id).collect(Collectors.toSet());
+        List<JobSummary> ended = ended().stream().filter(job -> !listed.contains(job.id())).toList();
+        jobs.addAll(ended.subList(0, Math.min(limit, ended.size())));
+        return new Jobs(listed.size() + ended.size(), jobs);
+    }
+
+    List<JobReport> open() throws Observer.NoAnswer {
+        List<JobReport> reports = reportsOn(chronicle.startingWith(Names.JOB).stream()
+                .filter(job -> outcomeOf(job).isEmpty())
+                .toList());
+        return reports.stream()
+                .filter(report -> report.job().isOpen())
+                .sorted(Comparator.comparing(report -> report.job().verdict()))
+                .toList();
+    }
+
+    List<JobSummary> ended() {
+        return chronicle.startingWith(Names.OUTCOME).stream()
+                .flatMap(outcome ->
+                        chronicle.find(Names.JOB + outcome.subject()).map(job -> JobSummary.ended(job, outcome)).stream())
+                .toList();
+    }
+
+    Optional<JobReport> job(String id) throws Observer.NoAnswer {
+        return reportsOn(chronicle.find(Names.JOB + id).stream().toList()).stream()
+                .findFirst();
+    }
+
+    Audit audit(int limit) {
+        List<AuditEntry> entries = chronicle.startingWith("").stream()
+                .flatMap(bound -> AuditEntry.of(bound).stream())
+                .toList();
+        return new Audit(entries.size(), entries.subList(0, Math.min(limit, entries.size())));
+    }
+
+    private List<JobReport> reportsOn(List<Bound> jobs) throws Observer.NoAnswer {
+        List<Observer.Sighting> sightings =
+                observer.jobs(jobs.stream().map(Bound::subject).toList());
+        SiteView site = observer.site(Observer.PATIENCE);
+        List<JobReport> reports = new ArrayList<>();
+        for (Bound job : jobs) {
+            Observer.Sighting seen = sightings.get(reports.size());
+            Optional<Bound> outcome = outcomeOf(job);
+            JobSummary summary = outcome.map(end -> JobSummary.ended(job, end))
+                    .orElseGet(() -> JobSummary.open(job, seen, federation, clock.instant()));
+            reports.add(JobReport.of(summary, job, outcome, seen, site, federation));
+        }
+        return reports;
+    }
+
+    private Optional<Bound> outcomeOf(Bound job) {
+        return chronicle.find(Names.OUTCOME + job.subject());
+    }
+}

@@ -1,0 +1,144 @@
+// One job: first whether it will make it and what to do, then the evidence.
+
+import { adviceList, badge, card, facts, h, icon, note, table } from './dom.js';
+import { between, bytes, count, duration, list, number, sentence, time } from './format.js';
+import { votesCard } from './votes.js';
+
+/** The tone, and the words for a table and for a headline. */
+const VERDICTS = {
+  stalled: ['bad', 'Stalled', 'Stalled: it needs you'],
+  overdue: ['bad', 'Overdue', 'Past its deadline, and still running'],
+  late: ['bad', 'Will be late', 'It will miss its deadline at this pace'],
+  tight: ['warn', 'No slack', 'It will make it only if no other site fails'],
+  unknown: ['idle', 'Unknown', 'This site does not know yet'],
+  starting: ['busy', 'Starting', 'Running: too early for an estimate'],
+  on_time: ['busy', 'On course', 'On course for its deadline'],
+  running: ['busy', 'Running', 'Running'],
+  failed: ['bad', 'Failed', 'Failed: there is no result'],
+  cancelled: ['idle', 'Cancelled', 'Cancelled: there is no result'],
+  committed_late: ['warn', 'Committed late', 'Committed, after its deadline'],
+  committed: ['good', 'Committed', 'Committed: the result is certified'],
+};
+const HAPPENINGS = { note: 'idle', task: 'task', takeover: 'takeover', outage: 'bad', return: 'good' };
+const HAPPENINGS_SHOWN = 8;
+const LONG_JOB_MILLIS = 20 * 60_000;
+
+export const verdictOf = (job) => VERDICTS[job.verdict];
+
+export const verdictBadge = (job) => badge(...verdictOf(job));
+
+export const isOpen = (job) => job.state === 'running' || job.state === 'stalled';
+
+export const jobLink = (id, text = id) => h('a', { href: `#/jobs/${encodeURIComponent(id)}` }, text);
+
+const percent = (share) => `${Math.floor(100 * share + 1e-6)}%`;
+
+/** Seconds would only be noise in the times of a night's job. */
+const clockOf = (job) => (instant) =>
+  time(instant, !(between(job.submittedAt, job.deadline ?? job.expectedAt ?? job.endedAt) > LONG_JOB_MILLIS));
+
+function margin(job, finish) {
+  if (!job.deadline) return '';
+  const spare = between(finish, job.deadline);
+  return `, ${duration(Math.abs(spare))} ${spare < 0 ? 'after' : 'before'} the deadline of ${clockOf(job)(job.deadline)}`;
+}
+
+function explanation(job, now) {
+  const clock = clockOf(job);
+  if (job.state === 'stalled') {
+    const left = between(now, job.deadline);
+    const due = left < 0 ? ` The deadline passed ${duration(-left)} ago.` : ` ${duration(left)} are left until the deadline.`;
+    return sentence(job.reason) + (job.deadline ? due : '');
+  }
+  if (job.reason) return sentence(job.reason);
+  if (!isOpen(job)) return job.endedAt ? `At ${clock(job.endedAt)} (${duration(Math.max(0, between(job.endedAt, now)))} ago)${margin(job, job.endedAt)}.` : '';
+  if (!job.expectedAt) return job.deadline ? `It is due at ${clock(job.deadline)}.` : 'It has no deadline.';
+  const slack = job.verdict === 'on_time' && between(now, job.safeUntil) > 0
+    ? ` Until ${clock(job.safeUntil)} there is time for a standby to run it all again.`
+    : '';
+  return `Expected at about ${clock(job.expectedAt)}${margin(job, job.expectedAt)}.${job.deadline ? slack : ' It has no deadline.'}`;
+}
+
+const segment = (kind, from, to) => h(`span.${kind}`, { style: `left: ${100 * from}%; width: ${100 * Math.max(0, to - from)}%` });
+
+const meter = (name, text, ...segments) => h('div.meter', h('span', name), h('div.track', segments), h('span', text));
+
+function meters(job, now) {
+  const since = (instant) => (instant ? between(job.submittedAt, instant) : 0);
+  const share = (instant) => since(instant) / Math.max(1, since(now), since(job.deadline), since(job.expectedAt));
+  return h('div.meters',
+    job.progress != null && meter('Work', `${percent(job.progress)} agreed`, segment('done', 0, job.progress)),
+    job.deadline && meter('Time', `${duration(since(now))} of ${duration(since(job.deadline))} used`,
+      segment('used', 0, share(now)),
+      job.expectedAt && segment('ahead', share(now), share(job.expectedAt)),
+      h('span.due', { style: `left: ${100 * share(job.deadline)}%` }, h('span', 'deadline'))));
+}
+
+export function verdictCard({ job, advice }, now, linked) {
+  const [tone, , headline] = verdictOf(job);
+  return h(`section.card.verdict.${tone}`, { id: 'verdict' },
+    h('p.subject', h('strong', linked ? jobLink(job.id) : job.id), ` on ${job.input}, submitted ${time(job.submittedAt)} by ${job.submittedBy}`),
+    h('h1', { 'aria-live': 'polite' }, icon(tone), headline),
+    h('p.explanation', explanation(job, now)),
+    isOpen(job) && meters(job, now),
+    h('div.todo', h('h2', 'What to do'), adviceList(advice.length > 0 ? advice : [{ text: 'Nothing.' }])));
+}
+
+function failureCard({ failures }) {
+  const accounts = new Map();
+  for (const { site, input, log } of failures) {
+    const same = JSON.stringify([input, log]);
+    accounts.set(same, { input, log, sites: [...(accounts.get(same)?.sites ?? []), site] });
+  }
+  return failures.length > 0 && card('failure', "The failing task's log", [...accounts.values()].map(({ sites, input, log }) =>
+    [note(`According to ${list(sites)}`, input && `, on ${input}`), h('pre', log)]));
+}
+
+/** Outages and takeovers are always listed. Single tasks, of which there may be dozens, are folded away. */
+function timelineCard({ job, timeline }, unfolded) {
+  let tasks = 0;
+  const listed = timeline.filter(({ kind }) => unfolded || kind !== 'task' || tasks++ < HAPPENINGS_SHOWN);
+  return card('timeline', 'What happened',
+    timeline.length === 0 && note('This site has seen no dispute, outage or takeover.'),
+    h('ol.timeline', listed.map(({ afterMillis, kind, text }) => h('li',
+      h('span.when', { title: `${duration(afterMillis)} into the job` },
+        job.submittedAt ? time(Date.parse(job.submittedAt) + afterMillis) : `+${duration(afterMillis)}`),
+      icon(HAPPENINGS[kind]),
+      h('span', text)))),
+    listed.length < timeline.length &&
+      h('a', { href: `#/jobs/${encodeURIComponent(job.id)}/all` }, `Show ${timeline.length - listed.length} more about single tasks`));
+}
+
+function trafficCard({ job, traffic }) {
+  if (!traffic) return null;
+  const { sentBytes, shareBytes, boundBytes, intermediateBytes } = traffic;
+  const floor = boundBytes > intermediateBytes / 100 + 1;
+  return card('traffic', 'Traffic between sites',
+    h('p', `This site sent ${bytes(sentBytes)}: ${percent(sentBytes / shareBytes)} of its share of the budget.`),
+    h('div.track', segment('done', 0, Math.min(1, sentBytes / shareBytes))),
+    facts(['Its share', bytes(shareBytes)], ['Budget, all sites', bytes(boundBytes)], ['Intermediate data', bytes(intermediateBytes)]),
+    note(floor ? 'The budget is 1% of the intermediate data, but never less than this floor.' : 'The budget is 1% of the intermediate data.',
+      isOpen(job) && ' It grows as maps are agreed.'));
+}
+
+function receiptCard({ job, receipt }) {
+  if (isOpen(job)) return card('receipt', 'Receipt', note('None yet. Nothing is published without one.'));
+  return card('receipt', 'Receipt',
+    receipt
+      ? [facts(['Computed alike by', list(receipt.witnesses)], ['Signed by', list(receipt.signers)], ['Output', `${bytes(receipt.bytes)} in ${count(receipt.parts, 'part')}`]),
+        facts(['Result digest', h('code.digest', receipt.resultDigest)])]
+      : h('p', `It proves that the job ${job.state === 'failed' ? 'failed' : 'was cancelled'}.`),
+    h('a', { href: `api/v1/jobs/${encodeURIComponent(job.id)}/receipt`, download: `${job.id}.receipt` }, 'Download the receipt'));
+}
+
+function countersCard({ counters }) {
+  const rows = Object.entries(counters).map(([name, value]) => [name, number(value)]);
+  return rows.length > 0 && card('counters', "The job's counters", table(['Name', 'Total'], rows));
+}
+
+export const jobPage = (report, site, unfolded) => [
+  verdictCard(report, site.now, false),
+  failureCard(report),
+  votesCard(report, site.name),
+  h('div.columns', timelineCard(report, unfolded), h('div.stack', receiptCard(report), trafficCard(report), countersCard(report))),
+];
