@@ -1,5 +1,7 @@
 package io.quorate.coordinator;
 
+import io.quorate.transport.Caller;
+import io.quorate.coordinator.console.Chronicle;
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
 import io.grpc.stub.ServerCallStreamObserver;
@@ -70,6 +72,7 @@ final class ClientService extends ClientServiceGrpc.ClientServiceImplBase {
 
     @Override
     public void release(ReleaseRequest request, StreamObserver<Nothing> reply) {
+        String client = Caller.current().name();
         answer(
                 reply,
                 loop.callIfCaughtUp(core -> core.release(request.getMachine())).thenApply(released -> {
@@ -78,6 +81,7 @@ final class ClientService extends ClientServiceGrpc.ClientServiceImplBase {
                                 Status.NOT_FOUND,
                                 "no machine '" + request.getMachine() + "' is quarantined at this site");
                     }
+ Chronicle.logRelease(client, request.getMachine());
                     return Nothing.getDefaultInstance();
                 }));
     }

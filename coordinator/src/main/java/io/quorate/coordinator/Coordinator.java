@@ -1,5 +1,10 @@
 package io.quorate.coordinator;
 
+import java.util.concurrent.ThreadFactory;
+import java.time.InstantSource;
+import io.quorate.coordinator.console.AttemptLog;
+import io.quorate.coordinator.console.Chronicle;
+import io.quorate.coordinator.console.Console;
 import com.google.common.util.concurrent.ThreadFactoryBuilder;
 import io.grpc.Server;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
@@ -37,15 +42,13 @@ final class Coordinator implements Shell {
     private static final Logger LOG = LoggerFactory.getLogger(Coordinator.class);
 
     private final PrometheusMeterRegistry metrics = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
-    private final Executor handlers = Executors.newCachedThreadPool(new ThreadFactoryBuilder()
-            .setNameFormat("handler-%d")
-            .setDaemon(true)
-            .build());
+    private final Executor handlers = Executors.newCachedThreadPool(daemons("handler-%d"));
     private final List<CoordinatorHook> hooks = ServiceLoader.load(CoordinatorHook.class).stream()
             .map(ServiceLoader.Provider::get)
             .toList();
     private final SiteConfiguration site;
     private final Journal journal;
+    private final Chronicle chronicle;
     private final CoreLoop loop;
     private final Peers peers;
     private final EngineSupervisor engine;
@@ -59,10 +62,16 @@ final class Coordinator implements Shell {
         Signer signer = site.identity().signer(notary);
         Context context =
                 new Context(site.name(), new SecureRandom().nextLong(), notary, signer, site.timing(), new Outbox());
-        loop = new CoreLoop(recoverCore(context), handlers, metrics);
+        Recovered recovered = journal.recover();
+        chronicle = new Chronicle(recovered, InstantSource.system(), Executors.newSingleThreadExecutor(daemons("chronicle")));
+        loop = new CoreLoop(recoverCore(context, recovered), handlers, metrics);
         peers = new Peers(site.identity(), site.peers(), loop::post, metrics);
         FileHost fileHost = new FileHost(loop, this::command);
-        engine = new EngineSupervisor(site.engine(), fileHost::relay, metrics);
+        AttemptLog attempts = new AttemptLog();
+        engine = new EngineSupervisor(site.engine(), event -> {
+            attempts.note(event);
+            return fileHost.relay(event);
+        }, metrics);
         store = new StoreWorker(Store.open(site.store().toString(), site.hadoop()), event -> {
             // Each event answers a command, so the core itself bounds how many can wait.
             var unused = loop.post(new Event.FromStore(event));
@@ -79,7 +88,7 @@ final class Coordinator implements Shell {
     void start() throws IOException {
         server.start();
         if (site.console().isPresent()) {
-            new Console(loop, metrics).listen(site.console().get(), handlers);
+            Console.listen(site.console().get(), loop, chronicle, site.federation().federation(), metrics, handlers);
         }
         engine.start();
         peers.start();
@@ -105,7 +114,9 @@ final class Coordinator implements Shell {
         for (CoordinatorHook hook : hooks) {
             hook.beforeJournalWrite();
         }
-        journal.commit(changes);
+        List<Effects.JournalChange> dated = chronicle.withDates(changes);
+        journal.commit(dated);
+        chronicle.saved(dated);
     }
 
     @Override
@@ -115,12 +126,15 @@ final class Coordinator implements Shell {
         effects.store().forEach(store::perform);
     }
 
+    private static ThreadFactory daemons(String nameFormat) {
+        return new ThreadFactoryBuilder().setNameFormat(nameFormat).setDaemon(true).build();
+    }
+
     private boolean command(EngineCommand command) {
         return engine.send(command);
     }
 
-    private SiteCore recoverCore(Context context) throws IOException {
-        Recovered recovered = journal.recover();
+    private SiteCore recoverCore(Context context, Recovered recovered) {
         if (recovered.entries().isEmpty()) {
             LOG.warn("the journal is empty, so this site catches up as one that lost its disk."
                     + " (The sites of a new federation are prepared with --init.)");

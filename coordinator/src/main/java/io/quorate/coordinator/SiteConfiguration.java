@@ -1,5 +1,6 @@
 package io.quorate.coordinator;
 
+import io.quorate.coordinator.console.ConsoleSettings;
 import com.google.common.net.HostAndPort;
 import io.quorate.coordinator.engine.EngineSettings;
 import io.quorate.protocol.core.Timing;
@@ -27,7 +28,7 @@ record SiteConfiguration(
         FederationFile federation,
         Path state,
         HostAndPort listen,
-        Optional<InetSocketAddress> console,
+        Optional<ConsoleSettings> console,
         List<SiteEntry> peers,
         URI store,
         Map<String, String> hadoop,
@@ -70,7 +71,7 @@ record SiteConfiguration(
                 federation,
                 state,
                 site.required("listen", Settings::address),
-                site.optional("console", SiteConfiguration::loopback),
+                ConsoleSettings.read(site),
                 peers(site.table("peers"), federation, name),
                 storeUri,
                 hadoop,
@@ -112,14 +113,5 @@ record SiteConfiguration(
             throw new IllegalArgumentException("write a URI such as file:///srv/quorate or hdfs://host:8020/quorate");
         }
         return uri;
-    }
-
-    private static InetSocketAddress loopback(String text) {
-        HostAndPort address = Settings.address(text);
-        InetSocketAddress resolved = new InetSocketAddress(address.getHost(), address.getPort());
-        if (resolved.isUnresolved() || !resolved.getAddress().isLoopbackAddress()) {
-            throw new IllegalArgumentException("the console asks for no password, so it listens on loopback only");
-        }
-        return resolved;
     }
 }

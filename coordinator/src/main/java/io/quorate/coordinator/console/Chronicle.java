@@ -39,7 +39,8 @@ public final class Chronicle {
     public Chronicle(Recovered journal, InstantSource clock, Executor reader) {
         this.clock = clock;
         this.reader = reader;
-        SortedMap<String, ByteString> decisions = under(JournalKeys.DECISIONS, journal);
+        // Backwards, so that outcomes come before their jobs and no job that has ended is ever listed as open.
+        SortedMap<String, ByteString> decisions = under(JournalKeys.DECISIONS, journal).descendingMap();
         SortedMap<String, ByteString> dates = under(JournalKeys.DATES, journal);
         reader.execute(() -> decisions.forEach((name, decision) -> remember(
                 decision, Optional.ofNullable(dates.get(name)).map(Chronicle::readDate))));
@@ -133,8 +134,8 @@ public final class Chronicle {
         return Instant.ofEpochMilli(Long.parseLong(millis.toStringUtf8()));
     }
 
-    private static SortedMap<String, ByteString> under(String prefix, Recovered journal) {
-        SortedMap<String, ByteString> found = new TreeMap<>();
+    private static NavigableMap<String, ByteString> under(String prefix, Recovered journal) {
+        NavigableMap<String, ByteString> found = new TreeMap<>();
         journal.entries()
                 .subMap(prefix, prefix + Character.MAX_VALUE)
                 .forEach((key, value) -> found.put(key.substring(prefix.length()), value));

@@ -28,6 +28,7 @@ public record Addresses(int block) {
     private static final int MASTER = 2;
     private static final int NAME_NODE = 3;
     private static final int DATA_NODE = 4;
+    private static final int MASTER_PAGE = 7;
     private static final int CONSOLES = 8;
     private static final int LINKS = CONSOLES + MAX_SITES;
     private static final int PORTS_PER_BLOCK = 64;
@@ -68,6 +69,10 @@ public record Addresses(int block) {
 
     public Address master(String site) {
         return new Address(siteHost(site), port(MASTER));
+    }
+
+    public Address masterPage(String site) {
+        return new Address(siteHost(site), port(MASTER_PAGE));
     }
 
     public Address nameNode(String site) {

@@ -115,6 +115,7 @@ public record SiteSetup(LabHome home, LabPlan plan, SitePlan site, Checkout chec
             SparkCluster spark = new SparkCluster(this);
             spark.secret().createIfMissing();
             file.put("engine.master", spark.url());
+            file.put("spark_ui", "http://" + addresses().masterPage(name()));
             file.put("engine.secret_file", spark.secret().file());
             file.put("engine.scratch", folder().machine("driver"));
             file.put("engine.environment.SPARK_LOCAL_IP", siteHost);
