@@ -87,11 +87,15 @@ final class Drill {
 
     /** Submits a job of two rounds, and returns when a site has reached the moment. */
     Drill startAndHold(Moment moment) {
+        return startAndHold(moment, "");
+    }
+
+    Drill startAndHold(Moment moment, String options) {
         expected = letters()
                 .map(letter -> letter + "\t" + FILES * LINES_PER_LETTER + "\n")
                 .collect(Collectors.joining());
         lab.run(
-                        "submit %s --input letters --jar %s --class io.quorate.acceptance.jobs.Staged --partitions 8 --detach --prefer a,b,c,d -D %s -D %s -D %s",
+                        "submit %s --input letters --jar %s --class io.quorate.acceptance.jobs.Staged --partitions 8 --detach --prefer a,b,c,d -D %s -D %s -D %s " + options,
                         id, JobJar.PATH, "gate=" + gate(), "round=" + moment.round, "key=" + moment.key)
                 .expect(0);
         Lab.awaitUntil("the job is " + moment, () -> Files.exists(Path.of(gate() + ".reached")));

@@ -33,20 +33,21 @@ final class JobAdvice {
     private void write() {
         switch (job.verdict()) {
             case COMMITTED, COMMITTED_LATE ->
-                advise("Fetch the result. The command checks the receipt and every byte.", "get %s result");
+                advise("Nothing is left but to fetch the result, which checks the receipt and every byte:", "get %s result");
             case FAILED ->
                 advise(
                         "The task failed alike at independent sites, so it would fail again."
-                                + " Mend the job or its input, and submit it under a new ID.",
+                                + " Mend the job or its input, and submit it under a new ID. To read the log in a terminal:",
                         "logs %s");
             case CANCELLED -> advice.add(new Advice("Its ID stays taken. To run it after all, submit it under a new one."));
-            case UNKNOWN -> advise("This site is catching up with its peers. The job does not wait for it.", "status %s");
+            case UNKNOWN -> advise("This site is catching up with its peers. The job does not wait for it. To ask the others:", "status %s");
+            case QUEUED -> advise("Nothing: it begins when another job ends. To see those:", "jobs");
             case STALLED -> onStall();
             case LATE, OVERDUE -> {
                 advice.add(new Advice("Tell whoever waits for the result. Leave the job running:"
                         + " submitting it again would begin from nothing."));
                 onAbsences();
-                advise("See whether a site is short of machines.", "sites");
+                advise("To see whether a site is short of machines:", "sites");
             }
             case TIGHT -> {
                 advice.add(new Advice("Restart nothing until it is committed."));
@@ -61,19 +62,17 @@ final class JobAdvice {
         if (silent == site.getPeersCount() && silent > 0) {
             advise(
                     "This site hears no other, so it may be the one that is cut off, while the job goes on without it."
-                            + " Ask from a machine elsewhere.",
+                            + " Ask from a machine elsewhere:",
                     "status %s");
             advice.add(new Advice("Check the network of site " + site.getName() + "."));
             return;
         }
         List<String> absent = absent().stream().map(SiteChart::getName).toList();
         if (!absent.isEmpty()) {
-            advise(
-                    "Have site " + String.join(" or ", absent) + " brought back: its coordinator, engine and network."
-                            + " The job then goes on by itself, with the work that is done.",
-                    "sites");
+            advice.add(new Advice("Call the operator of site " + String.join(" or ", absent) + ", to check its coordinator, engine and network."
+ + " Do not cancel the job: it keeps the work that is done."));
         }
-        advise("Hear every site's side. Nothing is published meanwhile.", "explain %s");
+        advise("Nothing is published meanwhile. To hear every site's side:", "explain %s");
     }
 
     private void onAbsences() {
@@ -82,7 +81,7 @@ final class JobAdvice {
         }
         long silent = site.getPeersList().stream().filter(PeerView::getSilent).count();
         if (silent > 0 && federation.size() - silent == federation.quorum()) {
-            advise("Have it brought back soon: if one more site goes silent, the job stalls.", "sites");
+            advice.add(new Advice("Call its operator: if one more site goes silent, the job stalls."));
         }
     }
 

@@ -54,6 +54,8 @@ record JobSummary(
         ON_TIME,
         /** It has no deadline. */
         RUNNING,
+        /** It waits for other jobs to end. */
+        QUEUED,
         FAILED,
         CANCELLED,
         COMMITTED_LATE,
@@ -104,6 +106,8 @@ record JobSummary(
             verdict = Verdict.STALLED;
         } else if (seen.view().isEmpty()) {
             verdict = Verdict.UNKNOWN;
+        } else if (seen.chart().isEmpty()) {
+            verdict = Verdict.QUEUED;
         } else if (deadline.isEmpty()) {
             verdict = Verdict.RUNNING;
         } else if (now.isAfter(deadline.get())) {

@@ -108,7 +108,7 @@ record SiteReport(
                 Texts.unlessEmpty(held.getProblem()));
     }
 
-    /** The most serious first. */
+    /** What should not wait until morning, the most serious first. */
     private static List<Advice> concerns(SiteView view, Federation federation) {
         List<Advice> concerns = new ArrayList<>();
         whyNotReady(view).ifPresent(why -> concerns.add(new Advice(Texts.sentence("this site is not ready: " + why))));
@@ -117,7 +117,7 @@ record SiteReport(
         custody.getGivenUpList().forEach(loss -> concerns.add(new Advice(Texts.sentence(loss))));
         for (OutputCustody output : custody.getShortOutputsList()) {
             concerns.add(new Advice(
-                    "The output of %s has too few copies: %d of the %d that it should have, in %s. %s"
+                    "The output of %s has too few copies: %d of the %d that it should have, in %s. %s To keep a copy of your own:"
                             .formatted(
                                     output.getJobId(),
                                     output.getCopies(),
@@ -129,20 +129,12 @@ record SiteReport(
         for (DatasetCustody dataset : custody.getDatasetsList()) {
             if (dataset.getHoldersCount() < federation.correctMajority()) {
                 concerns.add(new Advice(
-                        "Dataset %s is at %s, and needs %d for a job to survive an outage."
+                        "Dataset %s is at %s, and needs %d for a job to survive an outage. To see which lack it:"
                                 .formatted(
                                         dataset.getName(),
                                         Units.count(dataset.getHoldersCount(), "site"),
                                         federation.correctMajority()),
                         "quorate dataset show " + dataset.getName()));
-            }
-        }
-        for (MachineView machine : view.getMachinesList()) {
-            if (!machine.getQuarantineReason().isEmpty()) {
-                concerns.add(new Advice(
-                        "Machine %s is in quarantine: it %s. Jobs go on without it. Once it is checked, release it."
-                                .formatted(machine.getName(), machine.getQuarantineReason()),
-                        "quorate sites release " + shellWord(machine.getName())));
             }
         }
         return concerns;
@@ -163,11 +155,6 @@ record SiteReport(
             consequence = heard == federation.quorum() ? "Jobs go on, but one more silent site would stall them." : "";
         }
         return Texts.unlessEmpty(absences)
-                .map(text -> new Advice((Texts.sentence(text) + " " + consequence).strip(), "quorate sites"));
-    }
-
-    /** Operators paste these commands, and a machine names itself. */
-    private static String shellWord(String text) {
-        return text.matches("[\\w.:-]+") ? text : "'" + text.replace("'", "'\\''") + "'";
+                .map(text -> new Advice((Texts.sentence(text) + " " + consequence).strip() + " To see what the others hear:", "quorate sites"));
     }
 }

@@ -3,6 +3,7 @@ package io.quorate.coordinator.core;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import io.micrometer.core.instrument.Gauge;
 import io.grpc.Status;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Timer;
@@ -52,7 +53,7 @@ public final class CoreLoop {
         syncs = Timer.builder("quorate.journal.sync")
                 .description("Transactions of the journal")
                 .register(metrics);
-        metrics.gauge("quorate.core.waiting", inbox, Inbox::size);
+        Gauge.builder("quorate.core.waiting", inbox, Inbox::size).description("Events and calls that wait for the core thread").register(metrics);
     }
 
     /** The core's clock. */

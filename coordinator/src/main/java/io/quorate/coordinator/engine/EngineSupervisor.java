@@ -1,5 +1,6 @@
 package io.quorate.coordinator.engine;
 
+import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.quorate.protocol.site.Event;
@@ -41,8 +42,8 @@ public final class EngineSupervisor {
             EngineSettings settings, Function<Event, CompletableFuture<Void>> core, MeterRegistry metrics) {
         this.settings = settings;
         this.core = core;
-        exits = metrics.counter("quorate.engine.exits");
-        metrics.gauge("quorate.engine.attached", this, each -> each.attached().isPresent() ? 1 : 0);
+        exits = Counter.builder("quorate.engine.exits").description("Engines that ended, and were replaced").register(metrics);
+        Gauge.builder("quorate.engine.attached", this, each -> each.attached().isPresent() ? 1 : 0).description("1 if the engine is connected").register(metrics);
     }
 
     public void start() {

@@ -1,5 +1,6 @@
 package io.quorate.coordinator.peers;
 
+import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Tags;
 import io.quorate.protocol.wire.PeerMessage;
@@ -20,16 +21,20 @@ record PeerTraffic(MeterRegistry metrics) {
     }
 
     void refused(String peer) {
-        metrics.counter("quorate.peer.refused.messages", "peer", peer).increment();
+        counter("quorate.peer.refused.messages", "Malformed or oversized", Tags.of("peer", peer)).increment();
     }
 
     void dialled(String peer) {
-        metrics.counter("quorate.peer.dials", "peer", peer).increment();
+        counter("quorate.peer.dials", "Attempts to connect", Tags.of("peer", peer)).increment();
     }
 
     private void count(String name, String peer, PeerMessage message) {
         Tags tags = Tags.of("peer", peer, "kind", message.getKindCase().name().toLowerCase(Locale.ROOT));
-        metrics.counter(name + ".messages", tags).increment();
-        metrics.counter(name + ".bytes", tags).increment(message.getSerializedSize());
+        counter(name + ".messages", "Messages, by peer and kind", tags).increment();
+        counter(name + ".bytes", "Their size, before framing and TLS", tags).increment(message.getSerializedSize());
+    }
+
+    private Counter counter(String name, String help, Tags tags) {
+        return Counter.builder(name).description(help).tags(tags).register(metrics);
     }
 }

@@ -11,7 +11,7 @@ const ICONS = {
   busy: CIRCLE + 'M12 7v5l3.5 2',
   idle: CIRCLE + 'M8 12h8',
   takeover: 'M3 8h17M16 4l4 4-4 4M21 16H4M8 12l-4 4 4 4',
-  task: 'M12 5l7 7-7 7-7-7z',
+  task: 'M12 10a2 2 0 1 0 0 4 2 2 0 0 0 0-4z',
 };
 
 /** Makes an element from 'tag.class.class', optional attributes, and children. Children that are false or null are left out. */

@@ -16,9 +16,9 @@ export function duration(millis) {
   const whole = (unit, within = Infinity) => Math.floor((millis % within) / unit);
   if (millis < 10_000) return `${(millis / 1000).toFixed(1)} s`;
   if (millis < MINUTE) return `${whole(1000)} s`;
-  if (millis < 10 * MINUTE) return `${whole(MINUTE)} min ${whole(1000, MINUTE)} s`;
+  if (millis < 10 * MINUTE) return `${whole(MINUTE)} min ${whole(1000, MINUTE)} s`.replace(' 0 s', '');
   if (millis < HOUR) return `${whole(MINUTE)} min`;
-  if (millis < 2 * DAY) return `${whole(HOUR)} h ${whole(MINUTE, HOUR)} min`;
+  if (millis < 2 * DAY) return `${whole(HOUR)} h ${whole(MINUTE, HOUR)} min`.replace(' 0 min', '');
   return `${whole(DAY)} days`;
 }
 

@@ -14,6 +14,7 @@ const VERDICTS = {
   starting: ['busy', 'Starting', 'Running: too early for an estimate'],
   on_time: ['busy', 'On course', 'On course for its deadline'],
   running: ['busy', 'Running', 'Running'],
+  queued: ['idle', 'Queued', 'Queued behind other jobs'],
   failed: ['bad', 'Failed', 'Failed: there is no result'],
   cancelled: ['idle', 'Cancelled', 'Cancelled: there is no result'],
   committed_late: ['warn', 'Committed late', 'Committed, after its deadline'],
@@ -47,16 +48,18 @@ function explanation(job, now) {
   const clock = clockOf(job);
   if (job.state === 'stalled') {
     const left = between(now, job.deadline);
-    const due = left < 0 ? ` The deadline passed ${duration(-left)} ago.` : ` ${duration(left)} are left until the deadline.`;
-    return sentence(job.reason) + (job.deadline ? due : '');
+    const due = left < 0 ? `passed ${duration(-left)} ago` : `is in ${duration(left)}`;
+    return [sentence(job.reason), job.deadline && [' The deadline ', h('strong', due), '.']];
   }
   if (job.reason) return sentence(job.reason);
   if (!isOpen(job)) return job.endedAt ? `At ${clock(job.endedAt)} (${duration(Math.max(0, between(job.endedAt, now)))} ago)${margin(job, job.endedAt)}.` : '';
   if (!job.expectedAt) return job.deadline ? `It is due at ${clock(job.deadline)}.` : 'It has no deadline.';
-  const slack = job.verdict === 'on_time' && between(now, job.safeUntil) > 0
-    ? ` Until ${clock(job.safeUntil)} there is time for a standby to run it all again.`
-    : '';
-  return `Expected at about ${clock(job.expectedAt)}${margin(job, job.expectedAt)}.${job.deadline ? slack : ' It has no deadline.'}`;
+  return ['Expected at about ', h('strong', clock(job.expectedAt)), `${margin(job, job.expectedAt)}.`, !job.deadline && ' It has no deadline.'];
+}
+
+function reassurance(job, now) {
+  const slack = between(now, job.safeUntil) > 0;
+  return { text: slack ? `Nothing. Even if a site fails as late as ${clockOf(job)(job.safeUntil)}, a standby has time to run it all.` : 'Nothing.' };
 }
 
 const segment = (kind, from, to) => h(`span.${kind}`, { style: `left: ${100 * from}%; width: ${100 * Math.max(0, to - from)}%` });
@@ -77,11 +80,11 @@ function meters(job, now) {
 export function verdictCard({ job, advice }, now, linked) {
   const [tone, , headline] = verdictOf(job);
   return h(`section.card.verdict.${tone}`, { id: 'verdict' },
-    h('p.subject', h('strong', linked ? jobLink(job.id) : job.id), ` on ${job.input}, submitted ${time(job.submittedAt)} by ${job.submittedBy}`),
+    h('p.subject', h('strong', linked ? jobLink(job.id) : job.id), ` on dataset ${job.input}, submitted ${time(job.submittedAt)} by ${job.submittedBy}`),
     h('h1', { 'aria-live': 'polite' }, icon(tone), headline),
     h('p.explanation', explanation(job, now)),
     isOpen(job) && meters(job, now),
-    h('div.todo', h('h2', 'What to do'), adviceList(advice.length > 0 ? advice : [{ text: 'Nothing.' }])));
+    h('div.todo', h('h2', 'What to do'), adviceList(advice.length > 0 ? advice : [reassurance(job, now)])));
 }
 
 function failureCard({ failures }) {

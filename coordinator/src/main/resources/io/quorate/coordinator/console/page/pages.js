@@ -13,8 +13,18 @@ const ACTIONS = {
   remove_output: 'removed the output of',
 };
 
+// After this, a green "Committed" on top would be last night's, and hide that tonight's job was never submitted.
+const OLD_NEWS_MILLIS = 12 * 3_600_000;
+
 const concernsCard = ({ concerns }) =>
   concerns.length > 0 && h('section.card.warn', { id: 'concerns' }, h('h2', icon('warn'), 'The federation needs attention'), adviceList(concerns));
+
+/** Not among the concerns: beside a command that would release it, a bad machine reads as tonight's problem. */
+function quarantineNote({ machines }) {
+  const held = machines.filter((machine) => machine.quarantineReason).length;
+  return held > 0 && h('p.card', h('span', h('strong', 'For the morning: '),
+    h('a', { href: '#/federation' }, `${count(held, 'machine')} in quarantine`), ' at this site. Jobs go on with the others.'));
+}
 
 function siteState({ silent, absence }) {
   if (silent) return badge('bad', 'Silent');
@@ -36,6 +46,15 @@ export function jobsCard({ jobs, total }, now, morePage) {
 
 export function overviewPage(site, jobs, foremost) {
   const others = jobs.jobs.filter(isOpen).length - 1;
+  if (foremost && between(foremost.job.endedAt, site.now) > OLD_NEWS_MILLIS) {
+    return [
+      h('section.card.verdict.idle', { id: 'verdict' }, h('h1', icon('idle'), 'No job is running'),
+        h('p.explanation', `The last one ended ${duration(between(foremost.job.endedAt, site.now))} ago. If one is due, check what submits it.`)),
+      concernsCard(site),
+      quarantineNote(site),
+      jobsCard(jobs, site.now, '#/jobs'),
+    ];
+  }
   if (!foremost) {
     return [
       h('section.card.verdict.idle', { id: 'verdict' }, h('h1', icon('idle'), 'No job has been submitted'),
@@ -51,24 +70,26 @@ export function overviewPage(site, jobs, foremost) {
     verdictCard(foremost, site.now, true),
     concernsCard(site),
     isOpen(foremost.job) && votesCard(foremost, site.name),
+    quarantineNote(site),
     jobsCard(jobs, site.now, '#/jobs'),
   ];
 }
 
 function trustIn(member, self) {
   if (member.name === self) return h('span.note', 'Judged by the others');
-  return member.demerits === 0 ? 'Full' : `Lowered by ${count(member.demerits, 'demerit')}. The last: ${member.lastDemerit}`;
+  return member.demerits === 0 ? 'Nothing against it' : `Lowered by ${count(member.demerits, 'demerit')}. The last: ${member.lastDemerit}`;
 }
 
 function machinesCard({ name, machines, sparkUi }) {
   const held = machines.filter((machine) => machine.quarantineReason);
-  const alive = machines.filter((machine) => machine.alive);
+  const used = machines.filter((machine) => machine.alive && !machine.quarantineReason);
   return card('machines', `Machines at site ${name}`,
-    h('p', `${number(alive.length)} alive, ${held.length === 0 ? 'none' : number(held.length)} in quarantine. `,
+    h('p', `${number(used.length)} in use, and ${held.length === 0 ? 'none' : number(held.length)} in quarantine. `,
       sparkUi && h('a', { href: sparkUi, rel: 'noreferrer' }, "Spark's own page has their load and logs.")),
     held.length > 0 && table(['Machine', 'State', 'Why'], held.map((machine) =>
       [machine.name, badge('warn', machine.alive ? 'In quarantine' : 'In quarantine, and down'), sentence(machine.quarantineReason)])),
-    note("Each site's console shows its own machines."));
+    note("Each site's console shows its own machines.",
+      held.length > 0 && [' Release one only once its hardware is checked: ', h('code', 'quorate sites release MACHINE')]));
 }
 
 export function federationPage(site) {
@@ -94,7 +115,7 @@ export function federationPage(site) {
         ...site.sites.map((member) => holding(dataset, member)),
       ]))),
     card('outputs', 'Outputs short of copies', site.shortOutputs.length === 0
-      ? note(`None: every part is known to be at ${count(site.faults + 1, 'site')} or more.`)
+      ? note(`None: by the sites' last word, every part is at ${count(site.faults + 1, 'site')} or more.`)
       : table(['Job', 'Parts', 'Fewest copies', 'At this site'], site.shortOutputs.map((output) =>
         [jobLink(output.job), number(output.parts), `${output.copies} of ${site.faults + 1}`, output.restoring ? 'Being restored' : '']))),
   ];

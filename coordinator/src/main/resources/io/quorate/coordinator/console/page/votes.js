@@ -174,7 +174,7 @@ function siteRow(site, index, ended, self) {
 }
 
 export function votesCard({ job, rounds, votes }, self) {
-  if (!votes) return card('votes', 'Votes by site', note('This site has not seen the votes: it was away, or is catching up.'));
+  if (!votes) return card('votes', 'Votes by site', note(job.verdict === 'queued' ? 'None yet.' : 'This site has not seen the votes: it was away, or is catching up.'));
   const tasks = rounds.reduce((sum, round) => sum + round.tasks, 0);
   shown = {
     id: job.id,

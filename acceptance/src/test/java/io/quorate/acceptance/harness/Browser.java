@@ -1,0 +1,94 @@
+package io.quorate.acceptance.harness;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import java.io.File;
+import java.nio.file.Files;
+import java.util.HashSet;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.nio.file.Path;
+import java.util.Set;
+
+import com.sun.security.auth.module.UnixSystem;
+import org.openqa.selenium.By;
+import org.openqa.selenium.OutputType;
+import org.openqa.selenium.chrome.ChromeDriver;
+import org.openqa.selenium.chrome.ChromeDriverService;
+import org.openqa.selenium.chrome.ChromeOptions;
+import org.openqa.selenium.logging.LogEntry;
+import org.openqa.selenium.logging.LogType;
+
+/** A headless Chromium. Its screenshots stay in acceptance/target/screenshots, for people to look at. */
+public final class Browser implements AutoCloseable {
+    private static final String PURPOSE = "the console's tests in a browser";
+
+    private final ChromeDriver driver;
+
+    public Browser() {
+        ChromeOptions options = new ChromeOptions()
+                .setBinary(Tools.require(PURPOSE, "chromium", "chromium-browser", "google-chrome").toFile())
+                .addArguments("--headless", "--disable-gpu", "--disable-dev-shm-usage", "--window-size=1280,1400")
+                .addArguments("--disable-background-networking", "--disable-component-update", "--disable-quic")
+                // Stands in for an attacker's name server.
+                .addArguments("--host-resolver-rules=MAP rebound.example 127.0.0.1");
+        if (new UnixSystem().getUid() == 0) {
+            options.addArguments("--no-sandbox");
+        }
+        File program = Tools.require(PURPOSE, "chromedriver").toFile();
+        driver = new ChromeDriver(new ChromeDriverService.Builder().usingDriverExecutable(program).build(), options);
+    }
+
+    public void open(String url) {
+        driver.get(url);
+    }
+
+    public void click(String linkText) {
+        driver.findElement(By.linkText(linkText)).click();
+    }
+
+    /** What a reader sees in the elements, joined. */
+    public String text(String selector) {
+        return (String) script(
+                "return [...document.querySelectorAll(arguments[0])].map(each => each.innerText).join('\\n')", selector);
+    }
+
+    /** Never reloads, so what appears has come by the page's own updates. */
+    public void awaitText(String selector, String wanted) {
+        try {
+            Lab.awaitUntil(selector + " says " + wanted, () -> text(selector).contains(wanted));
+        } catch (AssertionError e) {
+            throw new AssertionError("the page says: " + text("body") + complaints(), e);
+        }
+    }
+
+    public Object script(String source, Object... arguments) {
+        return driver.executeScript(source, arguments);
+    }
+
+    /** Errors in scripts, refusals by the security policy, and requests that failed, since the last call. */
+    public List<String> complaints() {
+        return driver.manage().logs().get(LogType.BROWSER).getAll().stream()
+                .map(LogEntry::getMessage)
+                .toList();
+    }
+
+    /** In light and in dark, which must differ. */
+    public void photograph(String name) throws IOException {
+        Path folder = Files.createDirectories(Checkout.ROOT.resolve("acceptance/target/screenshots"));
+        Set<Object> backgrounds = new HashSet<>();
+        for (String scheme : List.of("dark", "light")) {
+            driver.executeCdpCommand(
+                    "Emulation.setEmulatedMedia",
+                    Map.of("features", List.of(Map.of("name", "prefers-color-scheme", "value", scheme))));
+            backgrounds.add(script("return getComputedStyle(document.body).backgroundColor"));
+            Files.write(folder.resolve(name + "-" + scheme + ".png"), driver.getScreenshotAs(OutputType.BYTES));
+        }
+        assertThat(backgrounds).hasSize(2);
+    }
+
+    @Override
+    public void close() {
+        driver.quit();
+    }
+}

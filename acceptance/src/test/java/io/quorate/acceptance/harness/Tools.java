@@ -1,0 +1,48 @@
+package io.quorate.acceptance.harness;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+import java.io.File;
+import java.nio.file.Files;
+import java.io.IOException;
+import java.util.Optional;
+import java.nio.file.Path;
+import com.google.common.base.Splitter;
+import java.util.stream.Stream;
+
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+
+/** Programs that some tests need, and that a JDK and Maven do not bring. */
+public final class Tools {
+    private Tools() {}
+
+    /** Finds one of these names on the PATH. Otherwise skips the test and says so; under .ci/run, fails it. */
+    public static Path require(String purpose, String... names) {
+        Optional<Path> found = Stream.of(names)
+                .flatMap(name -> Splitter.on(File.pathSeparator)
+                        .splitToStream(System.getenv("PATH"))
+                        .map(folder -> Path.of(folder, name)))
+                .filter(Files::isExecutable)
+                .findFirst();
+        String absence = purpose + ", since " + names[0] + " is not on the PATH; .ci/run installs it";
+        if ("required".equals(System.getProperty("quorate.tools"))) {
+            assertThat(found).as("cannot run " + absence).isPresent();
+        } else if (found.isEmpty()) {
+            System.err.println("SKIPPED: " + absence);
+        }
+        assumeTrue(found.isPresent(), absence);
+        return found.orElseThrow();
+    }
+
+    /** Returns all that the program printed, and fails unless it exits 0. */
+    @CanIgnoreReturnValue
+    public static String run(ProcessBuilder program) throws IOException, InterruptedException {
+        Process process = program.redirectErrorStream(true).start();
+        String output = new String(process.getInputStream().readAllBytes(), UTF_8);
+        assertThat(process.waitFor())
+                .as("%s printed %s", program.command(), output)
+                .isZero();
+        return output;
+    }
+}
