@@ -1,6 +1,8 @@
 package io.quorate.acceptance.harness;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import java.util.logging.Level;
+import java.util.logging.Logger;
 import java.io.File;
 import java.nio.file.Files;
 import java.util.HashSet;
@@ -23,9 +25,13 @@ import org.openqa.selenium.logging.LogType;
 public final class Browser implements AutoCloseable {
     private static final String PURPOSE = "the console's tests in a browser";
 
+    // It warns that it has no typed bindings for this version of the browser. None are used.
+    private static final Logger DEVTOOLS_LOG = Logger.getLogger("org.openqa.selenium.devtools");
+
     private final ChromeDriver driver;
 
     public Browser() {
+        DEVTOOLS_LOG.setLevel(Level.SEVERE);
         ChromeOptions options = new ChromeOptions()
                 .setBinary(Tools.require(PURPOSE, "chromium", "chromium-browser", "google-chrome").toFile())
                 .addArguments("--headless", "--disable-gpu", "--disable-dev-shm-usage", "--window-size=1280,1400")

@@ -1,0 +1,68 @@
+package io.quorate.coordinator.console;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import com.google.protobuf.ByteString;
+import io.quorate.protocol.wire.Decision;
+import io.quorate.protocol.core.Effects;
+import java.time.Instant;
+import io.quorate.protocol.core.JournalKeys;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.Optional;
+import io.quorate.protocol.core.Recovered;
+import org.junit.jupiter.api.Test;
+import java.util.TreeMap;
+
+import static io.quorate.coordinator.console.Fixtures.SUBMITTED;
+
+class ChronicleTest {
+    private final NavigableMap<String, ByteString> journal = new TreeMap<>();
+    private Instant now = SUBMITTED;
+
+    @Test
+    void theAuditTrailSaysWhoDidWhatAndWhenAlsoAfterARestart() {
+        Chronicle chronicle = restart();
+        save(chronicle, Fixtures.submission("first"));
+        save(chronicle, Fixtures.commitment("first"));
+        save(chronicle, Fixtures.submission("second"));
+        save(chronicle, Fixtures.cancellation("second"));
+        save(chronicle, Fixtures.removal("night"));
+
+        for (Chronicle each : List.of(chronicle, restart())) {
+            assertThat(each.startingWith("").stream().flatMap(bound -> AuditEntry.of(bound).stream()))
+                    .containsExactly(
+                            new AuditEntry(second(4), "operator", "remove_dataset", "dataset", "night"),
+                            new AuditEntry(second(3), "operator", "cancel_job", "job", "second"),
+                            new AuditEntry(second(2), "cron", "submit_job", "job", "second"),
+                            new AuditEntry(second(0), "cron", "submit_job", "job", "first"));
+        }
+    }
+
+    @Test
+    void aDecisionFromBeforeDatesWereKeptGetsNone() {
+        journal.put(JournalKeys.DECISIONS + "job/old", Fixtures.submission("old").toByteString());
+        assertThat(restart().find("job/old").orElseThrow().at()).isEmpty();
+    }
+
+    @Test
+    void aJobsTextCannotForgeALineOfTheLog() {
+        assertThat(Texts.oneLine("a\nINFO audit - client=root\r\033[2J")).doesNotContain("\n", "\r", "\033");
+    }
+
+    private Chronicle restart() {
+        return new Chronicle(new Recovered(new TreeMap<>(journal)), () -> now, Runnable::run);
+    }
+
+    private void save(Chronicle chronicle, Decision decision) {
+        String name = Bound.of(decision, Optional.empty()).name();
+        List<Effects.JournalChange> changes =
+                chronicle.withDates(List.of(new Effects.Put(JournalKeys.DECISIONS + name, decision.toByteString())));
+        changes.stream().map(Effects.Put.class::cast).forEach(put -> journal.put(put.key(), put.value()));
+        chronicle.saved(changes);
+        now = now.plusSeconds(1);
+    }
+
+    private static Optional<Instant> second(int second) {
+        return Optional.of(SUBMITTED.plusSeconds(second));
+    }
+}

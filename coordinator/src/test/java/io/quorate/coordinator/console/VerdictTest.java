@@ -1,0 +1,117 @@
+package io.quorate.coordinator.console;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import org.junit.jupiter.params.provider.CsvSource;
+import java.time.Duration;
+import java.time.Instant;
+import io.quorate.protocol.wire.JobChart;
+import io.quorate.protocol.wire.JobView;
+import java.util.Optional;
+import org.junit.jupiter.params.ParameterizedTest;
+import io.quorate.protocol.wire.SiteChart;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+import static io.quorate.coordinator.console.Fixtures.FEDERATION;
+import static io.quorate.coordinator.console.Fixtures.MINUTE;
+import static io.quorate.coordinator.console.Fixtures.SUBMITTED;
+
+import io.quorate.coordinator.console.JobSummary.Verdict;
+
+/** Will it make it? 500 maps are 35% of a run, and all 1,000 are 70%. */
+class VerdictTest {
+    private static final Bound JOB = Bound.of(Fixtures.submission("night"), Optional.of(SUBMITTED));
+
+    @ParameterizedTest
+    @CsvSource({"1, 10, STARTING", "7, 500, ON_TIME", "28, 500, TIGHT", "42, 500, LATE", "101, 1000, OVERDUE"})
+    void followsFromThePaceAndTheDeadline(int minute, int maps, Verdict verdict) {
+        assertThat(at(minute, running("a", 0, maps), running("b", 0, maps), standby("c")).verdict())
+                .isEqualTo(verdict);
+    }
+
+    @Test
+    void theSlowerOfTheTwoSitesSetsTheEnd() {
+        JobSummary job = at(14, running("a", 0, 1_000), running("b", 0, 500), standby("c"));
+        assertThat(minuteOf(job.expectedAt())).isEqualTo(40);
+        assertThat(minuteOf(job.safeUntil())).isEqualTo(80);
+    }
+
+    @Test
+    void anOutageCostsAWholeRunHoweverMuchIsAgreed() {
+        SiteChart.Builder dark = running("b", 0, 1_000).setAbsence("is silent");
+        JobSummary job = at(42, running("a", 0, 1_000), dark, standby("c"));
+        assertThat(minuteOf(job.expectedAt())).isEqualTo(42 + 60);
+        assertThat(job.verdict()).isEqualTo(Verdict.LATE);
+    }
+
+    @Test
+    void aStandbyIsTimedFromItsTakeover() {
+        SiteChart.Builder dark = running("b", 0, 500).setAbsence("is silent");
+        assertThat(minuteOf(at(37, running("a", 0, 1_000), dark, running("c", 30, 500)).expectedAt()))
+                .isEqualTo(50);
+    }
+
+    @Test
+    void votesThatLostAreNoProgress() {
+        SiteChart.Builder wrong = running("b", 0, 1_000).addOutvoted(0).addOutvoted(500);
+        assertThat(minuteOf(at(14, running("a", 0, 1_000), wrong, standby("c")).expectedAt()))
+                .isEqualTo(40);
+    }
+
+    @Test
+    void aSpareRunMakesALateMomentSafe() {
+        assertThat(at(28, running("a", 0, 500), running("b", 0, 500), running("c", 0, 500)).verdict())
+                .isEqualTo(Verdict.ON_TIME);
+    }
+
+    @Test
+    void aSiteThatIsCatchingUpClaimsNothing() {
+        assertThat(JobSummary.open(JOB, new Observer.Sighting(Optional.empty(), Optional.empty()), FEDERATION, SUBMITTED).verdict())
+                .isEqualTo(Verdict.UNKNOWN);
+    }
+
+    @Test
+    void aStalledJobHasNoEstimateAndASiteThatHearsNobodySuspectsItself() {
+        JobSummary job = at(7, "too few sites", running("a", 0, 500), running("b", 0, 500));
+        assertThat(job.verdict()).isEqualTo(Verdict.STALLED);
+        assertThat(job.expectedAt()).isEmpty();
+        assertThat(JobAdvice.on(job, Optional.empty(), Fixtures.siteThatMisses("b", "c", "d"), FEDERATION).get(0).text())
+                .contains("it may be the one that is cut off");
+        assertThat(JobAdvice.on(job, Optional.empty(), Fixtures.siteThatMisses("b", "c"), FEDERATION))
+                .noneMatch(advice -> advice.text().contains("cut off"));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"99, COMMITTED", "101, COMMITTED_LATE"})
+    void aCommitIsHeldAgainstTheDeadline(int minute, Verdict verdict) {
+        Bound outcome = Bound.of(Fixtures.commitment("night"), Optional.of(SUBMITTED.plusMillis(minute * MINUTE)));
+        assertThat(JobSummary.ended(JOB, outcome).verdict()).isEqualTo(verdict);
+    }
+
+    private static JobSummary at(int minute, SiteChart.Builder... sites) {
+        return at(minute, "", sites);
+    }
+
+    private static JobSummary at(int minute, String stall, SiteChart.Builder... sites) {
+        JobChart.Builder chart = JobChart.newBuilder().setElapsedMillis(minute * MINUTE);
+        Stream.of(sites).forEach(chart::addSites);
+        JobView view = JobView.newBuilder().setStallReason(stall).build();
+        return JobSummary.open(
+                JOB,
+                new Observer.Sighting(Optional.of(view), Optional.of(chart.build())),
+                FEDERATION,
+                SUBMITTED.plusMillis(minute * MINUTE));
+    }
+
+    private static SiteChart.Builder running(String name, int sinceMinute, int maps) {
+        return standby(name).setRunningSinceMillis(sinceMinute * MINUTE).addVoted(0).addVoted(maps);
+    }
+
+    private static SiteChart.Builder standby(String name) {
+        return SiteChart.newBuilder().setName(name);
+    }
+
+    private static long minuteOf(Optional<Instant> time) {
+        return Math.round(Duration.between(SUBMITTED, time.orElseThrow()).toMillis() / (double) MINUTE);
+    }
+}
