@@ -3,27 +3,27 @@ package io.quorate.acceptance;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import org.junit.jupiter.api.AfterEach;
-import java.io.File;
-import java.nio.file.Files;
-import java.io.IOException;
-import java.io.InputStream;
-import com.google.gson.JsonObject;
-import java.util.List;
-import java.util.Map;
-import org.junit.jupiter.api.Order;
-import java.nio.file.Path;
-import java.util.regex.Pattern;
-import org.junit.jupiter.api.Test;
-import java.net.URI;
-import java.io.UncheckedIOException;
 
+import com.google.gson.JsonObject;
 import io.quorate.acceptance.harness.Browser;
 import io.quorate.acceptance.harness.Checkout;
 import io.quorate.acceptance.harness.JobJar;
 import io.quorate.acceptance.harness.Lab;
 import io.quorate.acceptance.harness.Tools;
 import io.quorate.acceptance.jobs.Throwing;
+import java.io.File;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.regex.Pattern;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Order;
+import org.junit.jupiter.api.Test;
 
 /** What an operator and monitoring see of a running lab, at site a. */
 @Order(109)
@@ -31,7 +31,8 @@ class ConsoleIT {
     private static final String MARKUP = "<img src=x onerror=document.title=1337>";
 
     private final Lab lab = Lab.shared(Labs.EMBEDDED);
-    private final JsonObject site = lab.describe().getAsJsonArray("sites").get(0).getAsJsonObject();
+    private final JsonObject site =
+            lab.describe().getAsJsonArray("sites").get(0).getAsJsonObject();
     private final String console = site.get("console").getAsString();
 
     @AfterEach
@@ -54,7 +55,9 @@ class ConsoleIT {
             browser.click(drill.id());
             browser.awaitText("#timeline", "Site a voted otherwise, and is outvoted");
             browser.awaitText("#votes .row:nth-child(2)", "run again");
-            assertThat(browser.text("#votes .row:nth-child(3)")).contains("Site b").doesNotContain("run again");
+            assertThat(browser.text("#votes .row:nth-child(3)"))
+                    .contains("Site b")
+                    .doesNotContain("run again");
             assertThat(browser.script("""
                     const strip = document.querySelector('canvas.strip');
                     return strip.getContext('2d').getImageData(0, 0, strip.width, strip.height).data.some(Boolean)""")).isEqualTo(true);
@@ -106,12 +109,15 @@ class ConsoleIT {
     void aFailureComesFirstWithItsLogAndAJobsTextIsNeverMarkup() throws IOException {
         try (Browser browser = new Browser()) {
             lab.put("marked-up", Map.of(MARKUP, "poison\n"));
-            lab.run("submit marked-up --input marked-up --prefer a,b --jar %s --class %s", JobJar.PATH, Throwing.class.getName())
+            lab.run(
+                            "submit marked-up --input marked-up --prefer a,b --jar %s --class %s",
+                            JobJar.PATH, Throwing.class.getName())
                     .expect(1);
             browser.open(console + "/#/jobs/marked-up");
             browser.awaitText("#verdict h1", "Failed");
             assertThat(browser.text("#verdict + #failure")).contains(MARKUP, "this line is poison", "Throwing.taste");
-            assertThat(browser.script("return document.querySelectorAll('main img').length")).isEqualTo(0L);
+            assertThat(browser.script("return document.querySelectorAll('main img').length"))
+                    .isEqualTo(0L);
             assertThat(browser.complaints()).isEmpty();
             browser.photograph("failure");
             assertThatThrownBy(() -> browser.script("document.body.innerHTML = arguments[0]", MARKUP))
@@ -125,10 +131,15 @@ class ConsoleIT {
 
     @Test
     void promtoolAcceptsTheMetricsAndTheRulesNameOnlyThoseThatExist() throws IOException, InterruptedException {
-        String promtool = Tools.require("the checks of metrics and alert rules", "promtool").toString();
+        String promtool = Tools.require("the checks of metrics and alert rules", "promtool")
+                .toString();
         Path rules = Checkout.ROOT.resolve("examples/monitoring/alerts.yml");
         Tools.run(new ProcessBuilder(promtool, "check", "rules", rules.toString()));
-        Tools.run(new ProcessBuilder(promtool, "test", "rules", rules.resolveSibling("alerts-test.yml").toString()));
+        Tools.run(new ProcessBuilder(
+                promtool,
+                "test",
+                "rules",
+                rules.resolveSibling("alerts-test.yml").toString()));
 
         new Drill(lab).start().expectRightResult();
         Drill drill = new Drill(lab).startAndHold(Drill.Moment.BEFORE_LAST_VOTE, "--deadline 4h");
@@ -141,14 +152,17 @@ class ConsoleIT {
 
         lab.run("cancel %s", drill.id()).expect(0);
         drill.release();
-        Lab.awaitUntil("the cancellation is in the audit log", () -> log().contains("client=client action=cancel_job job=" + drill.id()));
+        Lab.awaitUntil(
+                "the cancellation is in the audit log",
+                () -> log().contains("client=client action=cancel_job job=" + drill.id()));
         Lab.awaitUntil("the job's series are gone", () -> !new String(get("/metrics"), UTF_8).contains(drill.id()));
     }
 
     @Test
     void theCronExampleMayRunAgainAndAgain() throws IOException, InterruptedException {
         String payment = "3f2b8c1e-9a47-4d06-b5e1-0c7d2a96f3b8,%s,BK07DEFF,BK21GB2L,EUR,125,2027-01-05,NEW,,,\n";
-        Path files = lab.write("banks", Map.of("07", payment.formatted("BK07DEFF"), "21", payment.formatted("BK21GB2L")));
+        Path files =
+                lab.write("banks", Map.of("07", payment.formatted("BK07DEFF"), "21", payment.formatted("BK21GB2L")));
         lab.run("lab deliver %s delivered/2027-01-05", files).expect(0);
 
         assertThat(settleNight("first")).contains("is accepted");
@@ -162,12 +176,17 @@ class ConsoleIT {
 
     private String settleNight(String results) throws IOException, InterruptedException {
         ProcessBuilder script = new ProcessBuilder(
-                Checkout.ROOT.resolve("examples/cron/settle-night").toString(), lab.file(results).toString(), "2027-01-05");
+                Checkout.ROOT.resolve("examples/cron/settle-night").toString(),
+                lab.file(results).toString(),
+                "2027-01-05");
         script.environment()
                 .putAll(Map.of(
-                        "PATH", Checkout.ROOT + File.pathSeparator + System.getenv("PATH"),
-                        "QUORATE_HOME", lab.home().toString(),
-                        "QUORATE_NO_BUILD", "1"));
+                        "PATH",
+                        Checkout.ROOT + File.pathSeparator + System.getenv("PATH"),
+                        "QUORATE_HOME",
+                        lab.home().toString(),
+                        "QUORATE_NO_BUILD",
+                        "1"));
         return Tools.run(script);
     }
 

@@ -95,8 +95,13 @@ final class Drill {
                 .map(letter -> letter + "\t" + FILES * LINES_PER_LETTER + "\n")
                 .collect(Collectors.joining());
         lab.run(
-                        "submit %s --input letters --jar %s --class io.quorate.acceptance.jobs.Staged --partitions 8 --detach --prefer a,b,c,d -D %s -D %s -D %s " + options,
-                        id, JobJar.PATH, "gate=" + gate(), "round=" + moment.round, "key=" + moment.key)
+                        "submit %s --input letters --jar %s --class io.quorate.acceptance.jobs.Staged --partitions 8 --detach --prefer a,b,c,d -D %s -D %s -D %s "
+                                + options,
+                        id,
+                        JobJar.PATH,
+                        "gate=" + gate(),
+                        "round=" + moment.round,
+                        "key=" + moment.key)
                 .expect(0);
         Lab.awaitUntil("the job is " + moment, () -> Files.exists(Path.of(gate() + ".reached")));
         return this;

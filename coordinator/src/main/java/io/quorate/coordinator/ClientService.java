@@ -1,16 +1,16 @@
 package io.quorate.coordinator;
 
-import io.quorate.transport.Caller;
-import io.quorate.coordinator.console.Chronicle;
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
 import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.StreamObserver;
+import io.quorate.coordinator.console.Chronicle;
 import io.quorate.coordinator.core.CoreLoop;
 import io.quorate.protocol.site.SiteCore;
 import io.quorate.protocol.wire.Decision;
 import io.quorate.protocol.wire.JobView;
 import io.quorate.protocol.wire.SiteView;
+import io.quorate.transport.Caller;
 import io.quorate.transport.wire.ClientServiceGrpc;
 import io.quorate.transport.wire.DescribeJobRequest;
 import io.quorate.transport.wire.ListRequest;
@@ -81,7 +81,7 @@ final class ClientService extends ClientServiceGrpc.ClientServiceImplBase {
                                 Status.NOT_FOUND,
                                 "no machine '" + request.getMachine() + "' is quarantined at this site");
                     }
- Chronicle.logRelease(client, request.getMachine());
+                    Chronicle.logRelease(client, request.getMachine());
                     return Nothing.getDefaultInstance();
                 }));
     }

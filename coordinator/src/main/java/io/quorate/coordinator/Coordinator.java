@@ -1,14 +1,12 @@
 package io.quorate.coordinator;
 
-import java.util.concurrent.ThreadFactory;
-import java.time.InstantSource;
-import io.quorate.coordinator.console.AttemptLog;
-import io.quorate.coordinator.console.Chronicle;
-import io.quorate.coordinator.console.Console;
 import com.google.common.util.concurrent.ThreadFactoryBuilder;
 import io.grpc.Server;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import io.quorate.coordinator.console.AttemptLog;
+import io.quorate.coordinator.console.Chronicle;
+import io.quorate.coordinator.console.Console;
 import io.quorate.coordinator.core.CoreLoop;
 import io.quorate.coordinator.core.Journal;
 import io.quorate.coordinator.core.Shell;
@@ -30,10 +28,12 @@ import io.quorate.store.Store;
 import io.quorate.transport.Servers;
 import java.io.IOException;
 import java.security.SecureRandom;
+import java.time.InstantSource;
 import java.util.List;
 import java.util.ServiceLoader;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
+import java.util.concurrent.ThreadFactory;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -63,15 +63,19 @@ final class Coordinator implements Shell {
         Context context =
                 new Context(site.name(), new SecureRandom().nextLong(), notary, signer, site.timing(), new Outbox());
         Recovered recovered = journal.recover();
-        chronicle = new Chronicle(recovered, InstantSource.system(), Executors.newSingleThreadExecutor(daemons("chronicle")));
+        chronicle = new Chronicle(
+                recovered, InstantSource.system(), Executors.newSingleThreadExecutor(daemons("chronicle")));
         loop = new CoreLoop(recoverCore(context, recovered), handlers, metrics);
         peers = new Peers(site.identity(), site.peers(), loop::post, metrics);
         FileHost fileHost = new FileHost(loop, this::command);
         AttemptLog attempts = new AttemptLog();
-        engine = new EngineSupervisor(site.engine(), event -> {
-            attempts.note(event);
-            return fileHost.relay(event);
-        }, metrics);
+        engine = new EngineSupervisor(
+                site.engine(),
+                event -> {
+                    attempts.note(event);
+                    return fileHost.relay(event);
+                },
+                metrics);
         store = new StoreWorker(Store.open(site.store().toString(), site.hadoop()), event -> {
             // Each event answers a command, so the core itself bounds how many can wait.
             var unused = loop.post(new Event.FromStore(event));
@@ -88,7 +92,8 @@ final class Coordinator implements Shell {
     void start() throws IOException {
         server.start();
         if (site.console().isPresent()) {
-            Console.listen(site.console().get(), loop, chronicle, site.federation().federation(), metrics, handlers);
+            Console.listen(
+                    site.console().get(), loop, chronicle, site.federation().federation(), metrics, handlers);
         }
         engine.start();
         peers.start();
@@ -127,7 +132,10 @@ final class Coordinator implements Shell {
     }
 
     private static ThreadFactory daemons(String nameFormat) {
-        return new ThreadFactoryBuilder().setNameFormat(nameFormat).setDaemon(true).build();
+        return new ThreadFactoryBuilder()
+                .setNameFormat(nameFormat)
+                .setDaemon(true)
+                .build();
     }
 
     private boolean command(EngineCommand command) {

@@ -1,7 +1,7 @@
 package io.quorate.coordinator;
 
-import io.quorate.coordinator.console.ConsoleSettings;
 import com.google.common.net.HostAndPort;
+import io.quorate.coordinator.console.ConsoleSettings;
 import io.quorate.coordinator.engine.EngineSettings;
 import io.quorate.protocol.core.Timing;
 import io.quorate.protocol.model.Digests;
@@ -11,7 +11,6 @@ import io.quorate.transport.Identity;
 import io.quorate.transport.Settings;
 import io.quorate.transport.SiteEntry;
 import io.quorate.transport.Units;
-import java.net.InetSocketAddress;
 import java.net.URI;
 import java.nio.file.Path;
 import java.util.List;

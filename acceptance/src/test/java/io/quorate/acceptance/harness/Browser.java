@@ -1,18 +1,18 @@
 package io.quorate.acceptance.harness;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import java.util.logging.Level;
-import java.util.logging.Logger;
-import java.io.File;
-import java.nio.file.Files;
-import java.util.HashSet;
-import java.io.IOException;
-import java.util.List;
-import java.util.Map;
-import java.nio.file.Path;
-import java.util.Set;
 
 import com.sun.security.auth.module.UnixSystem;
+import java.io.File;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.logging.Level;
+import java.util.logging.Logger;
 import org.openqa.selenium.By;
 import org.openqa.selenium.OutputType;
 import org.openqa.selenium.chrome.ChromeDriver;
@@ -33,7 +33,8 @@ public final class Browser implements AutoCloseable {
     public Browser() {
         DEVTOOLS_LOG.setLevel(Level.SEVERE);
         ChromeOptions options = new ChromeOptions()
-                .setBinary(Tools.require(PURPOSE, "chromium", "chromium-browser", "google-chrome").toFile())
+                .setBinary(Tools.require(PURPOSE, "chromium", "chromium-browser", "google-chrome")
+                        .toFile())
                 .addArguments("--headless", "--disable-gpu", "--disable-dev-shm-usage", "--window-size=1280,1400")
                 .addArguments("--disable-background-networking", "--disable-component-update", "--disable-quic")
                 // Stands in for an attacker's name server.
@@ -42,7 +43,8 @@ public final class Browser implements AutoCloseable {
             options.addArguments("--no-sandbox");
         }
         File program = Tools.require(PURPOSE, "chromedriver").toFile();
-        driver = new ChromeDriver(new ChromeDriverService.Builder().usingDriverExecutable(program).build(), options);
+        driver = new ChromeDriver(
+                new ChromeDriverService.Builder().usingDriverExecutable(program).build(), options);
     }
 
     public void open(String url) {
@@ -56,7 +58,8 @@ public final class Browser implements AutoCloseable {
     /** What a reader sees in the elements, joined. */
     public String text(String selector) {
         return (String) script(
-                "return [...document.querySelectorAll(arguments[0])].map(each => each.innerText).join('\\n')", selector);
+                "return [...document.querySelectorAll(arguments[0])].map(each => each.innerText).join('\\n')",
+                selector);
     }
 
     /** Never reloads, so what appears has come by the page's own updates. */

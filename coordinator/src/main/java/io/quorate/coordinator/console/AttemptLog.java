@@ -1,12 +1,12 @@
 package io.quorate.coordinator.console;
 
-import java.util.concurrent.atomic.AtomicLong;
-import io.quorate.protocol.wire.Attempt;
+import com.google.common.util.concurrent.RateLimiter;
 import io.quorate.protocol.site.Event;
+import io.quorate.protocol.wire.Attempt;
 import io.quorate.protocol.wire.FailureKind;
+import java.util.concurrent.atomic.AtomicLong;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import com.google.common.util.concurrent.RateLimiter;
 
 /** Logs which machine ran which task of which job: every attempt at debug level, and those that went wrong always. */
 public final class AttemptLog {

@@ -14,7 +14,11 @@ record AuditEntry(Optional<Instant> at, String client, String action, String kin
         return bound.order().map(order -> {
             String action = Texts.label(order.request().getKindCase());
             return new AuditEntry(
-                    bound.at(), order.client(), action, action.contains("dataset") ? "dataset" : "job", bound.subject());
+                    bound.at(),
+                    order.client(),
+                    action,
+                    action.contains("dataset") ? "dataset" : "job",
+                    bound.subject());
         });
     }
 }

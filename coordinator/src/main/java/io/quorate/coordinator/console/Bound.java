@@ -1,22 +1,22 @@
 package io.quorate.coordinator.console;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.Message;
+import com.google.protobuf.Parser;
+import io.quorate.protocol.model.Digests;
+import io.quorate.protocol.model.Names;
 import io.quorate.protocol.wire.Committed;
 import io.quorate.protocol.wire.Decision;
-import io.quorate.protocol.model.Digests;
 import io.quorate.protocol.wire.FailureStatement;
-import java.time.Instant;
-import com.google.protobuf.InvalidProtocolBufferException;
 import io.quorate.protocol.wire.JobResult;
-import java.util.List;
-import com.google.protobuf.Message;
-import io.quorate.protocol.model.Names;
-import java.util.Optional;
-import com.google.protobuf.Parser;
 import io.quorate.protocol.wire.Part;
 import io.quorate.protocol.wire.Proposal;
 import io.quorate.protocol.wire.Request;
 import io.quorate.protocol.wire.Signed;
+import java.time.Instant;
+import java.util.List;
+import java.util.Optional;
 import java.util.stream.Stream;
 
 /**
@@ -27,7 +27,8 @@ import java.util.stream.Stream;
  * @param result only for a job that is committed
  * @param failures only for a job that failed
  */
-record Bound(String name, Optional<Instant> at, Optional<Order> order, Optional<Result> result, List<Account> failures) {
+record Bound(
+        String name, Optional<Instant> at, Optional<Order> order, Optional<Result> result, List<Account> failures) {
     /** A client's request, whose signature the register has checked. */
     record Order(String client, Request request) {}
 

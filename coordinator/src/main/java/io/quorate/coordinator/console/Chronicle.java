@@ -1,26 +1,26 @@
 package io.quorate.coordinator.console;
 
-import java.util.ArrayList;
 import com.google.protobuf.ByteString;
-import java.util.Comparator;
-import java.util.concurrent.ConcurrentSkipListMap;
-import io.quorate.protocol.wire.Decision;
 import io.quorate.protocol.core.Effects;
-import java.util.concurrent.Executor;
-import java.util.HashMap;
+import io.quorate.protocol.core.JournalKeys;
+import io.quorate.protocol.core.Recovered;
+import io.quorate.protocol.wire.Decision;
 import io.quorate.protocol.wire.Incident;
 import java.time.Instant;
 import java.time.InstantSource;
-import io.quorate.protocol.core.JournalKeys;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
-import io.quorate.protocol.core.Recovered;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.Executor;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Follows the journal, to log what happens and to know every decision with its date. The core
@@ -40,10 +40,11 @@ public final class Chronicle {
         this.clock = clock;
         this.reader = reader;
         // Backwards, so that outcomes come before their jobs and no job that has ended is ever listed as open.
-        SortedMap<String, ByteString> decisions = under(JournalKeys.DECISIONS, journal).descendingMap();
+        SortedMap<String, ByteString> decisions =
+                under(JournalKeys.DECISIONS, journal).descendingMap();
         SortedMap<String, ByteString> dates = under(JournalKeys.DATES, journal);
-        reader.execute(() -> decisions.forEach((name, decision) -> remember(
-                decision, Optional.ofNullable(dates.get(name)).map(Chronicle::readDate))));
+        reader.execute(() -> decisions.forEach((name, decision) ->
+                remember(decision, Optional.ofNullable(dates.get(name)).map(Chronicle::readDate))));
     }
 
     /** Adds each decision's date, which so shares the decision's transaction and needs no sync of its own. */

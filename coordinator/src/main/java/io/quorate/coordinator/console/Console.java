@@ -4,31 +4,32 @@ import static java.net.HttpURLConnection.HTTP_INTERNAL_ERROR;
 import static java.net.HttpURLConnection.HTTP_NOT_FOUND;
 import static java.net.HttpURLConnection.HTTP_OK;
 import static java.net.HttpURLConnection.HTTP_UNAVAILABLE;
+
 import com.google.protobuf.ByteString;
-import java.util.stream.Collectors;
-import io.quorate.coordinator.core.CoreLoop;
-import java.util.concurrent.Executor;
-import io.quorate.protocol.model.Federation;
-import java.util.function.Function;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import com.sun.net.httpserver.HttpsConfigurator;
 import com.sun.net.httpserver.HttpsServer;
+import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import io.quorate.coordinator.core.CoreLoop;
+import io.quorate.protocol.model.Federation;
+import io.quorate.protocol.model.Names;
+import io.quorate.protocol.wire.MachineView;
+import io.quorate.protocol.wire.SiteView;
 import java.io.IOException;
 import java.io.InputStream;
+import java.net.URI;
 import java.time.InstantSource;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
-import io.quorate.protocol.wire.MachineView;
 import java.util.Map;
-import java.util.regex.Matcher;
-import io.quorate.protocol.model.Names;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.Executor;
+import java.util.function.Function;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
-import io.quorate.protocol.wire.SiteView;
-import java.net.URI;
+import java.util.stream.Collectors;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** What a site's operator and monitoring can read over HTTP: a page, its facts as JSON, metrics and probes. */
 public final class Console implements AutoCloseable {
@@ -73,8 +74,8 @@ public final class Console implements AutoCloseable {
             PrometheusMeterRegistry metrics,
             Executor executor)
             throws IOException {
-        Reports reports =
-                new Reports(new Observer(loop::call), chronicle, federation, settings.sparkUi(), InstantSource.system());
+        Reports reports = new Reports(
+                new Observer(loop::call, metrics), chronicle, federation, settings.sparkUi(), InstantSource.system());
         return new Console(settings, reports, metrics, executor);
     }
 
@@ -94,7 +95,8 @@ public final class Console implements AutoCloseable {
                 return HttpServer.create(settings.address(), 0);
             }
             HttpsServer server = HttpsServer.create(settings.address(), 0);
-            server.setHttpsConfigurator(new HttpsConfigurator(settings.access().get().tls()));
+            server.setHttpsConfigurator(
+                    new HttpsConfigurator(settings.access().get().tls()));
             return server;
         } catch (IOException e) {
             throw new IOException("the console cannot listen on " + settings.address(), e);

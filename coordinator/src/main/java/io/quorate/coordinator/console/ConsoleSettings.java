@@ -1,24 +1,24 @@
 package io.quorate.coordinator.console;
 
-import java.util.ArrayList;
+import com.google.common.net.HostAndPort;
 import com.google.protobuf.ByteString;
 import io.grpc.util.CertificateUtils;
 import io.quorate.protocol.model.Digests;
-import java.nio.file.Files;
-import java.security.GeneralSecurityException;
-import com.google.common.net.HostAndPort;
+import io.quorate.transport.Settings;
 import java.io.IOException;
-import java.net.InetSocketAddress;
 import java.io.InputStream;
-import javax.net.ssl.KeyManagerFactory;
+import java.net.InetSocketAddress;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.GeneralSecurityException;
 import java.security.KeyStore;
+import java.security.cert.X509Certificate;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.nio.file.Path;
+import javax.net.ssl.KeyManagerFactory;
 import javax.net.ssl.SSLContext;
-import io.quorate.transport.Settings;
-import java.net.URI;
-import java.security.cert.X509Certificate;
 
 /**
  * The console's keys in a site's file.
@@ -39,10 +39,11 @@ public record ConsoleSettings(
         Optional<Access> access = access(table);
         List<String> hostNames = new ArrayList<>(table.texts("host_names"));
         Optional<URI> sparkUi = site.optional("spark_ui", ConsoleSettings::webAddress);
-        return site.optional("console", text -> address(text, access.isPresent())).map(address -> {
-            hostNames.add(address.getHostString());
-            return new ConsoleSettings(address, List.copyOf(hostNames), access, sparkUi);
-        });
+        return site.optional("console", text -> address(text, access.isPresent()))
+                .map(address -> {
+                    hostNames.add(address.getHostString());
+                    return new ConsoleSettings(address, List.copyOf(hostNames), access, sparkUi);
+                });
     }
 
     private static InetSocketAddress address(String text, boolean guarded) {

@@ -1,10 +1,11 @@
 package io.quorate.coordinator.console;
 
+import io.quorate.protocol.model.TaskLayout;
 import io.quorate.protocol.wire.JobChart;
+import io.quorate.protocol.wire.SiteChart;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
-import io.quorate.protocol.wire.SiteChart;
-import io.quorate.protocol.model.TaskLayout;
 
 /**
  * When a running job will end. That is when the (f+1)-th site ends its run, so the fastest site's
@@ -25,11 +26,18 @@ record Estimate(long remainingMillis, long runMillis) {
         Optional<Double> fastest = chart.getSitesList().stream()
                 .flatMap(site -> runMillisAt(site, chart, layout).stream())
                 .min(Double::compare);
-        return fastest.flatMap(fastestMillis -> chart.getSitesList().stream()
+        List<SiteChart> present = chart.getSitesList().stream()
                 .filter(site -> site.getAbsence().isEmpty())
-                .map(site -> site.hasRunningSinceMillis()
-                        ? runMillisAt(site, chart, layout).orElse(fastestMillis) * (1 - progress(site, layout))
-                        : fastestMillis)
+                .toList();
+        // A standby is counted on only where it must step in. It might overtake a slow site, but may never start.
+        return fastest.flatMap(fastestMillis -> present.stream()
+                .sorted(Comparator.comparing(site -> !site.hasRunningSinceMillis()))
+                .limit(Math.max(
+                        witnesses,
+                        present.stream()
+                                .filter(SiteChart::hasRunningSinceMillis)
+                                .count()))
+                .map(site -> runMillisAt(site, chart, layout).orElse(fastestMillis) * (1 - progress(site, layout)))
                 .sorted()
                 .skip(witnesses - 1)
                 .findFirst()

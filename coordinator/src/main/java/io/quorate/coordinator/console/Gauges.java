@@ -1,15 +1,15 @@
 package io.quorate.coordinator.console;
 
-import java.util.ArrayList;
+import io.micrometer.core.instrument.MultiGauge;
+import io.micrometer.core.instrument.Tags;
+import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import io.micrometer.core.instrument.MultiGauge;
 import java.util.function.Predicate;
-import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.util.stream.Stream;
-import io.micrometer.core.instrument.Tags;
 
 /** The console's facts as metrics, taken when Prometheus asks. Only open jobs have series of their own. */
 final class Gauges {
@@ -74,8 +74,8 @@ final class Gauges {
     }
 
     private void ofJobs(List<JobReport> open, List<JobSummary> ended) {
-        List<JobSummary> all = Stream.concat(open.stream().map(JobReport::job), ended.stream())
-                .toList();
+        List<JobSummary> all =
+                Stream.concat(open.stream().map(JobReport::job), ended.stream()).toList();
         for (JobSummary.State state : JobSummary.State.values()) {
             family("jobs", "Jobs, by state").add(count(all, job -> job.state() == state), "state", Texts.label(state));
             ended.stream()
@@ -94,7 +94,8 @@ final class Gauges {
         String[] id = {"job_id", job.id()};
         family("job.stalled", "1 if the job is stalled").add(job.state() == JobSummary.State.STALLED, id);
         job.progress()
-                .ifPresent(share -> family("job.progress.ratio", "The agreed share of the job's work").add(share, id));
+                .ifPresent(share -> family("job.progress.ratio", "The agreed share of the job's work")
+                        .add(share, id));
         job.deadline()
                 .ifPresent(at -> family("job.deadline.timestamp.seconds", "When the job is due")
                         .add(at.toEpochMilli() / 1e3, id));
@@ -105,7 +106,8 @@ final class Gauges {
                 .ifPresent(votes -> family("job.disputes", "The job's tasks that were disputed")
                         .add(Estimate.count(votes.disputed(), 0, Integer.MAX_VALUE), id));
         report.traffic().ifPresent(traffic -> {
-            family("job.sent.bytes", "What this site has sent its peers for the job").add((double) traffic.sentBytes(), id);
+            family("job.sent.bytes", "What this site has sent its peers for the job")
+                    .add((double) traffic.sentBytes(), id);
             family("job.traffic.bound.bytes", "What all sites together may send for the job, so far")
                     .add((double) traffic.boundBytes(), id);
         });

@@ -4,13 +4,14 @@ import static java.net.HttpURLConnection.HTTP_BAD_METHOD;
 import static java.net.HttpURLConnection.HTTP_FORBIDDEN;
 import static java.net.HttpURLConnection.HTTP_UNAUTHORIZED;
 import static java.nio.charset.StandardCharsets.UTF_8;
-import java.util.Base64;
-import com.google.protobuf.ByteString;
-import io.quorate.protocol.model.Digests;
-import com.sun.net.httpserver.Headers;
+
 import com.google.common.net.HostAndPort;
 import com.google.common.net.InetAddresses;
+import com.google.protobuf.ByteString;
+import com.sun.net.httpserver.Headers;
+import io.quorate.protocol.model.Digests;
 import java.security.MessageDigest;
+import java.util.Base64;
 import java.util.Objects;
 import java.util.Optional;
 

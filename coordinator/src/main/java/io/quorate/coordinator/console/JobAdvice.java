@@ -1,13 +1,13 @@
 package io.quorate.coordinator.console;
 
-import java.util.ArrayList;
 import io.quorate.protocol.model.Federation;
 import io.quorate.protocol.wire.JobChart;
-import java.util.List;
-import java.util.Optional;
 import io.quorate.protocol.wire.PeerView;
 import io.quorate.protocol.wire.SiteChart;
 import io.quorate.protocol.wire.SiteView;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
 
 /** What to do about a job, the most useful thing first. Often that is nothing, which is worth saying too. */
 final class JobAdvice {
@@ -33,14 +33,20 @@ final class JobAdvice {
     private void write() {
         switch (job.verdict()) {
             case COMMITTED, COMMITTED_LATE ->
-                advise("Nothing is left but to fetch the result, which checks the receipt and every byte:", "get %s result");
+                advise(
+                        "Nothing is left but to fetch the result, which checks the receipt and every byte:",
+                        "get %s result");
             case FAILED ->
                 advise(
                         "The task failed alike at independent sites, so it would fail again."
                                 + " Mend the job or its input, and submit it under a new ID. To read the log in a terminal:",
                         "logs %s");
-            case CANCELLED -> advice.add(new Advice("Its ID stays taken. To run it after all, submit it under a new one."));
-            case UNKNOWN -> advise("This site is catching up with its peers. The job does not wait for it. To ask the others:", "status %s");
+            case CANCELLED ->
+                advice.add(new Advice("Its ID stays taken. To run it after all, submit it under a new one."));
+            case UNKNOWN ->
+                advise(
+                        "This site is catching up with its peers. The job does not wait for it. To ask the others:",
+                        "status %s");
             case QUEUED -> advise("Nothing: it begins when another job ends. To see those:", "jobs");
             case STALLED -> onStall();
             case LATE, OVERDUE -> {
@@ -69,8 +75,9 @@ final class JobAdvice {
         }
         List<String> absent = absent().stream().map(SiteChart::getName).toList();
         if (!absent.isEmpty()) {
-            advice.add(new Advice("Call the operator of site " + String.join(" or ", absent) + ", to check its coordinator, engine and network."
- + " Do not cancel the job: it keeps the work that is done."));
+            advice.add(new Advice("Call the operator of site " + String.join(" or ", absent)
+                    + ", to check its coordinator, engine and network."
+                    + " Do not cancel the job: it keeps the work that is done."));
         }
         advise("Nothing is published meanwhile. To hear every site's side:", "explain %s");
     }
@@ -90,7 +97,8 @@ final class JobAdvice {
             return "It is a standby, so the job loses no time.";
         }
         List<String> working = sites.stream()
-                .filter(each -> each.hasRunningSinceMillis() && each.getAbsence().isEmpty())
+                .filter(each ->
+                        each.hasRunningSinceMillis() && each.getAbsence().isEmpty())
                 .map(SiteChart::getName)
                 .toList();
         return working.size() >= federation.witnesses()

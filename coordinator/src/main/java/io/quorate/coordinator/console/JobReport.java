@@ -1,21 +1,21 @@
 package io.quorate.coordinator.console;
 
-import java.util.ArrayList;
-import java.util.Comparator;
 import io.quorate.protocol.model.Federation;
+import io.quorate.protocol.model.TaskLayout;
+import io.quorate.protocol.model.TrafficBound;
 import io.quorate.protocol.wire.Incident;
-import java.util.stream.IntStream;
 import io.quorate.protocol.wire.JobChart;
 import io.quorate.protocol.wire.JobView;
+import io.quorate.protocol.wire.SiteChart;
+import io.quorate.protocol.wire.SiteView;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import io.quorate.protocol.wire.SiteChart;
-import io.quorate.protocol.wire.SiteView;
-import java.util.stream.Stream;
-import io.quorate.protocol.model.TaskLayout;
-import io.quorate.protocol.model.TrafficBound;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * All that the console tells of one job. docs/console.md describes the fields.
@@ -105,7 +105,8 @@ record JobReport(
     private static Votes votes(JobChart chart, JobView view, JobSummary summary, TaskLayout layout, int replicas) {
         List<SiteVotes> sites = new ArrayList<>();
         for (SiteChart site : chart.getSitesList()) {
-            boolean ran = site.hasRunningSinceMillis() || view.getActiveSitesList().contains(site.getName());
+            boolean ran =
+                    site.hasRunningSinceMillis() || view.getActiveSitesList().contains(site.getName());
             sites.add(new SiteVotes(
                     site.getName(),
                     sites.size() < replicas ? Role.ACTIVE : ran ? Role.TAKEOVER : Role.STANDBY,

@@ -1,13 +1,13 @@
 package io.quorate.coordinator.console;
 
-import java.util.stream.Collectors;
 import io.quorate.protocol.model.Federation;
-import java.time.Instant;
+import io.quorate.protocol.model.TaskLayout;
 import io.quorate.protocol.wire.JobChart;
 import io.quorate.protocol.wire.JobView;
-import java.util.Optional;
 import io.quorate.protocol.wire.Specification;
-import io.quorate.protocol.model.TaskLayout;
+import java.time.Instant;
+import java.util.Optional;
+import java.util.stream.Collectors;
 
 /**
  * A job in one line: will it make it? Times are by this site's clock.
@@ -147,7 +147,8 @@ record JobSummary(
 
     private static long running(JobChart chart) {
         return chart.getSitesList().stream()
-                .filter(site -> site.hasRunningSinceMillis() && site.getAbsence().isEmpty())
+                .filter(site ->
+                        site.hasRunningSinceMillis() && site.getAbsence().isEmpty())
                 .count();
     }
 
@@ -161,16 +162,21 @@ record JobSummary(
     }
 
     private static Optional<String> failure(Bound outcome, TaskLayout layout) {
-        return outcome.failures().stream().findFirst().map(Bound.Account::statement).map(failure -> {
-            String how = switch (failure.getKind()) {
-                case FAILURE_KIND_EXIT_CODE -> " exited with an error";
-                case FAILURE_KIND_HANG -> " hung";
-                case FAILURE_KIND_DEAD_JVM -> " killed its JVM";
-                case FAILURE_KIND_OUT_OF_MEMORY -> " ran out of memory";
-                default -> " threw an exception";
-            };
-            return layout.describe(failure.getTask()) + how + " at sites "
-                    + outcome.failures().stream().map(Bound.Account::site).collect(Collectors.joining(", "));
-        });
+        return outcome.failures().stream()
+                .findFirst()
+                .map(Bound.Account::statement)
+                .map(failure -> {
+                    String how = switch (failure.getKind()) {
+                        case FAILURE_KIND_EXIT_CODE -> " exited with an error";
+                        case FAILURE_KIND_HANG -> " hung";
+                        case FAILURE_KIND_DEAD_JVM -> " killed its JVM";
+                        case FAILURE_KIND_OUT_OF_MEMORY -> " ran out of memory";
+                        default -> " threw an exception";
+                    };
+                    return layout.describe(failure.getTask()) + how + " at sites "
+                            + outcome.failures().stream()
+                                    .map(Bound.Account::site)
+                                    .collect(Collectors.joining(", "));
+                });
     }
 }

@@ -1,27 +1,30 @@
 package io.quorate.coordinator.console;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
-import java.util.ArrayList;
-import com.google.protobuf.ByteString;
+
+import com.google.common.base.Suppliers;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.cache.CacheLoader;
-import java.util.concurrent.CompletableFuture;
-import java.time.Duration;
-import java.util.concurrent.ExecutionException;
-import java.util.function.Function;
+import com.google.common.cache.LoadingCache;
+import com.google.protobuf.ByteString;
+import com.google.protobuf.Message;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.Timer;
+import io.quorate.protocol.evidence.Receipts;
+import io.quorate.protocol.model.Names;
+import io.quorate.protocol.site.SiteCore;
 import io.quorate.protocol.wire.JobChart;
 import io.quorate.protocol.wire.JobView;
-import java.util.List;
-import com.google.common.cache.LoadingCache;
-import com.google.protobuf.Message;
-import io.quorate.protocol.model.Names;
-import java.util.Optional;
-import io.quorate.protocol.evidence.Receipts;
-import io.quorate.protocol.site.SiteCore;
 import io.quorate.protocol.wire.SiteView;
-import java.util.function.Supplier;
-import com.google.common.base.Suppliers;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeoutException;
+import java.util.function.Function;
+import java.util.function.Supplier;
 
 /** The console's only way to the core. However many pages are open, it asks about each thing twice a second at most. */
 final class Observer {
@@ -51,16 +54,20 @@ final class Observer {
     }
 
     private final Core core;
+    private final Timer questions;
     private final Supplier<CompletableFuture<SiteView>> site;
     private final LoadingCache<String, CompletableFuture<Sighting>> jobs;
 
-    Observer(Core core) {
+    Observer(Core core, MeterRegistry metrics) {
         this.core = core;
-        site = Suppliers.memoizeWithExpiration(() -> core.call(SiteCore::view), FRESH);
+        questions = Timer.builder("quorate.console.questions")
+                .description("What the console, probes and metrics take of the core thread")
+                .register(metrics);
+        site = Suppliers.memoizeWithExpiration(() -> ask(SiteCore::view), FRESH);
         jobs = CacheBuilder.newBuilder()
                 .expireAfterWrite(FRESH)
                 .maximumSize(MAX_JOBS_KEPT)
-                .build(CacheLoader.from(id -> core.call(each -> new Sighting(each.jobView(id, true), each.jobChart(id)))));
+                .build(CacheLoader.from(id -> ask(each -> new Sighting(each.jobView(id, true), each.jobChart(id)))));
     }
 
     SiteView site(Duration patience) throws NoAnswer {
@@ -69,7 +76,7 @@ final class Observer {
 
     /** For probes, whose caller acts on the answer. */
     SiteView siteNow() throws NoAnswer {
-        return await(core.call(SiteCore::view), PATIENCE);
+        return await(ask(SiteCore::view), PATIENCE);
     }
 
     /** Asks about all at once, so that they share a turn of the core. */
@@ -84,11 +91,15 @@ final class Observer {
 
     Optional<ByteString> receipt(String id) throws NoAnswer {
         return await(
-                        core.call(each -> each.decision(Names.JOB + id)
-                                .flatMap(binding ->
-                                        each.decision(Names.OUTCOME + id).map(outcome -> Receipts.of(binding, outcome)))),
+                        ask(each -> each.decision(Names.JOB + id)
+                                .flatMap(binding -> each.decision(Names.OUTCOME + id)
+                                        .map(outcome -> Receipts.of(binding, outcome)))),
                         PATIENCE)
                 .map(Message::toByteString);
+    }
+
+    private <T> CompletableFuture<T> ask(Function<SiteCore, T> question) {
+        return core.call(each -> questions.record(() -> question.apply(each)));
     }
 
     private static <T> T await(CompletableFuture<T> answer, Duration patience) throws NoAnswer {

@@ -1,17 +1,17 @@
 package io.quorate.coordinator.console;
 
-import java.util.ArrayList;
-import java.util.stream.Collectors;
-import java.util.Comparator;
-import java.time.Duration;
 import io.quorate.protocol.model.Federation;
-import java.time.InstantSource;
-import java.util.List;
 import io.quorate.protocol.model.Names;
-import java.util.Optional;
-import java.util.Set;
 import io.quorate.protocol.wire.SiteView;
 import java.net.URI;
+import java.time.Duration;
+import java.time.InstantSource;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
 
 /** Joins what the register has bound, from the {@link Chronicle}, to what the core sees now. */
 record Reports(
@@ -31,7 +31,8 @@ record Reports(
         List<JobSummary> jobs =
                 new ArrayList<>(open().stream().map(JobReport::job).toList());
         Set<String> listed = jobs.stream().map(JobSummary::id).collect(Collectors.toSet());
-        List<JobSummary> ended = ended().stream().filter(job -> !listed.contains(job.id())).toList();
+        List<JobSummary> ended =
+                ended().stream().filter(job -> !listed.contains(job.id())).toList();
         jobs.addAll(ended.subList(0, Math.min(limit, ended.size())));
         return new Jobs(listed.size() + ended.size(), jobs);
     }
@@ -49,7 +50,10 @@ record Reports(
     List<JobSummary> ended() {
         return chronicle.startingWith(Names.OUTCOME).stream()
                 .flatMap(outcome ->
-                        chronicle.find(Names.JOB + outcome.subject()).map(job -> JobSummary.ended(job, outcome)).stream())
+                        chronicle
+                                .find(Names.JOB + outcome.subject())
+                                .map(job -> JobSummary.ended(job, outcome))
+                                .stream())
                 .toList();
     }
 

@@ -1,23 +1,23 @@
 package io.quorate.coordinator.console;
 
-import java.util.ArrayList;
+import io.quorate.protocol.model.Federation;
+import io.quorate.protocol.model.Names;
 import io.quorate.protocol.wire.BindDataset;
-import java.util.stream.Collectors;
-import java.util.Comparator;
 import io.quorate.protocol.wire.CustodyView;
 import io.quorate.protocol.wire.DatasetCustody;
-import io.quorate.protocol.model.Federation;
-import java.time.Instant;
-import java.util.List;
 import io.quorate.protocol.wire.MachineView;
-import io.quorate.protocol.model.Names;
-import java.util.Optional;
 import io.quorate.protocol.wire.OutputCustody;
 import io.quorate.protocol.wire.PeerView;
 import io.quorate.protocol.wire.SiteView;
-import java.util.stream.Stream;
-import java.net.URI;
 import io.quorate.transport.Units;
+import java.net.URI;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** This site's view of itself and of the federation. docs/console.md describes the fields. */
 record SiteReport(
@@ -41,7 +41,8 @@ record SiteReport(
 
     record ShortOutput(String job, int parts, int copies, boolean restoring) {}
 
-    static SiteReport of(SiteView view, Federation federation, Chronicle chronicle, Optional<URI> sparkUi, Instant now) {
+    static SiteReport of(
+            SiteView view, Federation federation, Chronicle chronicle, Optional<URI> sparkUi, Instant now) {
         Member self = new Member(
                 view.getName(),
                 false,
@@ -145,7 +146,8 @@ record SiteReport(
                 .filter(peer -> !peer.getAbsence().isEmpty())
                 .map(peer -> "site " + peer.getName() + " " + peer.getAbsence())
                 .collect(Collectors.joining("; "));
-        long heard = 1 + view.getPeersList().stream().filter(peer -> !peer.getSilent()).count();
+        long heard = 1
+                + view.getPeersList().stream().filter(peer -> !peer.getSilent()).count();
         String consequence;
         if (heard == 1) {
             consequence = "This site hears no other, so it may be the one that is cut off.";
@@ -155,6 +157,8 @@ record SiteReport(
             consequence = heard == federation.quorum() ? "Jobs go on, but one more silent site would stall them." : "";
         }
         return Texts.unlessEmpty(absences)
-                .map(text -> new Advice((Texts.sentence(text) + " " + consequence).strip() + " To see what the others hear:", "quorate sites"));
+                .map(text -> new Advice(
+                        (Texts.sentence(text) + " " + consequence).strip() + " To see what the others hear:",
+                        "quorate sites"));
     }
 }

@@ -3,8 +3,8 @@ package io.quorate.coordinator.core;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
-import io.micrometer.core.instrument.Gauge;
 import io.grpc.Status;
+import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Timer;
 import io.quorate.protocol.core.Effects;
@@ -53,7 +53,9 @@ public final class CoreLoop {
         syncs = Timer.builder("quorate.journal.sync")
                 .description("Transactions of the journal")
                 .register(metrics);
-        Gauge.builder("quorate.core.waiting", inbox, Inbox::size).description("Events and calls that wait for the core thread").register(metrics);
+        Gauge.builder("quorate.core.waiting", inbox, Inbox::size)
+                .description("Events and calls that wait for the core thread")
+                .register(metrics);
     }
 
     /** The core's clock. */

@@ -1,7 +1,7 @@
 package io.quorate.coordinator.engine;
 
-import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.quorate.protocol.site.Event;
 import io.quorate.protocol.wire.EngineCommand;
@@ -42,8 +42,12 @@ public final class EngineSupervisor {
             EngineSettings settings, Function<Event, CompletableFuture<Void>> core, MeterRegistry metrics) {
         this.settings = settings;
         this.core = core;
-        exits = Counter.builder("quorate.engine.exits").description("Engines that ended, and were replaced").register(metrics);
-        Gauge.builder("quorate.engine.attached", this, each -> each.attached().isPresent() ? 1 : 0).description("1 if the engine is connected").register(metrics);
+        exits = Counter.builder("quorate.engine.exits")
+                .description("Engines that ended, and were replaced")
+                .register(metrics);
+        Gauge.builder("quorate.engine.attached", this, each -> each.attached().isPresent() ? 1 : 0)
+                .description("1 if the engine is connected")
+                .register(metrics);
     }
 
     public void start() {

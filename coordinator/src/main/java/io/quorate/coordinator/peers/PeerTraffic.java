@@ -21,11 +21,13 @@ record PeerTraffic(MeterRegistry metrics) {
     }
 
     void refused(String peer) {
-        counter("quorate.peer.refused.messages", "Malformed or oversized", Tags.of("peer", peer)).increment();
+        counter("quorate.peer.refused.messages", "Malformed or oversized", Tags.of("peer", peer))
+                .increment();
     }
 
     void dialled(String peer) {
-        counter("quorate.peer.dials", "Attempts to connect", Tags.of("peer", peer)).increment();
+        counter("quorate.peer.dials", "Attempts to connect", Tags.of("peer", peer))
+                .increment();
     }
 
     private void count(String name, String peer, PeerMessage message) {

@@ -3,9 +3,9 @@ package io.quorate.coordinator.peers;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import io.micrometer.core.instrument.Gauge;
 import com.google.common.util.concurrent.ThreadFactoryBuilder;
 import io.grpc.BindableService;
+import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Tags;
 import io.quorate.protocol.core.Effects;
@@ -41,8 +41,14 @@ public final class Peers implements AutoCloseable {
             PeerLink link = new PeerLink(peer.name(), () -> Channels.toSite(self, peer), traffic);
             links.put(peer.name(), link);
             Tags tags = Tags.of("peer", peer.name());
-            Gauge.builder("quorate.peer.up", link, each -> each.isUp() ? 1 : 0).description("1 if the link to the peer is up").tags(tags).register(metrics);
-            Gauge.builder("quorate.peer.queued.bytes", link, PeerLink::queuedBytes).description("Waiting to be sent to the peer").tags(tags).register(metrics);
+            Gauge.builder("quorate.peer.up", link, each -> each.isUp() ? 1 : 0)
+                    .description("1 if the link to the peer is up")
+                    .tags(tags)
+                    .register(metrics);
+            Gauge.builder("quorate.peer.queued.bytes", link, PeerLink::queuedBytes)
+                    .description("Waiting to be sent to the peer")
+                    .tags(tags)
+                    .register(metrics);
         }
         service = new PeerService(core, links, traffic);
     }

@@ -1,19 +1,19 @@
 package io.quorate.coordinator.console;
 
+import static io.quorate.coordinator.console.Fixtures.SUBMITTED;
 import static org.assertj.core.api.Assertions.assertThat;
+
 import com.google.protobuf.ByteString;
-import io.quorate.protocol.wire.Decision;
 import io.quorate.protocol.core.Effects;
-import java.time.Instant;
 import io.quorate.protocol.core.JournalKeys;
+import io.quorate.protocol.core.Recovered;
+import io.quorate.protocol.wire.Decision;
+import java.time.Instant;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Optional;
-import io.quorate.protocol.core.Recovered;
-import org.junit.jupiter.api.Test;
 import java.util.TreeMap;
-
-import static io.quorate.coordinator.console.Fixtures.SUBMITTED;
+import org.junit.jupiter.api.Test;
 
 class ChronicleTest {
     private final NavigableMap<String, ByteString> journal = new TreeMap<>();
@@ -40,7 +40,8 @@ class ChronicleTest {
 
     @Test
     void aDecisionFromBeforeDatesWereKeptGetsNone() {
-        journal.put(JournalKeys.DECISIONS + "job/old", Fixtures.submission("old").toByteString());
+        journal.put(
+                JournalKeys.DECISIONS + "job/old", Fixtures.submission("old").toByteString());
         assertThat(restart().find("job/old").orElseThrow().at()).isEmpty();
     }
 

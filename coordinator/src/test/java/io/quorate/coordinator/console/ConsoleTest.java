@@ -3,44 +3,44 @@ package io.quorate.coordinator.console;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import org.junit.jupiter.api.AfterEach;
-import java.util.Base64;
-import java.util.concurrent.CompletableFuture;
-import org.junit.jupiter.params.provider.CsvSource;
-import java.nio.file.Files;
-import java.util.function.Function;
-import java.io.IOException;
-import java.net.InetAddress;
-import java.time.Instant;
-import java.time.InstantSource;
-import java.security.KeyStore;
-import java.util.List;
-import java.util.Optional;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.nio.file.Path;
+
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import io.quorate.protocol.core.Recovered;
-import javax.net.ssl.SSLContext;
-import io.quorate.transport.Settings;
 import io.quorate.protocol.site.SiteCore;
-import java.net.Socket;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.Test;
-import java.util.concurrent.TimeoutException;
-import java.util.TreeMap;
-import javax.net.ssl.TrustManagerFactory;
-import java.security.cert.X509Certificate;
-
+import io.quorate.transport.Settings;
+import java.io.IOException;
 import java.math.BigInteger;
+import java.net.InetAddress;
+import java.net.Socket;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.security.KeyPair;
 import java.security.KeyPairGenerator;
+import java.security.KeyStore;
+import java.security.cert.X509Certificate;
+import java.time.Instant;
+import java.time.InstantSource;
+import java.util.Base64;
 import java.util.Date;
+import java.util.List;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeoutException;
+import java.util.function.Function;
 import javax.net.SocketFactory;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.TrustManagerFactory;
 import org.bouncycastle.asn1.x500.X500Name;
 import org.bouncycastle.cert.jcajce.JcaX509CertificateConverter;
 import org.bouncycastle.cert.jcajce.JcaX509v3CertificateBuilder;
 import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Who may read the console, over real sockets. The core behind it never answers. */
 class ConsoleTest {
@@ -139,23 +139,26 @@ class ConsoleTest {
     }
 
     private void start(String text) throws IOException {
-        Observer observer = new Observer(new Observer.Core() {
+        PrometheusMeterRegistry metrics = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
+        Observer.Core stuck = new Observer.Core() {
             @Override
             public <T> CompletableFuture<T> call(Function<SiteCore, T> question) {
                 return CompletableFuture.failedFuture(new TimeoutException());
             }
-        });
+        };
+        Observer observer = new Observer(stuck, metrics);
         Chronicle chronicle = new Chronicle(new Recovered(new TreeMap<>()), InstantSource.system(), Runnable::run);
         console = Optional.of(new Console(
                 read(text),
                 new Reports(observer, chronicle, Fixtures.FEDERATION, Optional.empty(), InstantSource.system()),
-                new PrometheusMeterRegistry(PrometheusConfig.DEFAULT),
+                metrics,
                 Runnable::run));
     }
 
     /** By hand, since the JDK's client will not send another Host, nor a crooked path. */
     private String ask(String request, String header) throws IOException {
-        try (Socket socket = sockets.createSocket(InetAddress.getLoopbackAddress(), console.orElseThrow().port())) {
+        try (Socket socket = sockets.createSocket(
+                InetAddress.getLoopbackAddress(), console.orElseThrow().port())) {
             socket.getOutputStream()
                     .write((request + " HTTP/1.1\r\n" + header + "\r\nConnection: close\r\n\r\n").getBytes(UTF_8));
             return new String(socket.getInputStream().readAllBytes(), UTF_8);
@@ -196,6 +199,7 @@ class ConsoleTest {
     private void writePem(String file, String label, byte[] content) throws IOException {
         Files.writeString(
                 folder.resolve(file),
-                "-----BEGIN " + label + "-----\n" + Base64.getMimeEncoder().encodeToString(content) + "\n-----END " + label + "-----\n");
+                "-----BEGIN " + label + "-----\n" + Base64.getMimeEncoder().encodeToString(content) + "\n-----END "
+                        + label + "-----\n");
     }
 }

@@ -1,15 +1,14 @@
 package io.quorate.coordinator.console;
 
+import com.google.common.collect.ImmutableSortedMap;
 import com.google.protobuf.ByteString;
+import io.quorate.protocol.model.Digests;
+import io.quorate.protocol.model.Federation;
+import io.quorate.protocol.model.Names;
 import io.quorate.protocol.wire.CancelJob;
 import io.quorate.protocol.wire.Committed;
 import io.quorate.protocol.wire.Decision;
-import io.quorate.protocol.model.Digests;
-import io.quorate.protocol.model.Federation;
-import java.time.Instant;
 import io.quorate.protocol.wire.JobBinding;
-import java.util.List;
-import io.quorate.protocol.model.Names;
 import io.quorate.protocol.wire.PeerView;
 import io.quorate.protocol.wire.Proposal;
 import io.quorate.protocol.wire.RemoveDataset;
@@ -18,8 +17,8 @@ import io.quorate.protocol.wire.Signed;
 import io.quorate.protocol.wire.SiteView;
 import io.quorate.protocol.wire.Specification;
 import io.quorate.protocol.wire.SubmitJob;
-
-import com.google.common.collect.ImmutableSortedMap;
+import java.time.Instant;
+import java.util.List;
 
 /** A job of 1,000 maps and 100 reduces, at four sites, due 100 minutes after it was submitted. */
 final class Fixtures {
@@ -47,15 +46,17 @@ final class Fixtures {
     }
 
     static Decision cancellation(String id) {
-        Request request =
-                Request.newBuilder().setCancelJob(CancelJob.newBuilder().setId(id)).build();
+        Request request = Request.newBuilder()
+                .setCancelJob(CancelJob.newBuilder().setId(id))
+                .build();
         return decision(Proposal.newBuilder().setName(Names.OUTCOME + id).setCancelled(signed("operator", request)));
     }
 
     static Decision commitment(String id) {
         return decision(Proposal.newBuilder()
                 .setName(Names.OUTCOME + id)
-                .setCommitted(Committed.newBuilder().addStatements(Signed.newBuilder().setSigner("a"))));
+                .setCommitted(
+                        Committed.newBuilder().addStatements(Signed.newBuilder().setSigner("a"))));
     }
 
     static Decision removal(String dataset) {
@@ -69,17 +70,24 @@ final class Fixtures {
     static SiteView siteThatMisses(String... silent) {
         SiteView.Builder view = SiteView.newBuilder().setName("a").setCaughtUp(true);
         for (String peer : List.of("b", "c", "d")) {
-            view.addPeers(PeerView.newBuilder().setName(peer).setSilent(List.of(silent).contains(peer)));
+            view.addPeers(PeerView.newBuilder()
+                    .setName(peer)
+                    .setSilent(List.of(silent).contains(peer)));
         }
         return view.build();
     }
 
     private static Signed signed(String client, Request request) {
-        return Signed.newBuilder().setSigner(client).setPayload(request.toByteString()).build();
+        return Signed.newBuilder()
+                .setSigner(client)
+                .setPayload(request.toByteString())
+                .build();
     }
 
     private static Decision decision(Proposal.Builder proposal) {
-        return Decision.newBuilder().setProposal(proposal.build().toByteString()).build();
+        return Decision.newBuilder()
+                .setProposal(proposal.build().toByteString())
+                .build();
     }
 
     private static ByteString key(String site) {

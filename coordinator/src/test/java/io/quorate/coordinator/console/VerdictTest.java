@@ -1,22 +1,21 @@
 package io.quorate.coordinator.console;
 
-import static org.assertj.core.api.Assertions.assertThat;
-import org.junit.jupiter.params.provider.CsvSource;
-import java.time.Duration;
-import java.time.Instant;
-import io.quorate.protocol.wire.JobChart;
-import io.quorate.protocol.wire.JobView;
-import java.util.Optional;
-import org.junit.jupiter.params.ParameterizedTest;
-import io.quorate.protocol.wire.SiteChart;
-import java.util.stream.Stream;
-import org.junit.jupiter.api.Test;
-
 import static io.quorate.coordinator.console.Fixtures.FEDERATION;
 import static io.quorate.coordinator.console.Fixtures.MINUTE;
 import static io.quorate.coordinator.console.Fixtures.SUBMITTED;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import io.quorate.coordinator.console.JobSummary.Verdict;
+import io.quorate.protocol.wire.JobChart;
+import io.quorate.protocol.wire.JobView;
+import io.quorate.protocol.wire.SiteChart;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Will it make it? 500 maps are 35% of a run, and all 1,000 are 70%. */
 class VerdictTest {
@@ -25,7 +24,8 @@ class VerdictTest {
     @ParameterizedTest
     @CsvSource({"1, 10, STARTING", "7, 500, ON_TIME", "28, 500, TIGHT", "42, 500, LATE", "101, 1000, OVERDUE"})
     void followsFromThePaceAndTheDeadline(int minute, int maps, Verdict verdict) {
-        assertThat(at(minute, running("a", 0, maps), running("b", 0, maps), standby("c")).verdict())
+        assertThat(at(minute, running("a", 0, maps), running("b", 0, maps), standby("c"))
+                        .verdict())
                 .isEqualTo(verdict);
     }
 
@@ -47,7 +47,8 @@ class VerdictTest {
     @Test
     void aStandbyIsTimedFromItsTakeover() {
         SiteChart.Builder dark = running("b", 0, 500).setAbsence("is silent");
-        assertThat(minuteOf(at(37, running("a", 0, 1_000), dark, running("c", 30, 500)).expectedAt()))
+        assertThat(minuteOf(at(37, running("a", 0, 1_100), dark, running("c", 30, 500))
+                        .expectedAt()))
                 .isEqualTo(50);
     }
 
@@ -60,13 +61,16 @@ class VerdictTest {
 
     @Test
     void aSpareRunMakesALateMomentSafe() {
-        assertThat(at(28, running("a", 0, 500), running("b", 0, 500), running("c", 0, 500)).verdict())
+        assertThat(at(28, running("a", 0, 500), running("b", 0, 500), running("c", 0, 500))
+                        .verdict())
                 .isEqualTo(Verdict.ON_TIME);
     }
 
     @Test
     void aSiteThatIsCatchingUpClaimsNothing() {
-        assertThat(JobSummary.open(JOB, new Observer.Sighting(Optional.empty(), Optional.empty()), FEDERATION, SUBMITTED).verdict())
+        assertThat(JobSummary.open(
+                                JOB, new Observer.Sighting(Optional.empty(), Optional.empty()), FEDERATION, SUBMITTED)
+                        .verdict())
                 .isEqualTo(Verdict.UNKNOWN);
     }
 
@@ -75,7 +79,9 @@ class VerdictTest {
         JobSummary job = at(7, "too few sites", running("a", 0, 500), running("b", 0, 500));
         assertThat(job.verdict()).isEqualTo(Verdict.STALLED);
         assertThat(job.expectedAt()).isEmpty();
-        assertThat(JobAdvice.on(job, Optional.empty(), Fixtures.siteThatMisses("b", "c", "d"), FEDERATION).get(0).text())
+        assertThat(JobAdvice.on(job, Optional.empty(), Fixtures.siteThatMisses("b", "c", "d"), FEDERATION)
+                        .get(0)
+                        .text())
                 .contains("it may be the one that is cut off");
         assertThat(JobAdvice.on(job, Optional.empty(), Fixtures.siteThatMisses("b", "c"), FEDERATION))
                 .noneMatch(advice -> advice.text().contains("cut off"));
@@ -104,7 +110,10 @@ class VerdictTest {
     }
 
     private static SiteChart.Builder running(String name, int sinceMinute, int maps) {
-        return standby(name).setRunningSinceMillis(sinceMinute * MINUTE).addVoted(0).addVoted(maps);
+        return standby(name)
+                .setRunningSinceMillis(sinceMinute * MINUTE)
+                .addVoted(0)
+                .addVoted(maps);
     }
 
     private static SiteChart.Builder standby(String name) {

@@ -3,7 +3,6 @@ package io.quorate.coordinator.core;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.quorate.protocol.wire.JobChart;
 import com.google.protobuf.ByteString;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.quorate.protocol.core.Effects;
@@ -11,6 +10,7 @@ import io.quorate.protocol.core.Outbox;
 import io.quorate.protocol.site.Event;
 import io.quorate.protocol.site.SiteCore;
 import io.quorate.protocol.wire.Decision;
+import io.quorate.protocol.wire.JobChart;
 import io.quorate.protocol.wire.JobView;
 import io.quorate.protocol.wire.PeerMessage;
 import io.quorate.protocol.wire.Proposal;
@@ -136,11 +136,11 @@ class CoreLoopTest {
         }
 
         @Override
- public Optional<JobChart> jobChart(String jobId) {
- return Optional.empty();
- }
+        public Optional<JobChart> jobChart(String jobId) {
+            return Optional.empty();
+        }
 
- @Override
+        @Override
         public SiteView view() {
             return SiteView.getDefaultInstance();
         }

@@ -1,6 +1,5 @@
 package io.quorate.faults.coordinator;
 
-import io.quorate.protocol.wire.JobChart;
 import com.google.protobuf.ByteString;
 import io.quorate.faults.control.Fault;
 import io.quorate.faults.control.FaultFolder.Order;
@@ -10,6 +9,7 @@ import io.quorate.protocol.core.Effects;
 import io.quorate.protocol.site.Event;
 import io.quorate.protocol.site.SiteCore;
 import io.quorate.protocol.wire.Decision;
+import io.quorate.protocol.wire.JobChart;
 import io.quorate.protocol.wire.JobView;
 import io.quorate.protocol.wire.Proposal;
 import io.quorate.protocol.wire.SiteView;
@@ -112,11 +112,11 @@ final class Liar implements SiteCore {
     }
 
     @Override
- public Optional<JobChart> jobChart(String jobId) {
- return core.jobChart(jobId);
- }
+    public Optional<JobChart> jobChart(String jobId) {
+        return core.jobChart(jobId);
+    }
 
- @Override
+    @Override
     public SiteView view() {
         return core.view();
     }

@@ -30,7 +30,11 @@ record SparkCluster(SiteSetup setup) {
         return setup.launch(
                 Role.MASTER,
                 setup.name(),
-                new SparkCommands(setup.checkout()).master(address(), setup.addresses().masterPage(setup.name()).port(), secret()),
+                new SparkCommands(setup.checkout())
+                        .master(
+                                address(),
+                                setup.addresses().masterPage(setup.name()).port(),
+                                secret()),
                 environment);
     }
 

@@ -2,8 +2,8 @@ package io.quorate.protocol.custody;
 
 import static io.quorate.protocol.model.Manifests.CHUNK_BYTES;
 
-import io.quorate.protocol.model.TrafficBound;
 import io.quorate.protocol.model.TaskLayout;
+import io.quorate.protocol.model.TrafficBound;
 import io.quorate.protocol.wire.Ledger;
 import io.quorate.protocol.wire.Specification;
 
@@ -13,7 +13,6 @@ import io.quorate.protocol.wire.Specification;
  */
 final class Budget {
     static final String KEY = "custody/ledger/";
-
 
     // At n = 4: an active site's votes and reveals take about 205 bytes a task, and any site's
     // part in binding a job and its outcome about 10 KB.

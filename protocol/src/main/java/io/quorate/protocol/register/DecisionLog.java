@@ -2,9 +2,9 @@ package io.quorate.protocol.register;
 
 import static com.google.common.base.Preconditions.checkState;
 
-import io.quorate.protocol.core.JournalKeys;
 import com.google.common.collect.Iterables;
 import io.quorate.protocol.core.Context;
+import io.quorate.protocol.core.JournalKeys;
 import io.quorate.protocol.core.Recovered;
 import io.quorate.protocol.model.Hasher;
 import io.quorate.protocol.wire.Decision;

@@ -1,6 +1,5 @@
 package io.quorate.protocol.site;
 
-import io.quorate.protocol.wire.JobChart;
 import com.google.protobuf.ByteString;
 import io.quorate.protocol.core.Context;
 import io.quorate.protocol.core.Effects;
@@ -21,6 +20,7 @@ import io.quorate.protocol.wire.Blame;
 import io.quorate.protocol.wire.DamagedInput;
 import io.quorate.protocol.wire.Decision;
 import io.quorate.protocol.wire.EngineEvent;
+import io.quorate.protocol.wire.JobChart;
 import io.quorate.protocol.wire.JobView;
 import io.quorate.protocol.wire.PeerMessage;
 import io.quorate.protocol.wire.PeerView;
@@ -231,11 +231,11 @@ public final class Site implements SiteCore {
     }
 
     @Override
- public Optional<JobChart> jobChart(String jobId) {
- return jobs.chart(jobId);
- }
+    public Optional<JobChart> jobChart(String jobId) {
+        return jobs.chart(jobId);
+    }
 
- @Override
+    @Override
     public SiteView view() {
         SiteView.Builder view = SiteView.newBuilder()
                 .setName(context.self())
@@ -248,7 +248,7 @@ public final class Site implements SiteCore {
             view.addPeers(PeerView.newBuilder()
                     .setName(peer)
                     .setSilent(presence.isSilent(peer))
-.setAbsence(presence.absence(peer).orElse(""))
+                    .setAbsence(presence.absence(peer).orElse(""))
                     .setDemerits(demerits.size())
                     .setLastDemerit(
                             demerits.isEmpty()

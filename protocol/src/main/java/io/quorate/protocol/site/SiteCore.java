@@ -1,9 +1,9 @@
 package io.quorate.protocol.site;
 
-import io.quorate.protocol.wire.JobChart;
 import com.google.protobuf.ByteString;
 import io.quorate.protocol.core.Effects;
 import io.quorate.protocol.wire.Decision;
+import io.quorate.protocol.wire.JobChart;
 import io.quorate.protocol.wire.JobView;
 import io.quorate.protocol.wire.Proposal;
 import io.quorate.protocol.wire.SiteView;

@@ -64,7 +64,9 @@ final class Chart {
                 note(row.absent ? Incident.Kind.OUTAGE : Incident.Kind.RETURN, site, absence.orElse("is back"));
             }
             // This site's own takeover is an incident already, with its reason.
-            if (!row.running && !site.equals(self) && lineup.runningSinceMillis(site).isPresent()) {
+            if (!row.running
+                    && !site.equals(self)
+                    && lineup.runningSinceMillis(site).isPresent()) {
                 row.running = true;
                 note(Incident.Kind.TAKEOVER, site, "says that it has taken over, from its own input");
             }
@@ -90,8 +92,9 @@ final class Chart {
         addEdges(agreed, chart::addAgreed);
         addEdges(findings.disputed(), chart::addDisputed);
         rows.forEach((site, row) -> {
-            SiteChart.Builder drawn =
-                    SiteChart.newBuilder().setName(site).setAbsence(lineup.absence(site).orElse(""));
+            SiteChart.Builder drawn = SiteChart.newBuilder()
+                    .setName(site)
+                    .setAbsence(lineup.absence(site).orElse(""));
             lineup.runningSinceMillis(site).ifPresent(drawn::setRunningSinceMillis);
             addEdges(row.voted, drawn::addVoted);
             addEdges(findings.lostBy(site), drawn::addOutvoted);

@@ -1,8 +1,8 @@
 package io.quorate.protocol.voting;
 
-import io.quorate.protocol.wire.Incident;
 import io.quorate.protocol.wire.Attempt;
 import io.quorate.protocol.wire.FailureKind;
+import io.quorate.protocol.wire.Incident;
 import io.quorate.protocol.wire.TaskResult;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -43,11 +43,18 @@ final class Findings {
         String name = job.layout().describe(task);
         String sentence = Character.toUpperCase(name.charAt(0)) + name.substring(1) + " " + predicate;
         history.noteOfTask(
-                job.id(), incident(Incident.Kind.TASK, sentence).setTask(task).setMachine(machine).build());
+                job.id(),
+                incident(Incident.Kind.TASK, sentence)
+                        .setTask(task)
+                        .setMachine(machine)
+                        .build());
     }
 
     private Incident.Builder incident(Incident.Kind kind, String sentence) {
-        return Incident.newBuilder().setAfterMillis(clock.millis()).setKind(kind).setText(sentence);
+        return Incident.newBuilder()
+                .setAfterMillis(clock.millis())
+                .setKind(kind)
+                .setText(sentence);
     }
 
     void countDispute(int task) {

@@ -1,11 +1,11 @@
 package io.quorate.protocol.voting;
 
-import io.quorate.protocol.wire.JobChart;
-import io.quorate.protocol.core.JournalKeys;
 import com.google.common.base.Strings;
+import io.quorate.protocol.core.JournalKeys;
 import io.quorate.protocol.core.Outbox;
 import io.quorate.protocol.core.Recovered;
 import io.quorate.protocol.wire.Incident;
+import io.quorate.protocol.wire.JobChart;
 import io.quorate.protocol.wire.JobView;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -49,7 +49,9 @@ final class History {
     }
 
     void note(String jobId, long afterMillis, String text) {
-        note(jobId, Incident.newBuilder().setAfterMillis(afterMillis).setText(text).build());
+        note(
+                jobId,
+                Incident.newBuilder().setAfterMillis(afterMillis).setText(text).build());
     }
 
     void note(String jobId, Incident incident) {

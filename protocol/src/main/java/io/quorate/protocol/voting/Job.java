@@ -1,11 +1,11 @@
 package io.quorate.protocol.voting;
 
-import io.quorate.protocol.wire.JobChart;
 import com.google.protobuf.ByteString;
 import io.quorate.protocol.core.Context;
 import io.quorate.protocol.core.Recovered;
 import io.quorate.protocol.model.TaskLayout;
 import io.quorate.protocol.wire.Attempt;
+import io.quorate.protocol.wire.JobChart;
 import io.quorate.protocol.wire.JobProgress;
 import io.quorate.protocol.wire.JobRecord;
 import io.quorate.protocol.wire.JobView;

@@ -1,6 +1,5 @@
 package io.quorate.protocol.voting;
 
-import io.quorate.protocol.wire.JobChart;
 import com.google.protobuf.ByteString;
 import io.quorate.protocol.core.Context;
 import io.quorate.protocol.core.Recovered;
@@ -9,6 +8,7 @@ import io.quorate.protocol.wire.Attempt;
 import io.quorate.protocol.wire.EngineCommand;
 import io.quorate.protocol.wire.Heartbeat;
 import io.quorate.protocol.wire.JobBinding;
+import io.quorate.protocol.wire.JobChart;
 import io.quorate.protocol.wire.JobIds;
 import io.quorate.protocol.wire.JobProgress;
 import io.quorate.protocol.wire.JobView;

@@ -1,15 +1,15 @@
 package io.quorate.protocol.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.Descriptors.Descriptor;
+import com.google.protobuf.Descriptors.FieldDescriptor;
 import io.quorate.protocol.model.Digests;
 import io.quorate.protocol.wire.JobChart;
 import io.quorate.protocol.wire.JobView;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-
-import com.google.protobuf.Descriptors.Descriptor;
-import com.google.protobuf.Descriptors.FieldDescriptor;
 
 /** What the console is told about a job. */
 class ChartScenarioTest {
@@ -63,7 +63,10 @@ class ChartScenarioTest {
         assertThat(chartAt("b").getDisputedList()).isNotEmpty();
         assertThat(chartAt("b").getAgreedList()).isEmpty();
         for (String site : List.of("a", "b")) {
-            String told = scenario.view(site, job) + scenario.explanation(site, job) + chartAt(site) + scenario.site(site).core().view();
+            String told = scenario.view(site, job)
+                    + scenario.explanation(site, job)
+                    + chartAt(site)
+                    + scenario.site(site).core().view();
             assertThat(scenario.attempts(site))
                     .isNotEmpty()
                     .map(attempt -> Digests.hex(attempt.getResult().getDigest()).substring(0, 8))

@@ -62,9 +62,9 @@ function header(site) {
 /** An old "on course" is worse than no page, so what is stale is covered by this, and faded. */
 function staleBanner() {
   const since = latest ? `What is below is from ${time(latest.site.now)}, ${duration(Date.now() - latest.atMillis)} ago. ` : '';
-  return h('div.stale-banner', { role: 'alert' }, icon('bad'),
+  return h('div.stale-banner', { role: 'alert', title: trouble }, icon('bad'),
     h('span', h('strong', `${latest ? `Site ${latest.site.name}` : 'The site'} does not answer. `), since,
-      "Jobs do not depend on any one site: open another site's console, or run ", h('code', 'quorate jobs'), `. (${trouble})`));
+      "Jobs do not depend on any one site: open another site's console, or run ", h('code', 'quorate jobs'), '. '));
 }
 
 function render() {

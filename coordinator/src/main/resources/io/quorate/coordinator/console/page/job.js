@@ -94,7 +94,7 @@ function failureCard({ failures }) {
     accounts.set(same, { input, log, sites: [...(accounts.get(same)?.sites ?? []), site] });
   }
   return failures.length > 0 && card('failure', "The failing task's log", [...accounts.values()].map(({ sites, input, log }) =>
-    [note(`According to ${list(sites)}`, input && `, on ${input}`), h('pre', log)]));
+    [note(`According to site${sites.length > 1 ? 's' : ''} ${list(sites)}`, input && `, on ${input}`), h('pre', log)]));
 }
 
 /** Outages and takeovers are always listed. Single tasks, of which there may be dozens, are folded away. */
@@ -128,7 +128,7 @@ function receiptCard({ job, receipt }) {
   if (isOpen(job)) return card('receipt', 'Receipt', note('None yet. Nothing is published without one.'));
   return card('receipt', 'Receipt',
     receipt
-      ? [facts(['Computed alike by', list(receipt.witnesses)], ['Signed by', list(receipt.signers)], ['Output', `${bytes(receipt.bytes)} in ${count(receipt.parts, 'part')}`]),
+      ? [facts(['Computed by', list(receipt.witnesses)], ['Signed by', list(receipt.signers)], ['Output', `${bytes(receipt.bytes)} in ${count(receipt.parts, 'part')}`]),
         facts(['Result digest', h('code.digest', receipt.resultDigest)])]
       : h('p', `It proves that the job ${job.state === 'failed' ? 'failed' : 'was cancelled'}.`),
     h('a', { href: `api/v1/jobs/${encodeURIComponent(job.id)}/receipt`, download: `${job.id}.receipt` }, 'Download the receipt'));

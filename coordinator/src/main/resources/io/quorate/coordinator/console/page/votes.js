@@ -6,8 +6,8 @@ import { count, number } from './format.js';
 
 // In the order in which they win a cell.
 const [AGREED, VOTED, PENDING, RERUN, OUTVOTED, DISPUTED] = [0, 1, 2, 3, 4, 5];
-const NAMES = ['agreed', 'voted, waits for a match', 'no vote', 'run again, then agreed', 'outvoted', 'in dispute'];
-const SHORT_NAMES = ['agreed', 'waiting', 'no vote', 'run again', 'outvoted', 'in dispute'];
+const NAMES = ['agreed', 'voted, no match yet', 'no vote', 'run again, then agreed', 'outvoted', 'in dispute'];
+const SHORT_NAMES = ['agreed', 'unmatched', 'no vote', 'run again', 'outvoted', 'in dispute'];
 const SMALL_CELL = 13;
 const LARGE_CELL = 24;
 const LINES = 4;
