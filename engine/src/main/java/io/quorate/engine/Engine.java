@@ -34,7 +34,11 @@ final class Engine implements ControlServer.Listener, SparkHost.Listener {
     // waves: 100 ms apart at 4,000 cores. The work queued behind busy cores bridges the gap.
     private static final long WAVE_GAP_NANOS_PER_CORE = 25_000;
 
+    // Spark also tells every machine when it drops a wave's broadcast: 100 ms apart at 250 machines, however small.
+    private static final long WAVE_GAP_NANOS_PER_MACHINE = 400_000;
+
     private final Settings settings;
+    private final Milestones milestones = new Milestones();
     private final Planner planner = new Planner();
     private final BlockingQueue<Runnable> inbox = new LinkedBlockingQueue<>();
     private final Markers markers;
@@ -78,7 +82,7 @@ final class Engine implements ControlServer.Listener, SparkHost.Listener {
             }
             waveIsDue = now - waveAt < 0;
             if (perform(planner.step(!waveIsDue))) {
-                waveAt = now + planner.usableCores() * WAVE_GAP_NANOS_PER_CORE;
+                waveAt = now + Math.max(planner.usableCores() * WAVE_GAP_NANOS_PER_CORE, planner.usableMachines() * WAVE_GAP_NANOS_PER_MACHINE);
             }
         }
     }
@@ -89,6 +93,7 @@ final class Engine implements ControlServer.Listener, SparkHost.Listener {
         if (!latest.equals(orders)) {
             orders = latest;
             spark.forgetClosedJobs(latest);
+milestones.forgetClosedJobs(latest);
         }
         step.abandoned().forEach(spark::release);
         if (!step.assignments().isEmpty()) {
@@ -211,6 +216,7 @@ final class Engine implements ControlServer.Listener, SparkHost.Listener {
                 markers.clear(assignment);
             }
             spark.release(assignment.id());
+milestones.ended(assignment, report);
             planner.ended(assignment.id(), report);
         });
     }

@@ -1,5 +1,6 @@
 package io.quorate.engine;
 
+import java.util.HashMap;
 import com.google.common.collect.Lists;
 import com.google.common.util.concurrent.ThreadFactoryBuilder;
 import io.quorate.engine.machine.MachineSettings;
@@ -25,7 +26,12 @@ final class Locator {
     private static final int THREADS = 8;
     private static final int MAPS_PER_ANSWER = 64;
 
-    private final MachineSettings settings;
+    // Stores keep blocks of a multiple of this, so the small splits of one such stretch share an answer.
+private static final long STRETCH_BYTES = 64L << 20;
+
+private record Stretch(int file, long number) {}
+
+private final MachineSettings settings;
     private final ExecutorService threads = Executors.newFixedThreadPool(
             THREADS,
             new ThreadFactoryBuilder()
@@ -59,12 +65,15 @@ final class Locator {
     private Map<Integer, List<String>> hostsOf(
             OpenedJob job, Manifest manifest, List<Manifests.Split> splits, List<Integer> maps) {
         Map<Integer, List<String>> hosts = new TreeMap<>();
+Map<Stretch, List<String>> known = new HashMap<>();
         try {
             for (int map : maps) {
                 Manifests.Split split = splits.get(map);
-                String path = manifest.getFiles(split.file()).getPath();
-                hosts.put(
-                        map, store().inputs().hosts(job.datasetRoot(), path, split.offsetBytes(), split.lengthBytes()));
+                Stretch stretch = new Stretch(split.file(), split.offsetBytes() / STRETCH_BYTES);
+if (!known.containsKey(stretch)) {
+String path = manifest.getFiles(split.file()).getPath(); known.put(stretch, store().inputs().hosts(job.datasetRoot(), path, split.offsetBytes(), split.lengthBytes()));
+}
+hosts.put(map, known.get(stretch));
             }
         } catch (IOException | RuntimeException e) {
             LOG.warn("Cannot locate some splits of job {}: {}", job.id(), e.toString());

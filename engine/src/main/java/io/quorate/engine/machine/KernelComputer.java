@@ -1,5 +1,6 @@
 package io.quorate.engine.machine;
 
+import java.io.Closeable;
 import com.google.protobuf.ByteString;
 import io.quorate.engine.TaskHook;
 import io.quorate.engine.TaskHook.Session;
@@ -34,12 +35,19 @@ import java.util.Arrays;
 import java.util.Optional;
 import java.util.ServiceLoader;
 
-/** Calls the kernel on the current thread, and sorts its exceptions into the job's fault and the site's. */
-final class KernelComputer implements Computer {
-    private final Store store;
-    private final LocalJobs jobs;
-    private final Optional<TaskHook> hook =
+/**
+ * Calls the kernel on the current thread, for the tasks of one bundle, and sorts its exceptions into the job's fault
+ * and the site's.
+ */
+final class KernelComputer implements Computer, Closeable {
+ private static final Optional<TaskHook> HOOK =
             ServiceLoader.load(TaskHook.class, TaskHook.class.getClassLoader()).findFirst();
+
+ private final Store store; private final LocalJobs jobs;
+
+ /** Null until the first map. It stays open: the next split is likely in the same file, and opening costs round trips. */
+ private CheckedDataset dataset;
+
 
     KernelComputer(Store store, LocalJobs jobs) {
         this.store = store;
@@ -78,13 +86,20 @@ final class KernelComputer implements Computer {
                 .orElseGet(() -> order.failure(FailureKind.FAILURE_KIND_EXCEPTION, digest, input, failure.detail()));
     }
 
-    private Session begin(TaskOrder order) throws IOException {
-        if (hook.isEmpty()) {
+    @Override
+public void close() {
+ try { if (dataset != null) { dataset.close(); } } catch (IOException harmless) {
+ // Every byte that was read has been checked.
+ }
+}
+
+private Session begin(TaskOrder order) throws IOException {
+        if (HOOK.isEmpty()) {
             return Session.NONE;
         }
         int round = order.round();
         int size = order.job().layout().size(round);
-        return hook.get()
+        return HOOK.get()
                 .begin(
                         order.machine(),
                         order.job().id(),
@@ -140,9 +155,7 @@ final class KernelComputer implements Computer {
             LocalJobs.Input input = local.input();
             progress.returnToJob();
             Manifests.Split split = input.splits().get(order.task());
-            CheckedDataset dataset =
-                    new CheckedDataset(store.inputs(), order.job().datasetRoot(), input.manifest(), progress);
-            try (dataset) {
+            if (dataset == null) { dataset = new CheckedDataset(store.inputs(), order.job().datasetRoot(), input.manifest(), progress); } try {
                 Split lines = new Split(split.file(), split.offsetBytes(), split.lengthBytes());
                 return drain(job.map(order.task(), dataset, lines, resources), output);
             } catch (DamagedInputException damage) {
@@ -189,7 +202,7 @@ final class KernelComputer implements Computer {
                 @Override
                 public void write(byte[] bytes, int offset, int length) throws IOException {
                     progress.waitForSite();
-                    if (hook.isPresent()) {
+                    if (HOOK.isPresent()) {
                         byte[] copy = Arrays.copyOfRange(bytes, offset, offset + length);
                         session.partBytes(copy, 0, length);
                         part.write(copy, 0, length);

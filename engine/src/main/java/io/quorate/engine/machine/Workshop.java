@@ -54,7 +54,7 @@ public final class Workshop {
     private final BlockStore blocks;
     private final Path scratch;
     private final LocalJobs jobs;
-    private final Computer inThisJvm;
+    private final Store store;
     private final Surveyor surveyor;
     private final ExecutorService threads = Executors.newCachedThreadPool(new TaskThreads());
     /** The serial of the job, by bundle, for every bundle that has ended here and may have a file. */
@@ -69,12 +69,12 @@ public final class Workshop {
 
     public Workshop(MachineSettings settings, BlockStore blocks, Path scratch) throws IOException {
         MachineSettings.pinLocaleAndTimeZone();
-        Store store = Store.open(settings.store(), settings.hadoop());
+        this.store = Store.open(settings.store(), settings.hadoop());
         this.settings = settings;
         this.blocks = blocks;
         this.scratch = scratch;
         this.jobs = new LocalJobs(store, scratch);
-        this.inThisJvm = new KernelComputer(store, jobs);
+        
         this.surveyor = new Surveyor(store);
     }
 
@@ -153,6 +153,7 @@ public final class Workshop {
         private final Progress progress = new Progress();
         private final long startNanos = System.nanoTime();
         private final ChildComputer child;
+private final KernelComputer inThisJvm = new KernelComputer(store, jobs);
         private final BundleRun tasks;
         private final AtomicReference<Thread> worker = new AtomicReference<>();
 
@@ -190,7 +191,7 @@ public final class Workshop {
 
         private Report work() throws IOException {
             worker.set(Thread.currentThread());
-            try (child) {
+            try (child; inThisJvm) {
                 return tasks.run();
             } finally {
                 synchronized (this) {

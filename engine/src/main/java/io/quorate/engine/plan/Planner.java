@@ -288,6 +288,10 @@ public final class Planner {
         return fleet.usableCores();
     }
 
+    public int usableMachines() {
+        return fleet.usable().size();
+    }
+
     public Orders orders() {
         Set<Integer> open =
                 jobs.values().stream().map(plan -> plan.job().serial()).collect(Collectors.toUnmodifiableSet());

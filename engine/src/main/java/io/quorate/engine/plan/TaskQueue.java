@@ -17,6 +17,10 @@ final class TaskQueue {
     // among eight tasks for each machine all but once in e^24 times.
     private static final int LOOKAHEAD_PER_MACHINE = 8;
 
+    // Small splits lie in runs, a block's worth on each machine, so they need a longer look. It also sets how far the
+    // order of maps can differ between sites: by the time of so many bundles, which a peer's allowance must cover.
+    private static final int LOOKAHEAD_BUNDLES_PER_MACHINE = 2;
+
     /** Asked for, and perhaps answerable by an output that the engine already has. */
     private final BitSet unchecked = new BitSet();
 
@@ -83,7 +87,7 @@ final class TaskQueue {
         }
         List<Integer> near = new ArrayList<>();
         List<Integer> far = new ArrayList<>();
-        int lookahead = limit + LOOKAHEAD_PER_MACHINE * fleet.usable().size();
+        int lookahead = limit + Math.max(LOOKAHEAD_PER_MACHINE, LOOKAHEAD_BUNDLES_PER_MACHINE * limit) * fleet.usable().size();
         for (int task = candidates.nextSetBit(0);
                 task >= 0 && near.size() < limit && near.size() + far.size() < lookahead;
                 task = candidates.nextSetBit(task + 1)) {

@@ -1,5 +1,6 @@
 package io.quorate.engine.shuffle;
 
+import java.util.Comparator;
 import io.quorate.engine.shuffle.BlockStore.Block;
 import io.quorate.engine.work.Edition.Source;
 import io.quorate.engine.work.Machine;
@@ -67,7 +68,8 @@ public final class Gatherer implements PieceSource, Closeable {
         this.memoryBytes = memoryBytes;
         this.isWorthWaitingFor = isWorthWaitingFor;
         Map<String, Deque<Source>> remote = new LinkedHashMap<>();
-        for (Source source : sources) {
+        // In order of their bundles, so that the ranges that a holder is asked for do not overlap.
+for (Source source : sources.stream().sorted(Comparator.comparingLong(Source::bundle)).toList()) {
             if (store.isLocal(source.holder())) {
                 local.add(source);
             } else {

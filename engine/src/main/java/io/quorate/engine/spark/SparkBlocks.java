@@ -1,5 +1,10 @@
 package io.quorate.engine.spark;
 
+import io.quorate.engine.shuffle.Sheaf;
+import com.google.common.io.ByteStreams;
+import com.google.common.util.concurrent.ThreadFactoryBuilder;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
 import io.quorate.engine.shuffle.BlockName;
 import io.quorate.engine.shuffle.BlockStore;
 import io.quorate.engine.work.Machine;
@@ -22,19 +27,22 @@ import org.apache.spark.storage.ShuffleBlockId;
 /**
  * Keeps bundles as ordinary Spark shuffle files, and fetches their blocks through Spark's transfer
  * service. Spark's scheduler and map-output tracker never hear of them, so Spark neither recomputes nor
- * chooses anything on its own. This is the one class that calls what Spark marks as internal (the block
- * manager and its resolver); check it first when Spark is upgraded.
+ * chooses anything on its own. This class and {@link SheafShuffleManager} alone call what Spark marks as
+ * internal (the block manager and its resolver); check them first when Spark is upgraded.
  */
 final class SparkBlocks implements BlockStore {
     private static final int READ_BUFFER_BYTES = 64 * 1024;
 
     private final BlockManager manager;
-    private final IndexShuffleBlockResolver resolver;
+    private final SheafShuffleManager.Resolver resolver;
+
+    /** Spark connects on the caller's thread, so a reduce would meet its holders one by one, and wait for a dead one. */
+    private final Executor diallers = Executors.newCachedThreadPool(new ThreadFactoryBuilder().setNameFormat("fetch-%d").setDaemon(true).build());
 
     private SparkBlocks(SparkEnv environment) {
         this.manager = environment.blockManager();
         this.resolver =
-                (IndexShuffleBlockResolver) environment.shuffleBlockResolver().get();
+                (SheafShuffleManager.Resolver) environment.shuffleBlockResolver().get();
     }
 
     /** Empty while Spark is still starting in this process. */
@@ -69,11 +77,13 @@ final class SparkBlocks implements BlockStore {
     @Override
     public void publish(int job, long bundle, Path draft, long[] blockLengths) {
         resolver.writeMetadataFileAndCommit(job, bundle, blockLengths, new long[0], draft.toFile());
+ resolver.catalogue.add(job, bundle, resolver.getDataFile(job, bundle).toPath(), blockLengths);
     }
 
     @Override
     public void delete(int job, long bundle) {
-        resolver.removeDataByMap(job, bundle);
+        resolver.catalogue.remove(bundle);
+resolver.removeDataByMap(job, bundle);
     }
 
     @Override
@@ -97,6 +107,38 @@ final class SparkBlocks implements BlockStore {
 
     @Override
     public void fetch(Machine holder, List<BlockName> names, long memoryBytes, Receiver receiver) {
+        Optional<Sheaf> sheaf = Sheaf.of(names, memoryBytes);
+        if (sheaf.isEmpty()) {
+            fetchEach(holder, names, memoryBytes, receiver);
+            return;
+        }
+        fetchEach(holder, List.of(sheaf.get().name()), Long.MAX_VALUE, new Receiver() {
+            @Override
+            public void received(BlockName name, Block tied) {
+                Map<BlockName, Block> blocks;
+                try (tied) {
+                    byte[] bytes = new byte[Math.toIntExact(tied.lengthBytes())];
+                    ByteStreams.readFully(tied.bytes(), bytes);
+                    blocks = sheaf.get().untie(bytes);
+                } catch (IOException e) {
+                    failed(name, e);
+                    return;
+                }
+                List<BlockName> leftOut = names.stream().filter(each -> !blocks.containsKey(each)).toList();
+                if (!leftOut.isEmpty()) {
+                    fetchEach(holder, leftOut, memoryBytes, receiver);
+                }
+                names.stream().filter(blocks::containsKey).forEach(each -> receiver.received(each, blocks.get(each)));
+            }
+
+            @Override
+            public void failed(BlockName name, Throwable cause) {
+                names.forEach(each -> receiver.failed(each, cause));
+            }
+        });
+    }
+
+    private void fetchEach(Machine holder, List<BlockName> names, long memoryBytes, Receiver receiver) {
         Map<String, BlockName> byId = new HashMap<>();
         String[] ids = new String[names.size()];
         for (int index = 0; index < ids.length; index++) {
@@ -121,8 +163,8 @@ final class SparkBlocks implements BlockStore {
         Downloads downloads = new Downloads(
                 memoryBytes,
                 () -> manager.diskBlockManager().createTempLocalBlock()._2().toPath());
-        manager.blockTransferService()
-                .fetchBlocks(holder.host(), holder.blockPort(), holder.executor(), ids, listener, downloads);
+        diallers.execute(() -> manager.blockTransferService()
+                .fetchBlocks(holder.host(), holder.blockPort(), holder.executor(), ids, listener, downloads));
     }
 
     private static ShuffleBlockId idOf(BlockName name) {

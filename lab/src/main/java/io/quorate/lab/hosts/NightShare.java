@@ -1,5 +1,6 @@
 package io.quorate.lab.hosts;
 
+import io.quorate.lab.LabException;
 import io.quorate.generator.Night;
 import io.quorate.generator.NightFile;
 import io.quorate.lab.site.HdfsCommands;
@@ -16,14 +17,17 @@ import org.apache.hadoop.fs.Options;
 import org.apache.hadoop.fs.Path;
 import org.apache.hadoop.hdfs.DistributedFileSystem;
 
-/** The files of a night that one host writes into its site's HDFS, which keeps a copy of each on the writer. */
-public record NightShare(HostSetup setup, Night night, String root) {
+/**
+ * The files of a night that one host writes into its site's HDFS, which keeps a copy of each on the writer.
+ *
+ * @param owner whose share it is: the writer's own, unless it stands in for a host that is down
+ */
+public record NightShare(HostSetup setup, ListedHost owner, Night night, String root) {
 
     /** Returns the bytes written. Files that the store holds whole are left alone. */
     public long write() throws IOException, InterruptedException {
-        if (!setup.host().works()) {
-            return 0;
-        }
+        if (!setup.host().works() || !owner.works()) { return 0; }
+if (!setup.workers().contains(owner)) { throw LabException.usage("%s is not of this host's site", owner.name()); }
         LongAdder bytes = new LongAdder();
         try (DistributedFileSystem hdfs = (DistributedFileSystem) setup.connect()) {
             new Waiting().until("HDFS", () -> HdfsCommands.isServing(hdfs, 1));
@@ -42,7 +46,7 @@ public record NightShare(HostSetup setup, Night night, String root) {
     private List<NightFile> files() {
         List<NightFile> all = night.files();
         int hosts = setup.workers().size();
-        return IntStream.iterate(setup.workers().indexOf(setup.host()), i -> i < all.size(), i -> i + hosts)
+        return IntStream.iterate(setup.workers().indexOf(owner), i -> i < all.size(), i -> i + hosts)
                 .mapToObj(all::get)
                 .toList();
     }
