@@ -82,7 +82,10 @@ final class Engine implements ControlServer.Listener, SparkHost.Listener {
             }
             waveIsDue = now - waveAt < 0;
             if (perform(planner.step(!waveIsDue))) {
-                waveAt = now + Math.max(planner.usableCores() * WAVE_GAP_NANOS_PER_CORE, planner.usableMachines() * WAVE_GAP_NANOS_PER_MACHINE);
+                waveAt = now
+                        + Math.max(
+                                planner.usableCores() * WAVE_GAP_NANOS_PER_CORE,
+                                planner.usableMachines() * WAVE_GAP_NANOS_PER_MACHINE);
             }
         }
     }
@@ -93,7 +96,7 @@ final class Engine implements ControlServer.Listener, SparkHost.Listener {
         if (!latest.equals(orders)) {
             orders = latest;
             spark.forgetClosedJobs(latest);
-milestones.forgetClosedJobs(latest);
+            milestones.forgetClosedJobs(latest);
         }
         step.abandoned().forEach(spark::release);
         if (!step.assignments().isEmpty()) {
@@ -216,7 +219,7 @@ milestones.forgetClosedJobs(latest);
                 markers.clear(assignment);
             }
             spark.release(assignment.id());
-milestones.ended(assignment, report);
+            milestones.ended(assignment, report);
             planner.ended(assignment.id(), report);
         });
     }

@@ -1,6 +1,5 @@
 package io.quorate.engine;
 
-import java.util.HashMap;
 import com.google.common.collect.Lists;
 import com.google.common.util.concurrent.ThreadFactoryBuilder;
 import io.quorate.engine.machine.MachineSettings;
@@ -9,6 +8,7 @@ import io.quorate.protocol.model.Manifests;
 import io.quorate.protocol.wire.Manifest;
 import io.quorate.store.Store;
 import java.io.IOException;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -27,11 +27,11 @@ final class Locator {
     private static final int MAPS_PER_ANSWER = 64;
 
     // Stores keep blocks of a multiple of this, so the small splits of one such stretch share an answer.
-private static final long STRETCH_BYTES = 64L << 20;
+    private static final long STRETCH_BYTES = 64L << 20;
 
-private record Stretch(int file, long number) {}
+    private record Stretch(int file, long number) {}
 
-private final MachineSettings settings;
+    private final MachineSettings settings;
     private final ExecutorService threads = Executors.newFixedThreadPool(
             THREADS,
             new ThreadFactoryBuilder()
@@ -65,15 +65,18 @@ private final MachineSettings settings;
     private Map<Integer, List<String>> hostsOf(
             OpenedJob job, Manifest manifest, List<Manifests.Split> splits, List<Integer> maps) {
         Map<Integer, List<String>> hosts = new TreeMap<>();
-Map<Stretch, List<String>> known = new HashMap<>();
+        Map<Stretch, List<String>> known = new HashMap<>();
         try {
             for (int map : maps) {
                 Manifests.Split split = splits.get(map);
                 Stretch stretch = new Stretch(split.file(), split.offsetBytes() / STRETCH_BYTES);
-if (!known.containsKey(stretch)) {
-String path = manifest.getFiles(split.file()).getPath(); known.put(stretch, store().inputs().hosts(job.datasetRoot(), path, split.offsetBytes(), split.lengthBytes()));
-}
-hosts.put(map, known.get(stretch));
+                if (!known.containsKey(stretch)) {
+                    String path = manifest.getFiles(split.file()).getPath();
+                    known.put(
+                            stretch,
+                            store().inputs().hosts(job.datasetRoot(), path, split.offsetBytes(), split.lengthBytes()));
+                }
+                hosts.put(map, known.get(stretch));
             }
         } catch (IOException | RuntimeException e) {
             LOG.warn("Cannot locate some splits of job {}: {}", job.id(), e.toString());

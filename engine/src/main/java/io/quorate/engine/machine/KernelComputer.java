@@ -1,6 +1,5 @@
 package io.quorate.engine.machine;
 
-import java.io.Closeable;
 import com.google.protobuf.ByteString;
 import io.quorate.engine.TaskHook;
 import io.quorate.engine.TaskHook.Session;
@@ -29,6 +28,7 @@ import io.quorate.store.DamagedInputException;
 import io.quorate.store.Outputs;
 import io.quorate.store.Store;
 import io.quorate.store.WrongBytesException;
+import java.io.Closeable;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.util.Arrays;
@@ -40,14 +40,14 @@ import java.util.ServiceLoader;
  * and the site's.
  */
 final class KernelComputer implements Computer, Closeable {
- private static final Optional<TaskHook> HOOK =
+    private static final Optional<TaskHook> HOOK =
             ServiceLoader.load(TaskHook.class, TaskHook.class.getClassLoader()).findFirst();
 
- private final Store store; private final LocalJobs jobs;
+    private final Store store;
+    private final LocalJobs jobs;
 
- /** Null until the first map. It stays open: the next split is likely in the same file, and opening costs round trips. */
- private CheckedDataset dataset;
-
+    /** Null until the first map. It stays open: the next split is likely in the same file, and opening costs round trips. */
+    private CheckedDataset dataset;
 
     KernelComputer(Store store, LocalJobs jobs) {
         this.store = store;
@@ -87,13 +87,17 @@ final class KernelComputer implements Computer, Closeable {
     }
 
     @Override
-public void close() {
- try { if (dataset != null) { dataset.close(); } } catch (IOException harmless) {
- // Every byte that was read has been checked.
- }
-}
+    public void close() {
+        try {
+            if (dataset != null) {
+                dataset.close();
+            }
+        } catch (IOException harmless) {
+            // Every byte that was read has been checked.
+        }
+    }
 
-private Session begin(TaskOrder order) throws IOException {
+    private Session begin(TaskOrder order) throws IOException {
         if (HOOK.isEmpty()) {
             return Session.NONE;
         }
@@ -155,7 +159,10 @@ private Session begin(TaskOrder order) throws IOException {
             LocalJobs.Input input = local.input();
             progress.returnToJob();
             Manifests.Split split = input.splits().get(order.task());
-            if (dataset == null) { dataset = new CheckedDataset(store.inputs(), order.job().datasetRoot(), input.manifest(), progress); } try {
+            if (dataset == null) {
+                dataset = new CheckedDataset(store.inputs(), order.job().datasetRoot(), input.manifest(), progress);
+            }
+            try {
                 Split lines = new Split(split.file(), split.offsetBytes(), split.lengthBytes());
                 return drain(job.map(order.task(), dataset, lines, resources), output);
             } catch (DamagedInputException damage) {

@@ -74,7 +74,7 @@ public final class Workshop {
         this.blocks = blocks;
         this.scratch = scratch;
         this.jobs = new LocalJobs(store, scratch);
-        
+
         this.surveyor = new Surveyor(store);
     }
 
@@ -153,7 +153,7 @@ public final class Workshop {
         private final Progress progress = new Progress();
         private final long startNanos = System.nanoTime();
         private final ChildComputer child;
-private final KernelComputer inThisJvm = new KernelComputer(store, jobs);
+        private final KernelComputer inThisJvm = new KernelComputer(store, jobs);
         private final BundleRun tasks;
         private final AtomicReference<Thread> worker = new AtomicReference<>();
 
@@ -191,7 +191,8 @@ private final KernelComputer inThisJvm = new KernelComputer(store, jobs);
 
         private Report work() throws IOException {
             worker.set(Thread.currentThread());
-            try (child; inThisJvm) {
+            try (child;
+                    inThisJvm) {
                 return tasks.run();
             } finally {
                 synchronized (this) {

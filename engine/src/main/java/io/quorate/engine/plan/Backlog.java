@@ -13,6 +13,8 @@ interface Backlog {
     /** How many tasks or steps could start now. */
     int countReady();
 
+    default void launched(Assignment assignment) {}
+
     /** Called exactly once for each piece of work that this backlog gave out. */
     void ended(Assignment assignment, Report report);
 }

@@ -38,7 +38,7 @@ final class JobPlan implements Backlog {
     // A second. Maps wait no longer than this to learn where their splits lie.
     private static final int LOCATING_TICKS = 2;
 
-    private record Round(TaskQueue queue, RoundOutputs outputs, Pace pace) {}
+    private record Round(TaskQueue queue, RoundOutputs outputs, Pace pace, Runners runners) {}
 
     private record Pause(int ticks, long endTick) {}
 
@@ -53,8 +53,6 @@ final class JobPlan implements Backlog {
     private final Map<Integer, String> complainers = new HashMap<>();
     private final Map<Long, Integer> vainAudits = new HashMap<>();
     private final Map<Integer, Pause> pauses = new HashMap<>();
-    /** By assignment, the one task that a bundle is left with after it overran. */
-    private final Map<Long, Integer> overruns = new HashMap<>();
 
     private long tick;
     private long mapsStartAtTick;
@@ -69,7 +67,8 @@ final class JobPlan implements Backlog {
             rounds.add(new Round(
                     new TaskQueue(),
                     new RoundOutputs(layout.first(round), layout.size(round), last),
-                    new Pace(last ? 0 : layout.size(round + 1))));
+                    new Pace(last ? 0 : layout.size(round + 1)),
+                    new Runners()));
         }
         suspects.forEach(probation::suspect);
     }
@@ -96,11 +95,14 @@ final class JobPlan implements Backlog {
 
     void located(Map<Integer, List<String>> hosts) {
         hosts.forEach(rounds.get(0).queue()::locate);
-        mapsStartAtTick = 0;
+        if (hosts.isEmpty() || rounds.get(0).queue().isHeadLocated(fleet)) {
+            mapsStartAtTick = 0;
+        }
     }
 
     void tick() {
         tick++;
+        rounds.forEach(round -> round.runners().tick());
     }
 
     void fleetChanged() {
@@ -158,9 +160,10 @@ final class JobPlan implements Backlog {
     }
 
     private boolean isReady(int round) {
-        if (!rounds.get(round).queue().hasWaiting()) {
-            return false;
-        }
+        return rounds.get(round).queue().hasWaiting() && hasInput(round);
+    }
+
+    private boolean hasInput(int round) {
         if (round == 0) {
             return tick >= mapsStartAtTick;
         }
@@ -179,7 +182,28 @@ final class JobPlan implements Backlog {
 
     @Override
     public Optional<Work> next(Machine machine) {
-        return next(machine, true).or(() -> next(machine, false));
+        return next(machine, true).or(() -> next(machine, false)).or(() -> backup(machine));
+    }
+
+    private Optional<Work> backup(Machine machine) {
+        for (int round = 0; round < rounds.size(); round++) {
+            Round its = rounds.get(round);
+            List<Integer> tasks = its.runners().takeLate(machine, fleet.usable().size()).stream()
+                    .flatMap(List::stream)
+                    .filter(task -> its.queue().accepts(task, machine, fleet))
+                    .toList();
+            if (!tasks.isEmpty() && hasInput(round)) {
+                return Optional.of(bundle(round, tasks, its.queue().isUrgent(tasks.get(0))));
+            }
+        }
+        return Optional.empty();
+    }
+
+    @Override
+    public void launched(Assignment assignment) {
+        if (assignment.work() instanceof Bundle bundle) {
+            rounds.get(bundle.round()).runners().launched(assignment);
+        }
     }
 
     private Optional<Work> next(Machine machine, boolean urgentOnly) {
@@ -226,9 +250,14 @@ final class JobPlan implements Backlog {
     }
 
     void overran(Assignment assignment, int task) {
-        if (overruns.putIfAbsent(assignment.id(), task) == null) {
-            ((Bundle) assignment.work())
-                    .tasks().stream().filter(other -> other != task).forEach(queueOf(task)::putBack);
+        Bundle bundle = (Bundle) assignment.work();
+        Runners runners = rounds.get(bundle.round()).runners();
+        if (runners.overran(assignment)) {
+            for (int other : bundle.tasks()) {
+                if (other != task && runners.decides(assignment, other, false)) {
+                    queueOf(task).putBack(other);
+                }
+            }
         }
     }
 
@@ -239,15 +268,20 @@ final class JobPlan implements Backlog {
             return;
         }
         Bundle bundle = (Bundle) assignment.work();
+        Runners runners = rounds.get(bundle.round()).runners();
         Map<Integer, Outcome> outcomes = new HashMap<>();
         if (report instanceof Report.Ran ran) {
             ran.outcomes().forEach(outcome -> outcomes.put(outcome.task(), outcome));
             if (ran.outcomes().stream().allMatch(Outcome.Computed.class::isInstance)) {
                 rounds.get(bundle.round()).pace().measured(outcomes.size(), ran.elapsedMillis());
+                runners.measured(outcomes.size(), ran.elapsedMillis());
             }
         }
-        Integer overrun = overruns.remove(assignment.id());
-        for (int task : overrun == null ? bundle.tasks() : List.of(overrun)) {
+        runners.ended(assignment);
+        for (int task : bundle.tasks()) {
+            if (!runners.decides(assignment, task, outcomes.get(task) instanceof Outcome.Computed)) {
+                continue;
+            }
             if (report instanceof Report.Lost) {
                 probation.suspect(task);
             }

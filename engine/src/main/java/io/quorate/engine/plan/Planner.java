@@ -115,7 +115,7 @@ public final class Planner {
         fleet.quarantine(machines);
     }
 
-    /** Holds the job's maps back for a moment, or until {@link #located} is called. */
+    /** Holds the job's maps back for a moment, or until enough are {@link #located} for every machine to find one. */
     public void awaitLocations(OpenedJob job) {
         planOf(job).ifPresent(JobPlan::awaitLocations);
     }
@@ -274,6 +274,7 @@ public final class Planner {
         flightsByExecutor.merge(assignment.machine().executor(), 1, Integer::sum);
         flightsByOwner.put(owner, flightsByOwner.remove(owner) + 1);
         assignments.add(assignment);
+        owner.launched(assignment);
     }
 
     /**

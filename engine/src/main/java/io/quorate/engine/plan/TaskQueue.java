@@ -21,6 +21,10 @@ final class TaskQueue {
     // order of maps can differ between sites: by the time of so many bundles, which a peer's allowance must cover.
     private static final int LOOKAHEAD_BUNDLES_PER_MACHINE = 2;
 
+    // A split on another machine may take so much longer to read. Such bundles come last, and a full one would end
+    // late.
+    private static final int FAR_SLOWDOWN = 4;
+
     /** Asked for, and perhaps answerable by an output that the engine already has. */
     private final BitSet unchecked = new BitSet();
 
@@ -53,9 +57,24 @@ final class TaskQueue {
     }
 
     void locate(int task, List<String> splitHosts) {
-        if (isPending(task) && !splitHosts.isEmpty()) {
+        if (isPending(task)) {
             hosts.put(task, splitHosts);
         }
+    }
+
+    /** Whether the first tasks, among which the machines will choose, have all been located. */
+    boolean isHeadLocated(Fleet fleet) {
+        return waiting.stream()
+                .limit((long) LOOKAHEAD_PER_MACHINE * fleet.usable().size())
+                .allMatch(hosts::containsKey);
+    }
+
+    boolean accepts(int task, Machine machine, Fleet fleet) {
+        return fleet.accepts(machine, avoided.getOrDefault(task, Set.of()));
+    }
+
+    boolean isUrgent(int task) {
+        return urgent.get(task);
     }
 
     /** Ends each unchecked task that the predicate answers, and lets the others wait for a core. */
@@ -87,11 +106,13 @@ final class TaskQueue {
         }
         List<Integer> near = new ArrayList<>();
         List<Integer> far = new ArrayList<>();
-        int lookahead = limit + Math.max(LOOKAHEAD_PER_MACHINE, LOOKAHEAD_BUNDLES_PER_MACHINE * limit) * fleet.usable().size();
+        int lookahead = limit
+                + Math.max(LOOKAHEAD_PER_MACHINE, LOOKAHEAD_BUNDLES_PER_MACHINE * limit)
+                        * fleet.usable().size();
         for (int task = candidates.nextSetBit(0);
                 task >= 0 && near.size() < limit && near.size() + far.size() < lookahead;
                 task = candidates.nextSetBit(task + 1)) {
-            if (fleet.accepts(machine, avoided.getOrDefault(task, Set.of()))) {
+            if (accepts(task, machine, fleet)) {
                 (fleet.isNearest(machine, hosts.getOrDefault(task, List.of())) ? near : far).add(task);
             }
         }
@@ -99,7 +120,7 @@ final class TaskQueue {
         List<Integer> suitable = near.isEmpty() ? far : near;
         List<Integer> taken = suitable.stream()
                 .filter(task -> isOnProbation.test(task) == isOnProbation.test(suitable.get(0)))
-                .limit(limit)
+                .limit(near.isEmpty() ? Math.max(1, limit / FAR_SLOWDOWN) : limit)
                 .toList();
         taken.forEach(waiting::clear);
         taken.forEach(running::set);

@@ -54,8 +54,8 @@ public final class Catalogue {
     public ByteBuffer tie(Sheaf sheaf) {
         Map<Long, File> chosen = new TreeMap<>();
         long bytes = 0;
-        for (Map.Entry<Long, File> entry :
-                byBundle.subMap(sheaf.firstBundle(), true, sheaf.lastBundle(), true).entrySet()) {
+        for (Map.Entry<Long, File> entry : byBundle.subMap(sheaf.firstBundle(), true, sheaf.lastBundle(), true)
+                .entrySet()) {
             File file = entry.getValue();
             if (file.job() == sheaf.job() && file.has(sheaf.index())) {
                 long length = file.length(sheaf.index());

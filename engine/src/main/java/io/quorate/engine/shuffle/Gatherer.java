@@ -1,6 +1,5 @@
 package io.quorate.engine.shuffle;
 
-import java.util.Comparator;
 import io.quorate.engine.shuffle.BlockStore.Block;
 import io.quorate.engine.work.Edition.Source;
 import io.quorate.engine.work.Machine;
@@ -12,6 +11,7 @@ import java.io.InterruptedIOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -69,7 +69,9 @@ public final class Gatherer implements PieceSource, Closeable {
         this.isWorthWaitingFor = isWorthWaitingFor;
         Map<String, Deque<Source>> remote = new LinkedHashMap<>();
         // In order of their bundles, so that the ranges that a holder is asked for do not overlap.
-for (Source source : sources.stream().sorted(Comparator.comparingLong(Source::bundle)).toList()) {
+        for (Source source : sources.stream()
+                .sorted(Comparator.comparingLong(Source::bundle))
+                .toList()) {
             if (store.isLocal(source.holder())) {
                 local.add(source);
             } else {

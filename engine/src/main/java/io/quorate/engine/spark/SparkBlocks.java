@@ -1,12 +1,10 @@
 package io.quorate.engine.spark;
 
-import io.quorate.engine.shuffle.Sheaf;
 import com.google.common.io.ByteStreams;
 import com.google.common.util.concurrent.ThreadFactoryBuilder;
-import java.util.concurrent.Executor;
-import java.util.concurrent.Executors;
 import io.quorate.engine.shuffle.BlockName;
 import io.quorate.engine.shuffle.BlockStore;
+import io.quorate.engine.shuffle.Sheaf;
 import io.quorate.engine.work.Machine;
 import java.io.BufferedInputStream;
 import java.io.File;
@@ -17,10 +15,11 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
 import org.apache.spark.SparkEnv;
 import org.apache.spark.network.buffer.ManagedBuffer;
 import org.apache.spark.network.shuffle.BlockFetchingListener;
-import org.apache.spark.shuffle.IndexShuffleBlockResolver;
 import org.apache.spark.storage.BlockManager;
 import org.apache.spark.storage.ShuffleBlockId;
 
@@ -37,12 +36,13 @@ final class SparkBlocks implements BlockStore {
     private final SheafShuffleManager.Resolver resolver;
 
     /** Spark connects on the caller's thread, so a reduce would meet its holders one by one, and wait for a dead one. */
-    private final Executor diallers = Executors.newCachedThreadPool(new ThreadFactoryBuilder().setNameFormat("fetch-%d").setDaemon(true).build());
+    private final Executor diallers = Executors.newCachedThreadPool(
+            new ThreadFactoryBuilder().setNameFormat("fetch-%d").setDaemon(true).build());
 
     private SparkBlocks(SparkEnv environment) {
         this.manager = environment.blockManager();
-        this.resolver =
-                (SheafShuffleManager.Resolver) environment.shuffleBlockResolver().get();
+        this.resolver = (SheafShuffleManager.Resolver)
+                environment.shuffleBlockResolver().get();
     }
 
     /** Empty while Spark is still starting in this process. */
@@ -77,13 +77,13 @@ final class SparkBlocks implements BlockStore {
     @Override
     public void publish(int job, long bundle, Path draft, long[] blockLengths) {
         resolver.writeMetadataFileAndCommit(job, bundle, blockLengths, new long[0], draft.toFile());
- resolver.catalogue.add(job, bundle, resolver.getDataFile(job, bundle).toPath(), blockLengths);
+        resolver.catalogue.add(job, bundle, resolver.getDataFile(job, bundle).toPath(), blockLengths);
     }
 
     @Override
     public void delete(int job, long bundle) {
         resolver.catalogue.remove(bundle);
-resolver.removeDataByMap(job, bundle);
+        resolver.removeDataByMap(job, bundle);
     }
 
     @Override
@@ -124,7 +124,8 @@ resolver.removeDataByMap(job, bundle);
                     failed(name, e);
                     return;
                 }
-                List<BlockName> leftOut = names.stream().filter(each -> !blocks.containsKey(each)).toList();
+                List<BlockName> leftOut =
+                        names.stream().filter(each -> !blocks.containsKey(each)).toList();
                 if (!leftOut.isEmpty()) {
                     fetchEach(holder, leftOut, memoryBytes, receiver);
                 }

@@ -24,7 +24,7 @@ final class SparkSettings {
         conf.set("spark.task.maxFailures", Integer.toString(TRIES));
         conf.set("spark.serializer", "org.apache.spark.serializer.JavaSerializer");
         conf.set("spark.shuffle.manager", SheafShuffleManager.class.getName());
-conf.set("spark.speculation", "false");
+        conf.set("spark.speculation", "false");
         conf.set("spark.dynamicAllocation.enabled", "false");
         // The planner has chosen the executor, knowing that it has a core free or nearly so.
         conf.set("spark.locality.wait", settings.isEmbedded() ? "0" : "365d");
@@ -48,10 +48,11 @@ conf.set("spark.speculation", "false");
         // The planner notices silence in seconds, and harmlessly. Spark's verdict kills, so it may be slow.
         conf.set("spark.network.timeout", "120s");
         conf.set("spark.shuffle.io.maxRetries", "0");
-        // A reduce gives up on a silent holder by itself. This must only outlast the rush when all first connect to all.
-conf.set("spark.shuffle.io.connectionCreationTimeout", "30s");
-// Those connections lie idle between shuffles, and whatever is on their path should not forget them.
-conf.set("spark.shuffle.io.enableTcpKeepAlive", "true");
+        // A reduce gives up on a silent holder by itself. This must only outlast the rush when all first connect to
+        // all.
+        conf.set("spark.shuffle.io.connectionCreationTimeout", "30s");
+        // Those connections lie idle between shuffles, and whatever is on their path should not forget them.
+        conf.set("spark.shuffle.io.enableTcpKeepAlive", "true");
         // Every wave broadcasts a kilobyte, for which Spark would allocate and compress a whole block.
         conf.set("spark.broadcast.blockSize", "128k");
         conf.set("spark.broadcast.compress", "false");

@@ -21,7 +21,6 @@ import net.jqwik.api.Property;
 
 class PlannerPropertiesTest {
     private static final String JOB = "job";
-    private static final String[] MACHINES = {"a1", "a2", "a3"};
 
     /**
      * The coordinator's one rule is to redo a task whose digest or consumed input differs from the agreed
@@ -30,18 +29,31 @@ class PlannerPropertiesTest {
      */
     @Property(tries = 500)
     void aCoordinatorThatRedoesWhatDiffersIsDoneInOnePassARound(@ForAll long seed) {
+        check(seed, "a1", "a2", "a3");
+    }
+
+    @Property(tries = 500)
+    void soItIsWhereLateTasksGetBackups(@ForAll long seed) {
+        check(
+                seed,
+                IntStream.range(0, 2 * Runners.MACHINES_PER_BACKUP)
+                        .mapToObj(index -> "a" + index)
+                        .toArray(String[]::new));
+    }
+
+    private static void check(long seed, String... machines) {
         Random random = new Random(seed);
         FakeSite site = new FakeSite();
         site.millisPerTask = 1L + random.nextInt(300);
-        List.of(MACHINES).forEach(name -> site.join(name, 1 + random.nextInt(2)));
+        List.of(machines).forEach(name -> site.join(name, 1 + random.nextInt(2)));
         TaskLayout layout = site.open(JOB, 1 + random.nextInt(12), 1 + random.nextInt(5), 1 + random.nextInt(3));
         site.ask(JOB, false, IntStream.range(0, layout.tasks()).toArray());
         for (int step = 0; step < 200; step++) {
-            disturb(site, layout, random);
+            disturb(site, layout, random, machines);
         }
 
         site.stopSpoiling();
-        site.tick(1, MACHINES);
+        site.tick(1, machines);
         site.finishAll();
         assertThat(latest(site).keySet()).as("answered tasks").hasSize(layout.tasks());
         for (int round = 0; round <= layout.lastRound(); round++) {
@@ -62,8 +74,8 @@ class PlannerPropertiesTest {
         }
     }
 
-    private static void disturb(FakeSite site, TaskLayout layout, Random random) {
-        String machine = MACHINES[random.nextInt(MACHINES.length)];
+    private static void disturb(FakeSite site, TaskLayout layout, Random random, String[] machines) {
+        String machine = machines[random.nextInt(machines.length)];
         switch (random.nextInt(20)) {
             case 0, 1 -> site.spoilNext(random.nextInt(layout.tasks()), random.nextInt(5));
             case 2, 3, 4, 5 -> site.ask(JOB, random.nextBoolean(), random.nextInt(layout.tasks()));
@@ -72,7 +84,7 @@ class PlannerPropertiesTest {
                 site.join(machine, 1 + random.nextInt(2));
             }
             case 7 -> site.tick(random.nextInt(2 * Fleet.SILENT_AFTER_TICKS), machine);
-            case 8 -> site.tick(1, MACHINES);
+            case 8 -> site.tick(1, machines);
             default -> {
                 if (!site.flying.isEmpty()) {
                     endSomehow(site, site.flying.get(random.nextInt(site.flying.size())), random);

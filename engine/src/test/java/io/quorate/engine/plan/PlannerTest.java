@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.quorate.engine.work.Assignment;
 import io.quorate.engine.work.Audit;
 import io.quorate.engine.work.Bundle;
+import io.quorate.engine.work.OpenedJob;
 import io.quorate.engine.work.Outcome;
 import io.quorate.engine.work.Report;
 import io.quorate.protocol.wire.Attempt;
@@ -202,6 +203,63 @@ class PlannerTest {
         assertThat(site.flying)
                 .extracting(each -> each.machine().name() + tasksOf(each))
                 .containsExactly("a1[1]", "a2[0]", "a3[2]");
+    }
+
+    @Test
+    void holdsMapsBackUntilThoseAtTheHeadAreLocated() {
+        site.join("a1", 1);
+        site.join("a2", 1);
+        site.open(JOB, 2, 1);
+        OpenedJob job = site.planner.find(JOB).orElseThrow();
+        site.planner.awaitLocations(job);
+        site.ask(JOB, false, 0, 1);
+        site.planner.located(job, Map.of(1, List.of("a1")));
+        site.step();
+        assertThat(site.flying).isEmpty();
+
+        site.planner.located(job, Map.of(0, List.of("a2")));
+        site.step();
+        assertThat(site.flying)
+                .extracting(each -> each.machine().name() + tasksOf(each))
+                .containsExactly("a1[1]", "a2[0]");
+    }
+
+    /** Leaves map 0 and its backup flying, in that order. */
+    private void letOneOfTenMachinesLag() {
+        String[] machines = IntStream.range(0, Runners.MACHINES_PER_BACKUP)
+                .mapToObj(index -> "a" + index)
+                .toArray(String[]::new);
+        List.of(machines).forEach(name -> site.join(name, 1));
+        site.open(JOB, 2, 1);
+        site.ask(JOB, false, 0, 1, 2);
+        site.finish(site.flying.get(1));
+        site.tick(5, machines);
+        assertThat(site.flying).hasSize(1);
+        site.tick(5, machines);
+        assertThat(site.flying)
+                .extracting(each -> each.machine().name() + tasksOf(each))
+                .containsExactly("a0[0]", "a1[0]");
+    }
+
+    @Test
+    void goesOnWithTheBackupOfALateTaskAndIgnoresTheLoser() {
+        letOneOfTenMachinesLag();
+        site.finish(site.flying.get(1));
+        site.finish(site.flying.get(1));
+        assertThat(site.computed()).containsExactly(1, 0, 2);
+
+        site.finishAll();
+        assertThat(site.computed()).containsExactly(1, 0, 2);
+    }
+
+    @Test
+    void waitsForALateTaskWhoseBackupIsLost() {
+        letOneOfTenMachinesLag();
+        site.end(site.flying.get(1), new Report.Lost());
+        assertThat(site.flying).extracting(PlannerTest::tasksOf).containsExactly(List.of(0));
+
+        site.finishAll();
+        assertThat(site.computed()).containsExactly(1, 0, 2);
     }
 
     @Test

@@ -25,7 +25,11 @@ class SheafTest {
 
     private Path publish(int job, long bundle, String... blocks) throws IOException {
         Path file = Files.writeString(folder.resolve("bundle-" + bundle), String.join("", blocks));
-        catalogue.add(job, bundle, file, Arrays.stream(blocks).mapToLong(String::length).toArray());
+        catalogue.add(
+                job,
+                bundle,
+                file,
+                Arrays.stream(blocks).mapToLong(String::length).toArray());
         return file;
     }
 
@@ -37,7 +41,8 @@ class SheafTest {
     private static Map<Long, String> untied(byte[] bytes) throws IOException {
         Map<Long, String> texts = new TreeMap<>();
         for (Map.Entry<BlockName, Block> entry : SHEAF.untie(bytes).entrySet()) {
-            texts.put(entry.getKey().bundle(), new String(entry.getValue().bytes().readAllBytes(), UTF_8));
+            texts.put(
+                    entry.getKey().bundle(), new String(entry.getValue().bytes().readAllBytes(), UTF_8));
         }
         return texts;
     }
@@ -87,6 +92,7 @@ class SheafTest {
         assertThat(widest).isEqualTo(new Sheaf(3, first.bundle(), last.bundle(), 7, 512 * 1024));
         assertThat(Sheaf.named(widest.name())).contains(widest);
         assertThat(Sheaf.named(last)).isEmpty();
-        assertThat(Sheaf.of(List.of(first, new BlockName(3, last.bundle() + 1, 7)), 1024)).isEmpty();
+        assertThat(Sheaf.of(List.of(first, new BlockName(3, last.bundle() + 1, 7)), 1024))
+                .isEmpty();
     }
 }

@@ -1,6 +1,5 @@
 package io.quorate.lab.command;
 
-import io.quorate.lab.hosts.ListedHost;
 import io.quorate.client.Client;
 import io.quorate.client.Holding;
 import io.quorate.generator.Night;
@@ -8,6 +7,7 @@ import io.quorate.lab.LabException;
 import io.quorate.lab.hosts.Bundle;
 import io.quorate.lab.hosts.HostRunner;
 import io.quorate.lab.hosts.HostSetup;
+import io.quorate.lab.hosts.ListedHost;
 import io.quorate.lab.hosts.NightShare;
 import io.quorate.lab.site.Waiting;
 import io.quorate.transport.Units;
@@ -81,12 +81,18 @@ final class HostCommands {
     @Command(
             description = "Write this host's share of a made-up night into its site's store.",
             footer = {"%nExamples:", "  host generate node0 --size 8G"})
-    static void generate(@Parameters(paramLabel = "HOST") String host, @Mixin NightOptions options,
-@Option(names = "--instead-of", paramLabel = "HOST", description = "Write the share of this host, which is down.") Optional<String> absent)
+    static void generate(
+            @Parameters(paramLabel = "HOST") String host,
+            @Mixin NightOptions options,
+            @Option(
+                            names = "--instead-of",
+                            paramLabel = "HOST",
+                            description = "Write the share of this host, which is down.")
+                    Optional<String> absent)
             throws IOException, InterruptedException {
         HostSetup setup = setup(host);
-ListedHost owner = setup.plan().list().host(absent.orElse(host));
-long bytes = new NightShare(setup, owner, options.night(), options.root()).write();
+        ListedHost owner = setup.plan().list().host(absent.orElse(host));
+        long bytes = new NightShare(setup, owner, options.night(), options.root()).write();
         System.out.println("wrote " + Units.describeBytes(bytes) + " under " + options.root());
     }
 

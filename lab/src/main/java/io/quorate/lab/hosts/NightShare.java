@@ -1,8 +1,8 @@
 package io.quorate.lab.hosts;
 
-import io.quorate.lab.LabException;
 import io.quorate.generator.Night;
 import io.quorate.generator.NightFile;
+import io.quorate.lab.LabException;
 import io.quorate.lab.site.HdfsCommands;
 import io.quorate.lab.site.Parallel;
 import io.quorate.lab.site.Waiting;
@@ -26,8 +26,12 @@ public record NightShare(HostSetup setup, ListedHost owner, Night night, String 
 
     /** Returns the bytes written. Files that the store holds whole are left alone. */
     public long write() throws IOException, InterruptedException {
-        if (!setup.host().works() || !owner.works()) { return 0; }
-if (!setup.workers().contains(owner)) { throw LabException.usage("%s is not of this host's site", owner.name()); }
+        if (!setup.host().works() || !owner.works()) {
+            return 0;
+        }
+        if (!setup.workers().contains(owner)) {
+            throw LabException.usage("%s is not of this host's site", owner.name());
+        }
         LongAdder bytes = new LongAdder();
         try (DistributedFileSystem hdfs = (DistributedFileSystem) setup.connect()) {
             new Waiting().until("HDFS", () -> HdfsCommands.isServing(hdfs, 1));
