@@ -21,6 +21,8 @@
     <module>api</module>
     <module>kernel</module>
     <module>jobs</module>
+    <module>trial</module>
+    <module>hadoop</module>
     <module>protocol</module>
     <module>store</module>
     <module>transport</module>
@@ -62,6 +64,16 @@
       <dependency>
         <groupId>io.quorate</groupId>
         <artifactId>quorate-jobs</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.quorate</groupId>
+        <artifactId>quorate-trial</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.quorate</groupId>
+        <artifactId>quorate-hadoop</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>
@@ -162,6 +174,11 @@
         <groupId>info.picocli</groupId>
         <artifactId>picocli</artifactId>
         <version>4.7.7</version>
+      </dependency>
+      <dependency>
+        <groupId>org.ow2.asm</groupId>
+        <artifactId>asm</artifactId>
+        <version>9.11.1</version>
       </dependency>
       <dependency>
         <groupId>org.tomlj</groupId>

@@ -39,7 +39,9 @@ class ModuleRulesIT {
         "engine, api kernel store protocol.wire protocol.model protocol.evidence",
         "coordinator, protocol store transport",
         "client, api transport protocol.wire protocol.model protocol.evidence",
-        "cli, client transport protocol.wire protocol.model"
+        "trial, api kernel",
+        "hadoop, api",
+        "cli, api trial hadoop.launch hadoop.streaming client transport protocol.wire protocol.model"
     })
     void aModuleUsesOnlyThoseBeneathIt(String module, String allowed) {
         List<String> prefixes = Splitter.on(' ')

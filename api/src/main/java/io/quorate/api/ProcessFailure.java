@@ -24,6 +24,7 @@ public final class ProcessFailure extends RuntimeException {
     }
 
     @Override
+    @SuppressWarnings("OverrideThrowableToString") // The name of this class means nothing to a script's author.
     public String toString() {
         return getMessage();
     }

@@ -3,20 +3,16 @@ package io.quorate.cli;
 import com.google.common.collect.Comparators;
 import io.quorate.client.Accepted;
 import io.quorate.client.Client;
-import io.quorate.client.JobCode;
 import io.quorate.client.JobRequest;
 import io.quorate.client.JobStatus;
-import io.quorate.client.QuorateException;
 import io.quorate.protocol.model.TaskLayout;
 import io.quorate.transport.Units;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
@@ -26,7 +22,8 @@ import picocli.CommandLine.Parameters;
         footer = {
             "%nExamples:",
             "  quorate submit settle-0104 --input night-0104 --job settlement --deadline 4h",
-            "  quorate submit mine-1 --input books --jar mine.jar --class com.example.Mine -D limit=10 --detach"
+            "  quorate submit mine-1 --input books --jar mine.jar --class com.example.Mine -D limit=10 --detach",
+            "  quorate submit words-1 --input books --mapper map.py --reducer sum.py --file map.py --file sum.py"
         },
         sortOptions = false)
 final class SubmitCommand extends Subcommand {
@@ -42,30 +39,8 @@ final class SubmitCommand extends Subcommand {
     @Option(names = "--input", required = true, paramLabel = "NAME", description = "The dataset.")
     String dataset;
 
-    @Option(names = "--job", paramLabel = "NAME", description = "A built-in job: settlement, wordcount or sort.")
-    Optional<String> builtIn = Optional.empty();
-
-    @Option(names = "--jar", paramLabel = "FILE", description = "Your own job's jar, with --class.")
-    Optional<Path> jar = Optional.empty();
-
-    @Option(names = "--class", paramLabel = "NAME", description = "The class in it that implements Job.")
-    Optional<String> className = Optional.empty();
-
-    @Option(names = "--partitions", paramLabel = "N", description = "Sizes the first reduce round.")
-    Optional<Integer> partitions = Optional.empty();
-
-    @Option(
-            names = "--split-size",
-            paramLabel = "SIZE",
-            converter = Converters.Size.class,
-            description = "Input for each map.")
-    Optional<Long> splitBytes = Optional.empty();
-
-    @Option(names = "-D", paramLabel = "KEY=VALUE", description = "A parameter for the job.")
-    Map<String, String> parameters = new LinkedHashMap<>();
-
-    @Option(names = "--file", paramLabel = "FILE", description = "A file to ship to every task.")
-    List<Path> files = new ArrayList<>();
+    @Mixin
+    JobOptions job;
 
     @Option(names = "--prefer", split = ",", paramLabel = "SITE", description = "The sites to make active.")
     List<String> preferred = new ArrayList<>();
@@ -121,25 +96,14 @@ final class SubmitCommand extends Subcommand {
     }
 
     private JobRequest request() {
-        JobRequest request = JobRequest.of(id, dataset, code()).prefer(preferred);
-        partitions.ifPresent(request::partitions);
-        splitBytes.ifPresent(request::splitBytes);
-        parameters.forEach(request::parameter);
-        files.forEach(request::file);
+        JobRequest request = JobRequest.of(id, dataset, job.code()).prefer(preferred);
+        job.partitions.ifPresent(request::partitions);
+        job.splitBytes.ifPresent(request::splitBytes);
+        job.parameters().forEach(request::parameter);
+        job.files.forEach(request::file);
         replicas.ifPresent(request::replicas);
         deadline.ifPresent(request::deadline);
         via.ifPresent(request::via);
         return request;
-    }
-
-    private JobCode code() {
-        if (builtIn.isPresent() && jar.isEmpty() && className.isEmpty()) {
-            return JobCode.builtIn(builtIn.get());
-        }
-        if (builtIn.isEmpty() && jar.isPresent() && className.isPresent()) {
-            return new JobCode(jar.get(), className.get());
-        }
-        throw new QuorateException(
-                QuorateException.Kind.REFUSED, "say what to run: either --job NAME, or --jar FILE with --class NAME");
     }
 }

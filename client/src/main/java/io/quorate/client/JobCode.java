@@ -32,6 +32,11 @@ public record JobCode(Path jar, String className) {
             throw QuorateException.refused(
                     "there is no built-in job '" + name + "'; choose from " + String.join(", ", BUILT_IN.keySet()));
         }
+        return onClassPath(className);
+    }
+
+    /** A job in whichever jar of the classpath holds it. */
+    public static JobCode onClassPath(String className) {
         try {
             Class<?> type = Class.forName(className, false, JobCode.class.getClassLoader());
             return new JobCode(
@@ -41,7 +46,7 @@ public record JobCode(Path jar, String className) {
                             .toURI()),
                     className);
         } catch (ClassNotFoundException | URISyntaxException e) {
-            throw QuorateException.refused("the built-in jobs cannot be found; put quorate-jobs on the classpath");
+            throw QuorateException.refused(className + " cannot be found; put its jar on the classpath");
         }
     }
 

@@ -1,0 +1,97 @@
+package io.quorate.cli;
+
+import io.quorate.client.JobCode;
+import io.quorate.client.QuorateException;
+import io.quorate.hadoop.streaming.StreamingJob;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import picocli.CommandLine.Option;
+
+/** What a job computes, as {@code submit} and {@code try} are told it. */
+final class JobOptions {
+    @Option(names = "--job", paramLabel = "NAME", description = "A built-in job: settlement, wordcount or sort.")
+    Optional<String> builtIn = Optional.empty();
+
+    @Option(names = "--jar", paramLabel = "FILE", description = "Your own job's jar, with --class.")
+    Optional<Path> jar = Optional.empty();
+
+    @Option(names = "--class", paramLabel = "NAME", description = "The class in it that implements Job.")
+    Optional<String> className = Optional.empty();
+
+    @Option(
+            names = "--mapper",
+            paramLabel = "CMD",
+            description = "A shell command that turns lines into key<TAB>value.")
+    Optional<String> mapper = Optional.empty();
+
+    @Option(names = "--combiner", paramLabel = "CMD", description = "One that condenses each map's sorted output.")
+    Optional<String> combiner = Optional.empty();
+
+    @Option(names = "--reducer", paramLabel = "CMD", description = "One that reads a sorted partition, or NONE.")
+    Optional<String> reducer = Optional.empty();
+
+    @Option(names = "--partitions", paramLabel = "N", description = "Sizes the first reduce round.")
+    Optional<Integer> partitions = Optional.empty();
+
+    @Option(
+            names = "--split-size",
+            paramLabel = "SIZE",
+            converter = Converters.Size.class,
+            description = "Input for each map.")
+    Optional<Long> splitBytes = Optional.empty();
+
+    @Option(names = "-D", paramLabel = "KEY=VALUE", description = "A parameter for the job.")
+    Map<String, String> definitions = new LinkedHashMap<>();
+
+    @Option(names = "--file", paramLabel = "FILE", description = "A file to ship to every task.")
+    List<Path> files = new ArrayList<>();
+
+    boolean namesNoCode() {
+        return given() == 0;
+    }
+
+    JobCode code() {
+        if (builtIn.isPresent() && given() == 1) {
+            return JobCode.builtIn(builtIn.get());
+        }
+        if (jar.isPresent() && className.isPresent() && given() == 2) {
+            return new JobCode(jar.get(), className.get());
+        }
+        if (mapper.isPresent() && builtIn.isEmpty() && jar.isEmpty() && className.isEmpty()) {
+            return JobCode.onClassPath(StreamingJob.class.getName());
+        }
+        throw new QuorateException(
+                QuorateException.Kind.REFUSED,
+                "say what to run: either --job NAME, or --jar FILE with --class NAME, or --mapper CMD with --reducer CMD");
+    }
+
+    SortedMap<String, String> parameters() {
+        SortedMap<String, String> parameters = new TreeMap<>(definitions);
+        mapper.ifPresent(command -> parameters.put(StreamingJob.MAPPER, command));
+        combiner.ifPresent(command -> parameters.put(StreamingJob.COMBINER, command));
+        reducer.ifPresent(command -> parameters.put(StreamingJob.REDUCER, command));
+        if (mapper.isPresent() && !files.isEmpty()) {
+            parameters.put(
+                    StreamingJob.FILES,
+                    files.stream()
+                            .map(file -> String.valueOf(file.getFileName()))
+                            .sorted()
+                            .collect(Collectors.joining(",")));
+        }
+        return parameters;
+    }
+
+    private long given() {
+        return Stream.of(builtIn, jar, className, mapper, combiner, reducer)
+                .filter(Optional::isPresent)
+                .count();
+    }
+}

@@ -1,0 +1,133 @@
+package io.quorate.hadoop.streaming;
+
+import io.quorate.api.Bytes;
+import io.quorate.api.Partitioner;
+import io.quorate.hadoop.pairs.KeyOrder;
+import java.math.BigDecimal;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/** Parts of a key, named as for {@code sort}: {@code -k1,1 -k2.3,2nr}. Immutable. */
+final class KeyFields implements KeyOrder {
+    private static final Pattern OPTION = Pattern.compile("\\s*(?:-(?<global>[nr]+)"
+            + "|-k\\s*(?<first>[1-9]\\d{0,5})(?:\\.(?<from>[1-9]\\d{0,5}))?(?<early>[nr]*)"
+            + "(?:,(?<last>[1-9]\\d{0,5})(?:\\.(?<to>\\d{1,6}))?(?<late>[nr]*))?)\\s*");
+
+    /** Fields and characters count from 1. A last field or character of 0 stands for the end. */
+    private record Part(int firstField, int firstCharacter, int lastField, int lastCharacter, String flags) {}
+
+    private final List<Part> parts;
+    private final Bytes separator;
+
+    private KeyFields(List<Part> parts, Bytes separator) {
+        this.parts = parts;
+        this.separator = separator;
+    }
+
+    static KeyFields parse(String options, Bytes separator) {
+        List<Part> parts = new ArrayList<>();
+        StringBuilder global = new StringBuilder();
+        Matcher option = OPTION.matcher(options);
+        for (int position = 0; position < options.length(); position = option.end()) {
+            if (!option.region(position, options.length()).lookingAt()) {
+                throw new IllegalArgumentException(
+                        "cannot read the key fields '" + options + "'; write them like -k1,1 -k2,2nr");
+            }
+            if (option.group("global") != null) {
+                global.append(option.group("global"));
+            } else {
+                String flags = option.group("early") + (option.group("late") == null ? "" : option.group("late"));
+                parts.add(new Part(
+                        number(option, "first", 1),
+                        number(option, "from", 1),
+                        number(option, "last", 0),
+                        number(option, "to", 0),
+                        flags));
+            }
+        }
+        if (parts.isEmpty()) {
+            parts.add(new Part(1, 1, 0, 0, ""));
+        }
+        parts.replaceAll(part -> part.flags().isEmpty()
+                ? new Part(
+                        part.firstField(),
+                        part.firstCharacter(),
+                        part.lastField(),
+                        part.lastCharacter(),
+                        global.toString())
+                : part);
+        return new KeyFields(List.copyOf(parts), separator);
+    }
+
+    private static int number(Matcher option, String group, int otherwise) {
+        return option.group(group) == null ? otherwise : Integer.parseInt(option.group(group));
+    }
+
+    int partition(Bytes key, int partitions) {
+        long sum = 0;
+        for (Part part : parts) {
+            sum += Partitioner.HASH.partition(cut(part, key.array(), key.offset(), key.length()), partitions);
+        }
+        return (int) (sum % partitions);
+    }
+
+    @Override
+    public int compare(byte[] left, int leftStart, int leftLength, byte[] right, int rightStart, int rightLength) {
+        for (Part part : parts) {
+            Bytes one = cut(part, left, leftStart, leftLength);
+            Bytes other = cut(part, right, rightStart, rightLength);
+            int order = one.compareTo(other);
+            if (order != 0 && part.flags().indexOf('n') >= 0) {
+                order = leadingNumber(one).compareTo(leadingNumber(other));
+            }
+            if (order != 0) {
+                return part.flags().indexOf('r') >= 0 ? -order : order;
+            }
+        }
+        return 0;
+    }
+
+    private Bytes cut(Part part, byte[] key, int start, int length) {
+        int end = start + length;
+        int from = Math.min(end, startOfField(part.firstField(), key, start, end) + part.firstCharacter() - 1);
+        int to = end;
+        if (part.lastField() > 0) {
+            int field = startOfField(part.lastField(), key, start, end);
+            to = part.lastCharacter() > 0
+                    ? Math.min(end, field + part.lastCharacter())
+                    : KeySplitter.find(key, field, end, separator);
+        }
+        return new Bytes().view(key, from, Math.max(0, to - from));
+    }
+
+    private int startOfField(int field, byte[] key, int start, int end) {
+        int position = start;
+        for (int passed = 1; passed < field && position < end; passed++) {
+            position = Math.min(end, KeySplitter.find(key, position, end, separator) + separator.length());
+        }
+        return position;
+    }
+
+    /** Zero if the text does not start with a number. */
+    private static BigDecimal leadingNumber(Bytes text) {
+        int end = text.length() > 0 && text.byteAt(0) == '-' ? 1 : 0;
+        boolean hasPoint = false;
+        boolean hasDigit = false;
+        for (; end < text.length(); end++) {
+            byte next = text.byteAt(end);
+            if (next == '.' && !hasPoint) {
+                hasPoint = true;
+            } else if (next >= '0' && next <= '9') {
+                hasDigit = true;
+            } else {
+                break;
+            }
+        }
+        return hasDigit
+                ? new BigDecimal(new String(text.array(), text.offset(), end, StandardCharsets.US_ASCII))
+                : BigDecimal.ZERO;
+    }
+}

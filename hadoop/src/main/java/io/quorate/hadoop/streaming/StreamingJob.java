@@ -1,0 +1,36 @@
+package io.quorate.hadoop.streaming;
+
+import io.quorate.api.Job;
+import io.quorate.api.Parameters;
+import io.quorate.api.Plan;
+import io.quorate.api.Round;
+import io.quorate.hadoop.pairs.MapOnly;
+
+/** Runs commands as mapper, combiner and reducer, with Hadoop Streaming's conventions. See docs/streaming.md. */
+public final class StreamingJob implements Job {
+    public static final String MAPPER = "stream.map.streamprocessor";
+    public static final String COMBINER = "stream.combine.streamprocessor";
+    public static final String REDUCER = "stream.reduce.streamprocessor";
+
+    /** The names of the shipped files, with commas between them. */
+    public static final String FILES = "stream.files";
+
+    @Override
+    public Plan plan(Parameters parameters) {
+        Settings settings = new Settings(parameters);
+        Round round = Round.of(() -> new ScriptReducer(settings));
+        if (settings.isMapOnly()) {
+            round = round.partitionedBy(MapOnly.PARTITIONER);
+        } else if (settings.partitionFields.isPresent()) {
+            round = round.partitionedBy(settings.partitionFields.get()::partition);
+        }
+        if (settings.reduces.orElse(0) > 0) {
+            round = round.inPartitions(settings.reduces.get());
+        }
+        return Plan.map(() -> new ScriptMapper(settings)).reduce(round).writtenAs((start, rest, part) -> {
+            start.writeTo(part);
+            rest.writeTo(part);
+            part.write('\n');
+        });
+    }
+}

@@ -1,0 +1,208 @@
+package io.quorate.hadoop.streaming;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.quorate.api.Parameters;
+import io.quorate.api.ProcessFailure;
+import io.quorate.kernel.JobFailure;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.zip.GZIPOutputStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+@Timeout(120)
+class StreamingTest {
+    private static final String WORDS = "tr ' ' '\\n' | sed 's/$/\\t1/'";
+    private static final String SUM = "awk -F'\\t' '{ n[$1] += $2 } END { for (w in n) print w \"\\t\" n[w] }' | shuf";
+
+    /** More than the pipes and queues hold. */
+    private static final String MANY_LINES =
+            IntStream.range(0, 200_000).mapToObj(n -> n + "\n").collect(Collectors.joining());
+
+    private ScriptRun run;
+
+    @TempDir
+    Path folder;
+
+    @BeforeEach
+    void prepare() throws IOException {
+        run = new ScriptRun(folder);
+    }
+
+    @Test
+    void aScriptsOrderOfEmissionChangesNothing() throws Exception {
+        run.input("a", "to be or\nnot to be");
+        assertThat(run.result(WORDS + " | shuf", SUM)).isEqualTo("be\t2\nnot\t1\nor\t1\nto\t2\n");
+        run.input("a", MANY_LINES);
+        assertThat(run.result("shuf", "NONE")).isEqualTo(run.result("shuf", "NONE"));
+    }
+
+    @Test
+    void theCombinerRunsOnceForEachMapOnAllOfItsSortedOutput() throws Exception {
+        run.input("a", "b a b\n").input("b", "c\n").with(StreamingJob.COMBINER, "cut -f1 | paste -s -d+");
+        assertThat(run.result(WORDS, "cat")).isEqualTo("a+b+b\t\nc\t\n");
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3, 5, 100})
+    void everyLineIsReadOnceWhereverSplitsFall(int splitBytes) throws Exception {
+        run.input("a", "one\n\ntwo\r\nx\nlast").input("empty", "").with("quorate.keep.order", "true");
+        run.splitBytes = splitBytes;
+        assertThat(run.result("cat", "NONE")).isEqualTo("one\n\ntwo\r\nx\nlast\n");
+    }
+
+    @Test
+    void gzipFilesAreExpandedWithAllOfTheirMembers() throws Exception {
+        Path file = run.input("a.gz", "").pathOf("a.gz");
+        for (String member : List.of("one\n", "two")) {
+            try (OutputStream out = new GZIPOutputStream(Files.newOutputStream(file, StandardOpenOption.APPEND))) {
+                out.write(member.getBytes(UTF_8));
+            }
+        }
+        run.splitBytes = 16;
+        assertThat(run.result("cat", "NONE")).isEqualTo("one\ntwo\n");
+    }
+
+    @Test
+    void keyFieldsPartitionAndSort() throws Exception {
+        run.input("a", "x.9.a\ny.1.b\nx.10.c\nx.-2.d\ny.1.5.e\n")
+                .with("stream.map.output.field.separator", ".")
+                .with("stream.num.map.output.key.fields", "2")
+                .with("map.output.key.field.separator", ".")
+                .with("mapreduce.partition.keypartitioner.options", "-k1,1")
+                .with("mapreduce.partition.keycomparator.options", "-k1,1 -k2,2nr")
+                .with("mapreduce.job.reduces", "3");
+        assertThat(run.result("cat", "paste -s -d' '").lines().collect(Collectors.joining("|")))
+                .contains("x.10\tc x.9\ta x.-2\td", "y.1\t5.e y.1\tb");
+    }
+
+    @Test
+    void aScriptSeesItsSettingsAndNothingOfTheSites() throws Exception {
+        run.input("in/a", "x\n").with("my.setting", "it's é");
+        assertThat(System.getenv()).containsKey("HOME");
+        String variables = run.result("cat >/dev/null; env", "NONE");
+        assertThat(variables.lines()).contains("my_setting=it's é", "mapreduce_map_input_file=in/a", "LC_ALL=C.UTF-8");
+        System.getenv().keySet().stream()
+                .filter(name -> !name.matches("PATH|HOME|PWD|SHLVL|_|TZ|LC_ALL|TMPDIR|PYTHONHASHSEED"))
+                .forEach(name -> assertThat(variables.lines()).noneMatch(line -> line.startsWith(name + "=")));
+    }
+
+    @Test
+    void whatATaskWritesToAShippedFileReachesNoOther() throws Exception {
+        run.input("a", "x\n")
+                .input("b", "y\n")
+                .ship("count.sh", "cat >/dev/null; echo . >> log; wc -l < log")
+                .ship("log", "");
+        assertThat(run.result("count.sh", "NONE")).isEqualTo("1\n1\n");
+        assertThat(folder.resolve("scratch")).isEmptyDirectory();
+    }
+
+    @Test
+    void countersComeFromStderrAndAreNoFlood() throws Exception {
+        run.input("a", MANY_LINES).with(Settings.STDERR_LIMIT, "10");
+        run.result("sed 's/.*/reporter:counter:lines,seen,2/' >&2", "cat");
+        assertThat(run.counters).isEqualTo(Map.of("lines::seen", 400_000L));
+    }
+
+    @Test
+    void whatAChildWritesAfterTheScriptHasExitedIsNotLost() throws Exception {
+        assertThat(run.input("a", "x\n").result("cat; (sleep 0.3; echo late) &", "NONE"))
+                .isEqualTo("late\nx\n");
+    }
+
+    @Test
+    void aScriptMayStopReadingIfTheJobSaysSo() throws Exception {
+        run.input("a", MANY_LINES).with(Settings.UNREAD_INPUT, "true");
+        assertThat(run.result("cat | head -n 2", "NONE")).isEqualTo("0\n1\n");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '#', quoteCharacter = '"', textBlock = """
+            cat; echo last words >&2; exit 3      # EXITED # exited with 3     # last words
+            head -n 1                             # EXITED # exited with 1     # before its input did
+            exec <&-; echo x                      # EXITED # exited with 1     # before its input did
+            (head -n 5; exit 4) | cat             # EXITED # exited with 4     # stderr is empty
+            no-such-command                       # EXITED # exited with 127   # not found
+            yes flood >&2                         # EXITED # bytes to stderr   # flood
+            yes | tr -d '\\n' >&2                 # EXITED # bytes to stderr   # yyy
+            cat; kill -KILL $$                    # KILLED # signal 9          # stderr
+            cat; kill -PIPE $$                    # KILLED # signal 13         # stderr
+            bash -c 'cat; kill -KILL $$' | sort   # KILLED # signal 9          # stderr
+            cat; kill -KILL $PPID                 # KILLED # signal 9          # stderr
+            """)
+    void aScriptThatFailsYieldsNoOutput(String script, ProcessFailure.Kind kind, String headline, String tail)
+            throws Exception {
+        run.input("a", MANY_LINES);
+        assertFails(script, "cat", kind, headline, tail);
+        assertFails("cat", script, kind, headline, tail);
+    }
+
+    @Test
+    void aScriptThatHangsFailsThoughItChatters() throws Exception {
+        run.input("a", "x\n").with(Settings.TIMEOUT, "3000");
+        assertFails(
+                "while :; do echo waiting >&2; sleep 0.01; done",
+                "cat",
+                ProcessFailure.Kind.HUNG,
+                "3000 ms",
+                "waiting");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"cat", "exit 1", "yes >&2"})
+    void noProcessIsLeftBehind(String ending) throws Exception {
+        Path pidFile = folder.resolve("pid");
+        run.input("a", "x\n");
+        try {
+            run.result("(sleep 600 >/dev/null & echo $! >" + pidFile + "); " + ending, "NONE");
+            assertThat(ending).isEqualTo("cat");
+        } catch (JobFailure expected) {
+            assertThat(ending).isNotEqualTo("cat");
+        }
+        // A zombie that nobody has reaped yet has no command.
+        long pid = Long.parseLong(Files.readString(pidFile).strip());
+        while (ProcessHandle.of(pid)
+                .flatMap(process -> process.info().command())
+                .isPresent()) {
+            Thread.sleep(10);
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "stream.map.output, typedbytes",
+        "mapreduce.output.fileoutputformat.compress, true",
+        "mapreduce.job.partitioner.class, com.example.Mine",
+        "stream.num.map.output.key.fields, 0"
+    })
+    void whatIsNotSupportedIsRefusedByName(String name, String value) {
+        assertThatThrownBy(
+                        () -> new StreamingJob().plan(new Parameters(Map.of(StreamingJob.MAPPER, "cat", name, value))))
+                .isInstanceOf(IllegalArgumentException.class)
+                .hasMessageContaining(name);
+    }
+
+    private void assertFails(String mapper, String reducer, ProcessFailure.Kind kind, String headline, String tail) {
+        assertThatThrownBy(() -> run.result(mapper, reducer)).isInstanceOfSatisfying(JobFailure.class, failure -> {
+            assertThat(failure.ofProcess()).as(failure.detail()).contains(kind);
+            assertThat(failure.getMessage()).contains(headline);
+            assertThat(failure.detail().substring(failure.getMessage().length()))
+                    .contains(tail);
+        });
+    }
+}

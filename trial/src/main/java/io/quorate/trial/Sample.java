@@ -1,0 +1,84 @@
+package io.quorate.trial;
+
+import io.quorate.kernel.Dataset;
+import io.quorate.kernel.Split;
+import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.nio.file.FileVisitOption;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** Local files as a dataset, and splits spread evenly over it. */
+final class Sample implements Dataset {
+    private final List<String> names;
+    private final List<Path> paths;
+    private final long[] lengths;
+
+    Sample(SortedMap<String, Path> files) throws IOException {
+        names = List.copyOf(files.keySet());
+        paths = List.copyOf(files.values());
+        lengths = new long[paths.size()];
+        for (int file = 0; file < lengths.length; file++) {
+            lengths[file] = Files.size(paths.get(file));
+        }
+    }
+
+    /** By their paths in a dataset. Those that start with a dot or an underscore hold no records. */
+    static SortedMap<String, Path> filesUnder(Path input) throws IOException {
+        Path root = Files.isDirectory(input) ? input : input.toAbsolutePath().getParent();
+        SortedMap<String, Path> files = new TreeMap<>();
+        try (Stream<Path> all = Files.walk(input.toAbsolutePath(), FileVisitOption.FOLLOW_LINKS)) {
+            all.filter(Files::isRegularFile)
+                    .forEach(file ->
+                            files.put(root.toAbsolutePath().relativize(file).toString(), file));
+        }
+        files.keySet().removeIf(name -> name.matches("(?s)(.*/)?[._].*"));
+        return files;
+    }
+
+    List<Split> splits(long splitBytes, long sampleBytes) {
+        List<Split> all = new ArrayList<>();
+        long totalBytes = 0;
+        for (int file = 0; file < lengths.length; file++) {
+            // Only the first split of such a file has records.
+            long end = names.get(file).endsWith(".gz") ? 0 : lengths[file];
+            for (long offset = 0; offset == 0 || offset < end; offset += splitBytes) {
+                all.add(new Split(file, offset, Math.min(splitBytes, lengths[file] - offset)));
+            }
+            totalBytes += lengths[file];
+        }
+        int wanted = (int) Math.min(all.size(), Math.ceil((double) all.size() * sampleBytes / Math.max(1, totalBytes)));
+        return IntStream.range(0, wanted)
+                .mapToObj(index -> all.get((int) ((long) index * all.size() / wanted)))
+                .toList();
+    }
+
+    @Override
+    public int files() {
+        return names.size();
+    }
+
+    @Override
+    public long lengthBytes(int file) {
+        return lengths[file];
+    }
+
+    @Override
+    public String path(int file) {
+        return names.get(file);
+    }
+
+    @Override
+    public void read(int file, long positionBytes, byte[] target, int offset, int length) throws IOException {
+        try (RandomAccessFile open = new RandomAccessFile(paths.get(file).toFile(), "r")) {
+            open.seek(positionBytes);
+            open.readFully(target, offset, length);
+        }
+    }
+}

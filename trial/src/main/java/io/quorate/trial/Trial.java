@@ -1,0 +1,286 @@
+package io.quorate.trial;
+
+import io.quorate.api.InvalidJobException;
+import io.quorate.api.Job;
+import io.quorate.api.Jobs;
+import io.quorate.api.Parameters;
+import io.quorate.api.Plan;
+import io.quorate.kernel.JobFailure;
+import io.quorate.kernel.Resources;
+import io.quorate.kernel.Split;
+import io.quorate.kernel.Tamper;
+import java.io.File;
+import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.net.URISyntaxException;
+import java.net.URLClassLoader;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
+
+/**
+ * Runs a job on a sample of local files, once as a site would and once for each {@link Variation}, and compares every
+ * task's records. It needs no sites. In a unit test:
+ *
+ * <pre>{@code
+ * Trial.of(CountWords.class).input(Path.of("src/test/books")).assertRepeats();
+ * }</pre>
+ *
+ * <p>Not thread-safe. It changes the JVM's locale and time zone while it runs, so run no other test beside it.
+ */
+public final class Trial {
+    /** Six runs of a slow script still take seconds, and two runs' records fit a small heap. */
+    public static final long DEFAULT_SAMPLE_BYTES = 4 << 20;
+
+    /** Enough for the order of tasks to matter. */
+    private static final int SPLITS_PER_SAMPLE = 8;
+
+    private static final long USUAL_MEMORY_BYTES = 64 << 20;
+
+    /** A fraction of a split of the default sample, so that tasks spill. */
+    private static final long SMALL_MEMORY_BYTES = 128 << 10;
+
+    private final List<Path> classPath;
+    private final String className;
+    private final SortedMap<String, String> parameters = new TreeMap<>();
+    private final NavigableMap<String, Path> files = new TreeMap<>();
+    private final SortedMap<String, Path> input = new TreeMap<>();
+    private int partitions = 2;
+    private long sampleBytes = DEFAULT_SAMPLE_BYTES;
+    private OptionalLong splitBytes = OptionalLong.empty();
+    private Optional<Path> output = Optional.empty();
+
+    private Trial(List<Path> classPath, String className) {
+        this.classPath = classPath;
+        this.className = className;
+    }
+
+    /** A job in a jar, which sees what it would see at a site. */
+    public static Trial of(Path jar, String className) {
+        return new Trial(List.of(jar), className);
+    }
+
+    /** A job on the caller's class path. Each run loads it anew. */
+    public static Trial of(Class<? extends Job> job) {
+        List<Path> classPath = new ArrayList<>();
+        try {
+            classPath.add(Path.of(
+                    job.getProtectionDomain().getCodeSource().getLocation().toURI()));
+        } catch (URISyntaxException e) {
+            throw new IllegalArgumentException("cannot find the file of " + job, e);
+        }
+        Stream.of(System.getProperty("java.class.path").split(File.pathSeparator))
+                .map(Path::of)
+                .forEach(classPath::add);
+        return new Trial(classPath, job.getName());
+    }
+
+    /** Adds a file, or the files under a folder. */
+    public Trial input(Path fileOrFolder) throws IOException {
+        return input(Sample.filesUnder(fileOrFolder));
+    }
+
+    /** Adds files, by their paths in the dataset. */
+    public Trial input(Map<String, Path> named) {
+        input.putAll(named);
+        return this;
+    }
+
+    public Trial parameter(String name, String value) {
+        parameters.put(name, value);
+        return this;
+    }
+
+    /** Ships a file under this name. */
+    public Trial file(String name, Path file) {
+        files.put(name, file.toAbsolutePath());
+        return this;
+    }
+
+    /** Two by default. */
+    public Trial partitions(int count) {
+        partitions = (int) positive(count, "the number of partitions");
+        return this;
+    }
+
+    /** About so much of the input is read, and what comes of it is held in memory. A gzip file is read whole. */
+    public Trial sampleBytes(long bytes) {
+        sampleBytes = positive(bytes, "the sample's size");
+        return this;
+    }
+
+    /** An eighth of the sample by default. */
+    public Trial splitBytes(long bytes) {
+        splitBytes = OptionalLong.of(positive(bytes, "the split size"));
+        return this;
+    }
+
+    /** Writes the first run's parts into this folder. They are those of the sample, and have no receipt. */
+    public Trial output(Path folder) {
+        output = Optional.of(folder);
+        return this;
+    }
+
+    /** Throws an {@link AssertionError} that shows the first record that differs, or the job's failure. */
+    public void assertRepeats() throws IOException, InvalidJobException {
+        Verdict verdict = run();
+        if (!(verdict instanceof Verdict.Repeats)) {
+            throw new AssertionError(verdict.describe());
+        }
+    }
+
+    public Verdict run() throws IOException, InvalidJobException {
+        if (input.isEmpty()) {
+            throw new IllegalArgumentException("the trial's input has no files");
+        }
+        Path scratch = Files.createTempDirectory("quorate-trial");
+        try {
+            // The locale and the time zone belong to the whole JVM.
+            synchronized (Trial.class) {
+                return new Runs(scratch).compare();
+            }
+        } finally {
+            try (Stream<Path> all = Files.walk(scratch)) {
+                all.sorted(Comparator.reverseOrder())
+                        .forEach(each -> each.toFile().delete());
+            }
+        }
+    }
+
+    private static long positive(long number, String what) {
+        if (number < 1) {
+            throw new IllegalArgumentException(what + " must be at least 1, not " + number);
+        }
+        return number;
+    }
+
+    /** The tasks of a run that ended, the last of which wrote so many parts; or else its failure. */
+    private record Ending(List<TaskRecord> tasks, int parts, Optional<Verdict.Fails> failure) {}
+
+    private final class Runs {
+        private final Path scratch;
+        private final Sample sample = new Sample(input);
+        private final List<Split> splits =
+                sample.splits(splitBytes.orElse(Math.max(1, sampleBytes / SPLITS_PER_SAMPLE)), sampleBytes);
+
+        Runs(Path scratch) throws IOException {
+            this.scratch = scratch;
+        }
+
+        Verdict compare() throws IOException, InvalidJobException {
+            Ending first = once(Variation.NONE);
+            long firstEndedNanos = System.nanoTime();
+            if (first.failure().isPresent()) {
+                return first.failure().get();
+            }
+            if (output.isPresent()) {
+                writeParts(first, output.get());
+            }
+            for (Variation variation : Variation.values()) {
+                if (variation == Variation.CLOCK) {
+                    letASecondPass(firstEndedNanos);
+                }
+                Optional<Verdict.Differs> difference = difference(first, once(variation), variation);
+                if (difference.isPresent()) {
+                    return difference.get();
+                }
+            }
+            SortedMap<String, Long> counters = new TreeMap<>();
+            first.tasks()
+                    .forEach(task ->
+                            task.outcome().counters().forEach((name, value) -> counters.merge(name, value, Long::sum)));
+            long bytes = splits.stream().mapToLong(Split::lengthBytes).sum();
+            return new Verdict.Repeats(
+                    1 + Variation.values().length, first.tasks().size(), bytes, counters);
+        }
+
+        private Optional<Verdict.Differs> difference(Ending first, Ending later, Variation variation)
+                throws IOException {
+            if (later.failure().isPresent()) {
+                Verdict.Fails failure = later.failure().get();
+                return Optional.of(new Verdict.Differs(variation, failure.task(), "(no failure)", failure.detail()));
+            }
+            if (later.tasks().size() != first.tasks().size()) {
+                return Optional.of(new Verdict.Differs(
+                        variation,
+                        "the plan",
+                        first.tasks().size() + " tasks",
+                        later.tasks().size() + " tasks"));
+            }
+            for (int task = 0; task < first.tasks().size(); task++) {
+                TaskRecord one = first.tasks().get(task);
+                TaskRecord other = later.tasks().get(task);
+                if (!one.outcome().digest().equals(other.outcome().digest())) {
+                    return Optional.of(one.firstDifference(other, variation, resources(Variation.NONE)));
+                }
+            }
+            return Optional.empty();
+        }
+
+        private Ending once(Variation variation) throws IOException, InvalidJobException {
+            Program program = new Program(classPath, files);
+            if (variation == Variation.CLOCK) {
+                program = program.withShiftedClock(scratch);
+            }
+            try (URLClassLoader loader = program.newLoader()) {
+                Surroundings surroundings = new Surroundings(loader, variation == Variation.LOCALE);
+                try {
+                    return runPlan(Jobs.plan(loader, className, new Parameters(parameters)), program, variation);
+                } finally {
+                    surroundings.restore();
+                }
+            }
+        }
+
+        private Ending runPlan(Plan plan, Program program, Variation variation) throws IOException {
+            List<Integer> sizes = plan.partitions(partitions);
+            TrialRun run =
+                    new TrialRun(plan, sizes, program.files(), resources(variation), variation == Variation.ORDER);
+            try {
+                return new Ending(run.run(sample, splits), sizes.get(sizes.size() - 1), Optional.empty());
+            } catch (JobFailure failure) {
+                return new Ending(
+                        List.of(),
+                        0,
+                        Optional.of(new Verdict.Fails(
+                                run.current(), failure.detail().stripTrailing())));
+            }
+        }
+
+        private Resources resources(Variation variation) {
+            long memoryBytes = variation == Variation.MEMORY ? SMALL_MEMORY_BYTES : USUAL_MEMORY_BYTES;
+            return new Resources(memoryBytes, scratch, false, Tamper.NONE, () -> {});
+        }
+    }
+
+    /** A script's clock cannot be shifted, but it can be made to show another second. */
+    private static void letASecondPass(long sinceNanos) throws InterruptedIOException {
+        try {
+            TimeUnit.NANOSECONDS.sleep(sinceNanos + TimeUnit.SECONDS.toNanos(1) - System.nanoTime());
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+            throw new InterruptedIOException("the trial was interrupted");
+        }
+    }
+
+    private static void writeParts(Ending run, Path folder) throws IOException {
+        Files.createDirectories(folder);
+        for (int part = 0; part < run.parts(); part++) {
+            TaskRecord task = run.tasks().get(run.tasks().size() - run.parts() + part);
+            Files.write(
+                    folder.resolve(String.format(Locale.ROOT, "part-r-%05d", part)),
+                    task.part().toArray());
+        }
+    }
+}

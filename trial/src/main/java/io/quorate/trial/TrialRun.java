@@ -1,0 +1,105 @@
+package io.quorate.trial;
+
+import io.quorate.api.Bytes;
+import io.quorate.api.Plan;
+import io.quorate.kernel.JobFailure;
+import io.quorate.kernel.LoadedJob;
+import io.quorate.kernel.Piece;
+import io.quorate.kernel.PieceSource;
+import io.quorate.kernel.Resources;
+import io.quorate.kernel.Split;
+import io.quorate.kernel.TaskOutcome;
+import io.quorate.kernel.TaskOutput;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+
+/** One run of a job's tasks by the kernel, one after another, with the segments in memory. */
+final class TrialRun {
+    private final LoadedJob job;
+    private final List<Integer> partitions;
+    private final Resources resources;
+    private final boolean reversed;
+    private final List<TaskRecord> done = new ArrayList<>();
+    private String current = "the plan";
+
+    TrialRun(Plan plan, List<Integer> partitions, Map<String, Path> files, Resources resources, boolean reversed) {
+        Plan varied = reversed
+                ? new Plan(
+                        () -> ReversedMapper.of(plan.mapper().get()),
+                        plan.longestLineBytes(),
+                        plan.rounds(),
+                        plan.format())
+                : plan;
+        this.job = new LoadedJob(varied, partitions, files);
+        this.partitions = partitions;
+        this.resources = resources;
+        this.reversed = reversed;
+    }
+
+    private interface Step {
+        TaskRecord run(int index) throws IOException, JobFailure;
+    }
+
+    /** Returns the tasks in their usual order. */
+    List<TaskRecord> run(Sample sample, List<Split> splits) throws IOException, JobFailure {
+        List<TaskRecord> upstream = round(splits.size(), index -> {
+            Split split = splits.get(index);
+            current = "the map of " + sample.path(split.file()) + " from byte " + split.offsetBytes();
+            return drain(job.map(index, sample, split, resources));
+        });
+        for (int round = 1; round <= partitions.size(); round++) {
+            upstream = reduce(round, upstream);
+        }
+        return done;
+    }
+
+    /** The task that was started last. */
+    String current() {
+        return current;
+    }
+
+    private List<TaskRecord> reduce(int round, List<TaskRecord> upstream) throws IOException, JobFailure {
+        return round(partitions.get(round - 1), partition -> {
+            current = "reduce " + partition + " of round " + round;
+            PieceSource input = TaskRecord.source(upstream.stream()
+                    .flatMap(task -> task.pieces().getOrDefault(partition, List.of()).stream())
+                    .toList());
+            if (round < partitions.size()) {
+                return drain(job.reduce(done.size() + partition, round, partition, input, resources));
+            }
+            ByteArrayOutputStream part = new ByteArrayOutputStream();
+            TaskOutcome outcome = job.reduceLast(partition, input, part, resources);
+            return new TaskRecord(current, outcome, new TreeMap<>(), Bytes.of(part.toByteArray()));
+        });
+    }
+
+    private List<TaskRecord> round(int size, Step step) throws IOException, JobFailure {
+        List<TaskRecord> tasks = new ArrayList<>();
+        for (int turn = 0; turn < size; turn++) {
+            tasks.add(step.run(reversed ? size - 1 - turn : turn));
+        }
+        if (reversed) {
+            Collections.reverse(tasks);
+        }
+        done.addAll(tasks);
+        return tasks;
+    }
+
+    private TaskRecord drain(TaskOutput output) throws IOException, JobFailure {
+        try (output) {
+            SortedMap<Integer, List<Piece>> pieces = new TreeMap<>();
+            for (Piece piece = output.next(); piece != null; piece = output.next()) {
+                pieces.computeIfAbsent(piece.partition(), unused -> new ArrayList<>())
+                        .add(new Piece(piece.task(), piece.partition(), piece.toArray(), 0, piece.length()));
+            }
+            return new TaskRecord(current, output.outcome(), pieces, new Bytes());
+        }
+    }
+}

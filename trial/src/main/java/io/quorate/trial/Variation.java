@@ -1,0 +1,23 @@
+package io.quorate.trial;
+
+/** How a run differs from the first. They are tried in this order, so that a difference is laid to the simplest cause. */
+public enum Variation {
+    NONE("nothing was changed", "random numbers, clocks, identity hashes, host names, paths and threads"),
+    MEMORY("it had less memory", "a key or value that is kept without a copy"),
+    ORDER(
+            "tasks ran and emitted in another order",
+            "static state that a task changes, and state in a partitioner or a format"),
+    CLOCK("the clock showed another year", "dates and timestamps"),
+    LOCALE(
+            "the locale was tr-TR and the time zone far from UTC",
+            "today's date, and for formatting or changes of case that name no locale or zone (sites pin en-US and UTC,"
+                    + " so those alone cause no dispute)");
+
+    final String change;
+    final String suspects;
+
+    Variation(String change, String suspects) {
+        this.change = change;
+        this.suspects = suspects;
+    }
+}

@@ -1,0 +1,136 @@
+package io.quorate.trial;
+
+import static io.quorate.api.Codecs.STRING;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.quorate.api.Context;
+import io.quorate.api.Job;
+import io.quorate.api.Parameters;
+import io.quorate.api.Plan;
+import io.quorate.api.Round;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Clock;
+import java.time.LocalDate;
+import java.time.Year;
+import java.time.ZoneOffset;
+import java.util.Calendar;
+import java.util.Date;
+import java.util.Locale;
+import java.util.TimeZone;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class TrialTest {
+    private static final long MILLIS_PER_YEAR = 365L * 24 * 3_600_000;
+
+    @TempDir
+    Path folder;
+
+    /** Emits each line with a value that has the given flaw. */
+    public static final class Flawed implements Job {
+        private static final AtomicInteger CALLS = new AtomicInteger();
+
+        @Override
+        public Plan plan(Parameters parameters) {
+            String flaw = parameters.require("flaw");
+            return Plan.map(() ->
+                            (line, context) -> context.emit(STRING, line.toString(), STRING, value(flaw, context)))
+                    .reduce(Round.of(() -> (key, values, context) -> {
+                                values.next();
+                                context.emit(
+                                        key,
+                                        flaw.equals("reducer") ? STRING.encode("" + Math.random()) : values.value());
+                            })
+                            .partitionedBy(
+                                    (key, count) -> flaw.equals("partitioner") ? CALLS.getAndIncrement() % count : 0));
+        }
+
+        @SuppressWarnings({"JavaUtilDate", "JavaTimeDefaultTimeZone", "DefaultLocale"}) // These are the flaws.
+        private static String value(String flaw, Context context) {
+            return switch (flaw) {
+                case "random" -> "" + Math.random();
+                case "identity" -> "" + System.identityHashCode(new Object());
+                case "nanos" -> "" + System.nanoTime();
+                case "static" -> "" + CALLS.incrementAndGet();
+                case "millis" -> "" + System.currentTimeMillis() / MILLIS_PER_YEAR;
+                case "date" -> "" + new Date().getTime() / MILLIS_PER_YEAR;
+                case "year" -> "" + Year.now();
+                case "zoned" -> "" + LocalDate.now(ZoneOffset.UTC).getYear();
+                case "clock" -> "" + Year.now(Clock.systemUTC());
+                case "calendar" -> "" + Calendar.getInstance().get(Calendar.YEAR);
+                case "format" -> String.format("%.1f", 0.5);
+                case "zone" -> new Date(0).toString();
+                case "throws" -> throw new IllegalStateException("on purpose");
+                case "counter" -> {
+                    context.counter("time").add(System.nanoTime());
+                    yield "sound";
+                }
+                default -> "sound";
+            };
+        }
+    }
+
+    @Test
+    void aSoundJobRepeatsAndTheJvmIsLeftAsItWas() throws Exception {
+        Locale locale = Locale.getDefault();
+        TimeZone zone = TimeZone.getDefault();
+        trial("none").output(folder.resolve("out")).assertRepeats();
+        assertThat(folder.resolve("out/part-r-00000")).hasContent("a\tsound\nb\tsound\nc\tsound\nd\tsound\n");
+        assertThat(Locale.getDefault()).isEqualTo(locale);
+        assertThat(TimeZone.getDefault()).isEqualTo(zone);
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "random, NONE, key \"a\"",
+        "identity, NONE, key \"a\"",
+        "nanos, NONE, key \"a\"",
+        "counter, NONE, counter time",
+        "reducer, NONE, a\\t",
+        "static, ORDER, value \"1\"",
+        "partitioner, ORDER, partition 0",
+        "millis, CLOCK, key",
+        "date, CLOCK, key",
+        "year, CLOCK, key",
+        "zoned, CLOCK, key",
+        "clock, CLOCK, key",
+        "calendar, CLOCK, key",
+        "format, LOCALE, 0.5",
+        "zone, LOCALE, UTC"
+    })
+    void showsTheFirstRecordThatDiffersAndWhatChangedIt(String flaw, Variation variation, String shown)
+            throws Exception {
+        assertThat(trial(flaw).run()).isInstanceOfSatisfying(Verdict.Differs.class, found -> {
+            assertThat(found.variation()).isEqualTo(variation);
+            assertThat(found.first()).contains(shown).isNotEqualTo(found.second());
+        });
+    }
+
+    @Test
+    void aFailureIsShownWithItsTask() {
+        assertThatThrownBy(() -> trial("throws").assertRepeats())
+                .isInstanceOf(AssertionError.class)
+                .hasMessageContainingAll("the map of first", "on purpose");
+    }
+
+    @Test
+    void aLargeInputIsSampledThroughout() throws Exception {
+        Path large = Files.writeString(folder.resolve("large"), "line\n".repeat(100_000));
+        assertThat(new Sample(Sample.filesUnder(large)).splits(1_000, 4_000))
+                .extracting(split -> split.offsetBytes())
+                .containsExactly(0L, 125_000L, 250_000L, 375_000L);
+    }
+
+    private Trial trial(String flaw) throws IOException {
+        Path input = Files.createDirectories(folder.resolve("in"));
+        Files.writeString(input.resolve("first"), "a\nb\n");
+        Files.writeString(input.resolve("second"), "c\nd\n");
+        return Trial.of(Flawed.class).parameter("flaw", flaw).input(input);
+    }
+}
