@@ -316,6 +316,13 @@
         <module>bench</module>
       </modules>
     </profile>
+    <!-- Only with -Ps3: Amazon's SDK is several times as large as all the rest. -->
+    <profile>
+      <id>s3</id>
+      <modules>
+        <module>s3</module>
+      </modules>
+    </profile>
     <!-- On unless -Dquick is given, as the launcher does: running needs no checks of style. -->
     <profile>
       <id>checks</id>

@@ -48,6 +48,11 @@
       <scope>test</scope>
     </dependency>
 
+    <dependency>
+      <groupId>io.quorate</groupId>
+      <artifactId>quorate-client</artifactId>
+      <scope>test</scope>
+    </dependency>
     <!-- These run as processes. They are named only so that they are built first. -->
     <dependency>
       <groupId>io.quorate</groupId>

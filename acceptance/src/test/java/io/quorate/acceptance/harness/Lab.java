@@ -200,7 +200,7 @@ public final class Lab {
     }
 
     /** ProcessHandle cuts a command line short, and Spark's are long. */
-    private static String commandLine(ProcessHandle process) {
+    public static String commandLine(ProcessHandle process) {
         try {
             return Files.readString(Path.of("/proc/" + process.pid() + "/cmdline"), StandardCharsets.ISO_8859_1);
         } catch (IOException goneOrNotLinux) {

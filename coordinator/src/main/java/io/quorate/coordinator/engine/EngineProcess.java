@@ -151,6 +151,6 @@ final class EngineProcess {
     }
 
     private static Path logFile(EngineSettings settings) {
-        return settings.folder().resolve("engine.log");
+        return EngineLog.of(settings).file();
     }
 }

@@ -89,7 +89,8 @@ public final class EngineSupervisor {
 
     /** Why it ended; empty if the site is stopping. */
     private Optional<String> runOneEngine() throws InterruptedException {
-        EngineProcess process;
+        EngineLog.of(settings).rotateIfFull();
+EngineProcess process;
         try {
             process = EngineProcess.adoptOrStart(settings);
         } catch (IOException e) {
@@ -129,6 +130,7 @@ public final class EngineSupervisor {
             }
             send(EngineCommand.newBuilder().setPing(now).build());
             nextPingMillis = now + PING_MILLIS;
+EngineLog.of(settings).rotateIfFull();
         }
         return Optional.empty();
     }

@@ -29,7 +29,10 @@ public record LabHome(Path root) {
         Json.write(planFile(), plan);
     }
 
-    public Path federationFile() {
+    /** Jars for every coordinator, engine and executor, such as an object store's connector. */
+public Path addOns() { return root.resolve("add-ons"); }
+
+public Path federationFile() {
         return root.resolve(FederationFile.NAME);
     }
 
