@@ -6,7 +6,7 @@ import org.junit.jupiter.api.Test;
 import io.quorate.client.JobCode;
 import io.quorate.acceptance.harness.Lab;
 import io.quorate.client.JobRequest;
-import io.quorate.lab.site.Checkout;
+import io.quorate.acceptance.harness.Checkout;
 import java.io.File;
 import java.util.List;
 import java.time.Duration;
@@ -44,7 +44,7 @@ private static final long KEPT_CLASS_LOADERS = 17;
 private static final long SLACK_HEAP_BYTES = 8 << 20;
     private static final Duration PATIENCE = Duration.ofMinutes(3);
 
-    private final Lab lab = Lab.shared(Labs.CLUSTER);
+    private final Lab lab = Lab.shared(THOROUGH ? Labs.CLUSTER + " --rtt 0ms" : Labs.CLUSTER);
 
     @Test
     void jobsInARowLeaveMemoryThreadsFilesAndScratchSpaceFlat() {
