@@ -1,23 +1,24 @@
 package io.quorate.acceptance;
 
-import io.quorate.client.Client;
-import io.quorate.acceptance.harness.Footprint;
-import org.junit.jupiter.api.Test;
-import io.quorate.client.JobCode;
-import io.quorate.acceptance.harness.Lab;
-import io.quorate.client.JobRequest;
-import io.quorate.acceptance.harness.Checkout;
-import java.io.File;
-import java.util.List;
-import java.time.Duration;
-import io.quorate.client.JobState;
-import java.util.concurrent.ConcurrentSkipListMap;
-import java.util.SortedMap;
-import org.junit.jupiter.api.Order;
-import java.util.Map;
-import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
+
 import com.google.common.collect.Streams;
+import io.quorate.acceptance.harness.Checkout;
+import io.quorate.acceptance.harness.Footprint;
+import io.quorate.acceptance.harness.Lab;
+import io.quorate.client.Client;
+import io.quorate.client.JobCode;
+import io.quorate.client.JobRequest;
+import io.quorate.client.JobState;
+import java.io.File;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.concurrent.ConcurrentSkipListMap;
+import org.junit.jupiter.api.Order;
+import org.junit.jupiter.api.Test;
 
 /**
  * Jobs in a row leave nothing behind but their records. A few show that for scratch space;
@@ -39,9 +40,9 @@ class EnduranceIT {
     private static final int SLACK_THREADS_OR_FILES = 25;
 
     /** A machine keeps the classes of its last 16 programs, compiled. */
-private static final long KEPT_CLASS_LOADERS = 17;
+    private static final long KEPT_CLASS_LOADERS = 17;
 
-private static final long SLACK_HEAP_BYTES = 8 << 20;
+    private static final long SLACK_HEAP_BYTES = 8 << 20;
     private static final Duration PATIENCE = Duration.ofMinutes(3);
 
     private final Lab lab = Lab.shared(THOROUGH ? Labs.CLUSTER + " --rtt 0ms" : Labs.CLUSTER);
@@ -51,60 +52,78 @@ private static final long SLACK_HEAP_BYTES = 8 << 20;
         lab.put("endurance", Map.of("first", "to be\nor not\n", "second", "to be\n"));
         List<SortedMap<String, Footprint>> stages = new ArrayList<>();
         List<Integer> scratchFiles = new ArrayList<>();
-try (Client client = Client.open(lab.home())) {
+        try (Client client = Client.open(lab.home())) {
             for (int stage = 0; stage < STAGES; stage++) {
                 for (int job = 0; job < JOBS_PER_STAGE; job++) {
                     run(client, "endurance-" + stage + "-" + job, job % 2 == 0);
                 }
-                Lab.awaitUntil("intermediate data is gone", () -> intermediateFiles().isEmpty());
+                Lab.awaitUntil(
+                        "intermediate data is gone", () -> intermediateFiles().isEmpty());
                 if (THOROUGH) {
-                    stages.add(footprints()); scratchFiles.add(scratchFiles().size());
-                    System.out.println((stage + 1) * JOBS_PER_STAGE + " jobs: " + scratchFiles.get(stage) + " scratch files; " + stages.get(stage));
+                    stages.add(footprints());
+                    scratchFiles.add(scratchFiles().size());
+                    System.out.println((stage + 1) * JOBS_PER_STAGE + " jobs: " + scratchFiles.get(stage)
+                            + " scratch files; " + stages.get(stage));
                 }
             }
         }
-        
+
         if (THOROUGH) {
             assertThat(scratchFiles.get(STAGES - 1)).isLessThan(scratchFiles.get(WARM_STAGE) + SLACK_THREADS_OR_FILES);
-stages.get(STAGES - 1).forEach((name, last) -> assertFlat(name, stages.get(WARM_STAGE).get(name), last));
+            stages.get(STAGES - 1)
+                    .forEach((name, last) ->
+                            assertFlat(name, stages.get(WARM_STAGE).get(name), last));
         }
     }
 
     /** Each has a parameter of its own, so that no two share their classes. */
-private void run(Client client, String id, boolean shipsFile) {
+    private void run(Client client, String id, boolean shipsFile) {
         JobCode code = new JobCode(Checkout.ROOT.resolve("jobs/target/quorate-jobs.jar"), "io.quorate.jobs.WordCount");
         JobRequest request = JobRequest.of(id, "endurance", code).partitions(2).parameter("run", id);
-client.submit(shipsFile ? request.file(lab.file("endurance/first")) : request, PATIENCE);
+        client.submit(shipsFile ? request.file(lab.file("endurance/first")) : request, PATIENCE);
         assertThat(client.await(id, PATIENCE).orElseThrow().state()).isEqualTo(JobState.COMMITTED);
     }
 
     private static void assertFlat(String name, Footprint warm, Footprint last) {
-        long records = name.startsWith("coordinator") ? RECORD_BYTES_PER_JOB * JOBS_PER_STAGE * (STAGES - 1 - WARM_STAGE) : SLACK_HEAP_BYTES;
+        long records = name.startsWith("coordinator")
+                ? RECORD_BYTES_PER_JOB * JOBS_PER_STAGE * (STAGES - 1 - WARM_STAGE)
+                : SLACK_HEAP_BYTES;
         assertThat(last.heapBytes()).as("heap of %s", name).isLessThan(warm.heapBytes() + records);
         assertThat(last.classLoaders()).as("class loaders of %s", name).isLessThanOrEqualTo(KEPT_CLASS_LOADERS);
-assertThat(last.threads()).as("threads of %s", name).isLessThan(warm.threads() + SLACK_THREADS_OR_FILES);
+        assertThat(last.threads()).as("threads of %s", name).isLessThan(warm.threads() + SLACK_THREADS_OR_FILES);
         assertThat(last.openFiles()).as("files of %s", name).isLessThan(warm.openFiles() + SLACK_THREADS_OR_FILES);
     }
 
     /** By role and process ID, so that a process which was replaced does not pass for a flat one. */
     private SortedMap<String, Footprint> footprints() {
         SortedMap<String, Footprint> footprints = new ConcurrentSkipListMap<>();
-        Map<String, String> roles = Map.of("io.quorate.coordinator.Main", "coordinator", "io.quorate.engine.Main", "driver", "CoarseGrainedExecutorBackend", "executor");
-        lab.processes().parallelStream().forEach(process -> roles.forEach((main, role) -> {
-            if (Lab.commandLine(process).contains(main)) {
-                footprints.put(role + " " + process.pid(), Footprint.of(process));
-            }
-        }));
+        Map<String, String> roles = Map.of(
+                "io.quorate.coordinator.Main",
+                "coordinator",
+                "io.quorate.engine.Main",
+                "driver",
+                "CoarseGrainedExecutorBackend",
+                "executor");
+        lab.processes().parallelStream()
+                .forEach(process -> roles.forEach((main, role) -> {
+                    if (Lab.commandLine(process).contains(main)) {
+                        footprints.put(role + " " + process.pid(), Footprint.of(process));
+                    }
+                }));
         assertThat(footprints).hasSize(4 + 4 + 8);
         return footprints;
     }
 
     private List<File> intermediateFiles() {
-        return scratchFiles().stream().filter(file -> file.getPath().matches(".*/(blockmgr|job)-.*") && !file.getPath().matches(".*(/code/.*|\\.lock)")).toList();
+        return scratchFiles().stream()
+                .filter(file -> file.getPath().matches(".*/(blockmgr|job)-.*")
+                        && !file.getPath().matches(".*(/code/.*|\\.lock)"))
+                .toList();
     }
 
     private List<File> scratchFiles() {
-        return Streams.stream(com.google.common.io.Files.fileTraverser().depthFirstPreOrder(lab.home().toFile()))
+        return Streams.stream(com.google.common.io.Files.fileTraverser()
+                        .depthFirstPreOrder(lab.home().toFile()))
                 .filter(file -> file.isFile() && file.getPath().matches(".*/(scratch|machines)/.*"))
                 .toList();
     }

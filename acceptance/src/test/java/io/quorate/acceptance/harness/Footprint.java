@@ -1,14 +1,16 @@
 package io.quorate.acceptance.harness;
 
-import java.util.stream.Stream;
-import java.io.IOException;
-import java.nio.file.Path;
-import java.io.UncheckedIOException;
-import java.util.regex.Matcher;
-import java.nio.file.Files;
-import java.util.regex.Pattern;
-import static org.assertj.core.api.Assertions.assertThat;
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+
 /**
  * What one JVM of a lab holds on to, after a full collection.
  *
@@ -19,8 +21,13 @@ public record Footprint(long heapBytes, long threads, long openFiles, long class
     public static Footprint of(ProcessHandle process) {
         try {
             Path proc = Path.of("/proc", Long.toString(process.pid()));
-            Process jcmd = new ProcessBuilder(Path.of(System.getProperty("java.home"), "bin", "jcmd").toString(), Long.toString(process.pid()), "GC.class_histogram")
-                    .redirectErrorStream(true).start();
+            Process jcmd = new ProcessBuilder(
+                            Path.of(System.getProperty("java.home"), "bin", "jcmd")
+                                    .toString(),
+                            Long.toString(process.pid()),
+                            "GC.class_histogram")
+                    .redirectErrorStream(true)
+                    .start();
             String histogram = new String(jcmd.getInputStream().readAllBytes(), UTF_8);
             assertThat(histogram).contains("Total");
             return new Footprint(

@@ -1,11 +1,12 @@
 package io.quorate.coordinator.engine;
 
-import java.nio.channels.FileChannel;
 import java.io.IOException;
-import java.nio.file.StandardOpenOption;
+import java.nio.channels.FileChannel;
 import java.nio.file.Path;
-import org.slf4j.LoggerFactory;
+import java.nio.file.StandardOpenOption;
 import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
 /** The file to which the engine's JVM appends all that it, Spark and a job's code print. */
 record EngineLog(Path file, long maxBytes) {
     private static final Logger LOG = LoggerFactory.getLogger(EngineLog.class);
@@ -26,8 +27,11 @@ record EngineLog(Path file, long maxBytes) {
             return;
         }
         try (FileChannel log = FileChannel.open(file, StandardOpenOption.READ, StandardOpenOption.WRITE)) {
-            try (FileChannel older = FileChannel.open(file.resolveSibling(file.getFileName() + ".1"),
-                    StandardOpenOption.CREATE, StandardOpenOption.WRITE, StandardOpenOption.TRUNCATE_EXISTING)) {
+            try (FileChannel older = FileChannel.open(
+                    file.resolveSibling(file.getFileName() + ".1"),
+                    StandardOpenOption.CREATE,
+                    StandardOpenOption.WRITE,
+                    StandardOpenOption.TRUNCATE_EXISTING)) {
                 log.transferTo(Math.max(0, log.size() - 2 * maxBytes), 2 * maxBytes, older);
             } finally {
                 // Also when the copy failed, which a full disk would cause.

@@ -90,7 +90,7 @@ public final class EngineSupervisor {
     /** Why it ended; empty if the site is stopping. */
     private Optional<String> runOneEngine() throws InterruptedException {
         EngineLog.of(settings).rotateIfFull();
-EngineProcess process;
+        EngineProcess process;
         try {
             process = EngineProcess.adoptOrStart(settings);
         } catch (IOException e) {
@@ -130,7 +130,7 @@ EngineProcess process;
             }
             send(EngineCommand.newBuilder().setPing(now).build());
             nextPingMillis = now + PING_MILLIS;
-EngineLog.of(settings).rotateIfFull();
+            EngineLog.of(settings).rotateIfFull();
         }
         return Optional.empty();
     }

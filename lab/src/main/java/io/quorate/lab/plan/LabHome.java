@@ -30,9 +30,11 @@ public record LabHome(Path root) {
     }
 
     /** Jars for every coordinator, engine and executor, such as an object store's connector. */
-public Path addOns() { return root.resolve("add-ons"); }
+    public Path addOns() {
+        return root.resolve("add-ons");
+    }
 
-public Path federationFile() {
+    public Path federationFile() {
         return root.resolve(FederationFile.NAME);
     }
 

@@ -156,7 +156,9 @@ public record SiteSetup(LabHome home, LabPlan plan, SitePlan site, Checkout chec
         if (usesHdfs()) {
             jars.add(checkout.jar(HdfsCommands.MODULE).toString());
         }
-if (Files.isDirectory(home.addOns())) { jars.add(home.addOns() + "/*"); }
+        if (Files.isDirectory(home.addOns())) {
+            jars.add(home.addOns() + "/*");
+        }
         return jars;
     }
 }

@@ -20,7 +20,8 @@ final class Tidier {
     private final InputKeeper inputs;
     private final OutputKeeper outputs;
     private final Collection<Job> openJobs;
-    private final Agenda.Timer tidying; private boolean wasInTouch = true;
+    private final Agenda.Timer tidying;
+    private boolean wasInTouch = true;
 
     /** @param openJobs a live view */
     Tidier(Surroundings site, BlobKeeper blobs, InputKeeper inputs, OutputKeeper outputs, Collection<Job> openJobs) {
@@ -41,12 +42,18 @@ final class Tidier {
             tidying.after(site.allowances(1));
             return;
         }
-        // A site that is cut off may have signed for an upload, and not know that it was bound. A period in touch tells it.
-boolean inTouch = site.federation().size() - site.peers().stream().filter(site.host()::isSilent).count() >= site.federation().quorum();
-boolean informed = inTouch && wasInTouch;
-wasInTouch = inTouch;
-if (!informed) { start(); return; }
-Tidy.Builder tidy = Tidy.newBuilder()
+        // A site that is cut off may have signed for an upload, and not know that it was bound. A period in touch tells
+        // it.
+        boolean inTouch = site.federation().size()
+                        - site.peers().stream().filter(site.host()::isSilent).count()
+                >= site.federation().quorum();
+        boolean informed = inTouch && wasInTouch;
+        wasInTouch = inTouch;
+        if (!informed) {
+            start();
+            return;
+        }
+        Tidy.Builder tidy = Tidy.newBuilder()
                 .setUnusedMillis(SCRUB_PERIODS_UNUSED * site.timing().scrubMillis());
         inputs.kept().forEach(dataset -> tidy.addKeptRoots(dataset.root()).addKeptManifests(dataset.manifestDigest()));
         Stream.concat(openJobs.stream(), outputs.recomputableJobs())

@@ -1,8 +1,8 @@
 package io.quorate.protocol.simulation;
 
-import com.google.protobuf.ByteString;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import io.quorate.protocol.core.Timing;
 import io.quorate.protocol.model.Names;
 import io.quorate.protocol.site.SiteCore;
@@ -94,8 +94,7 @@ class HousekeepingScenarioTest {
 
     @Test
     void removedOutputIsNotRestoredAndItsCodeGoesADayLater() {
-        Scenario brisk =
-                withBriskScrubs();
+        Scenario brisk = withBriskScrubs();
         FakeJob removed = brisk.job("removed");
         FakeJob kept = brisk.job("kept");
         brisk.run(removed);
@@ -120,16 +119,16 @@ class HousekeepingScenarioTest {
     }
 
     @Test
-void aSiteThatIsCutOffDeletesNothing() {
-Scenario brisk = withBriskScrubs();
-ByteString code = brisk.job("unheard-of").specification().getCodeDigest();
-brisk.site("a").upload(code);
-brisk.world.network().cut(brisk.site("a"));
-brisk.pass(30 * 20_000);
-assertThat(brisk.site("a").store().holdsBlob(code)).isTrue();
-}
+    void aSiteThatIsCutOffDeletesNothing() {
+        Scenario brisk = withBriskScrubs();
+        ByteString code = brisk.job("unheard-of").specification().getCodeDigest();
+        brisk.site("a").upload(code);
+        brisk.world.network().cut(brisk.site("a"));
+        brisk.pass(30 * 20_000);
+        assertThat(brisk.site("a").store().holdsBlob(code)).isTrue();
+    }
 
-@Test
+    @Test
     void aSiteCannotHaveOutputRemoved() {
         scenario.run(scenario.job("night"));
         Request request = Request.newBuilder()
@@ -156,9 +155,11 @@ assertThat(brisk.site("a").store().holdsBlob(code)).isTrue();
         return scenario.site("a").core().offer(proposal, scenario.site("a").nowMillis());
     }
 
-    private static Scenario withBriskScrubs() { return new Scenario(new World.Shape(4, 1, 2, new Timing(500, 4_000, 8_000, 20_000), 250), Scenario.MAPS); }
+    private static Scenario withBriskScrubs() {
+        return new Scenario(new World.Shape(4, 1, 2, new Timing(500, 4_000, 8_000, 20_000), 250), Scenario.MAPS);
+    }
 
-private static void limit(Scenario scenario, int running, int waiting) {
+    private static void limit(Scenario scenario, int running, int waiting) {
         scenario.world.queueLimits = new QueueLimits(running, waiting);
         scenario.world.federation().sites().forEach(site -> restart(scenario, site));
         scenario.pass(Timing.DEFAULT.silenceMillis());
