@@ -69,8 +69,9 @@ New kinds of fault change what each seed draws, so a seed's number names a scene
 
 - A seal lets a liar check guesses at a peer's error, and the single flipped bits of a small output are few enough to try. Only a
   second exchange, with salted commitments, would stop that.
-- A signer can pass the audit by disowning its parts while it is challenged. It could as well delete them afterwards.
-- A statement's "stored" is the engine's word from when the part was written, not a fresh look at the store.
-- A liar's requests for votes are answered out of the job's traffic budget, which leaves less for repairs.
+- A signer can pass the audit by disowning its parts while it is challenged. It could as well delete them afterwards. No promise
+  rests on the audit: of the f+1 signers of a part one is correct, and the liar is itself the fault that the output has to survive.
+- A liar's requests for votes are answered out of the job's traffic budget, which leaves less for repairs. No promise rests on
+  the budget either: output is then recomputed, or rescued outside it, and a site with damaged input is one of the f.
 - A liar's queued and early messages are limited in bytes, and can take some 150 MB as objects, by arithmetic.
 - An active liar that falsely says it is kept waiting earns its peer one demerit at the standby.

@@ -1,5 +1,6 @@
 package io.quorate.client;
 
+import io.quorate.protocol.model.Manifests;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.ByteString;
 import io.grpc.Deadline;
@@ -30,9 +31,12 @@ final class Datasets {
     /** Up to some 100 KB, a manifest is asked of all sites at once, so that a dark one costs nothing. */
     private static final long FILES_OF_A_SMALL_MANIFEST = 2_000;
 
+    private record Splits(ByteString manifestDigest, long splitBytes, long count) {}
+
     private final Sites sites;
     private final Register register;
     private final Signer signer;
+    private volatile Splits lastSplits;
 
     Datasets(Sites sites, Register register, Signer signer) {
         this.sites = sites;
@@ -131,6 +135,16 @@ final class Datasets {
                 .orElseThrow(() -> QuorateException.refused(
                         "there is no dataset " + name + "; `quorate dataset list` shows those that exist"))
                 .value();
+    }
+
+    /** Remembered for the last input, since it costs a round trip and a client's jobs often share theirs. */
+    long countSplits(BindDataset dataset, long splitBytes) {
+        Splits splits = lastSplits;
+        if (splits == null || !splits.manifestDigest().equals(dataset.getManifestDigest()) || splits.splitBytes() != splitBytes) {
+            splits = new Splits(dataset.getManifestDigest(), splitBytes, Manifests.countSplits(manifest(dataset), splitBytes));
+            lastSplits = splits;
+        }
+        return splits.count();
     }
 
     Manifest manifest(BindDataset dataset) {

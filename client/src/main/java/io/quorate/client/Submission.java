@@ -62,9 +62,10 @@ final class Submission {
         Future<Optional<Register.Proof>> removal =
                 sites.meanwhile(() -> register.peek(Names.REMOVAL + request.dataset, soon));
         Future<Proposal> datasetBinding = sites.meanwhile(() -> datasets.find(request.dataset, deadline));
-        try (Canvass<SiteView> views = sites.canvass(site -> site.ask().describeSite(Nothing.getDefaultInstance()))) {
+        Specification.Builder specification = describeCode();
+        try (Canvass<SiteView> views = sites.canvass(site -> site.ask().describeSite(Nothing.getDefaultInstance()));
+                Canvass<Set<ByteString>> missing = sites.canvass(this::missingBlobs)) {
             Plan plan = request.code.plan(request.parameters, request.files);
-            Specification.Builder specification = describeCode();
             Optional<SubmitJob> bound = Sites.join(earlier).map(Submission::jobIn);
             if (bound.isPresent()
                     && !bound.get().getSpecification().getDataset().equals(request.dataset)) {
@@ -85,10 +86,10 @@ final class Submission {
                                 bound.get().getSpecification().getMaps())));
                 return new Accepted(bound.get(), true, List.of());
             }
-            long maps = Manifests.countSplits(datasets.manifest(dataset), specification.getSplitBytes());
+            long maps = datasets.countSplits(dataset, specification.getSplitBytes());
             SubmitJob job = checked(specification.setMaps(Ints.saturatedCast(maps)));
             SubmitJob winner =
-                    offer(signer.sign(Request.newBuilder().setSubmitJob(job).build()), through);
+                    offer(signer.sign(Request.newBuilder().setSubmitJob(job).build()), through, missing);
             requireSame(winner, job);
             return new Accepted(
                     winner,
@@ -141,13 +142,13 @@ final class Submission {
     }
 
     /** The uploads go on beside the offer: a site that still lacks the code would have to fetch it from a peer. */
-    private SubmitJob offer(Signed signed, List<String> through) {
+    private SubmitJob offer(Signed signed, List<String> through, Canvass<Set<ByteString>> missing) {
         Proposal proposal = Proposal.newBuilder()
                 .setName(Names.JOB + request.id)
                 .setJob(JobBinding.newBuilder().setRequest(signed))
                 .build();
         int quorum = sites.federation().quorum();
-        try (Canvass<Boolean> uploads = sites.canvass(this::uploadMissingBlobs)) {
+        try (Canvass<Boolean> uploads = sites.canvass(site -> uploadMissingBlobs(site, missing))) {
             Replies<Boolean> uploaded = uploads.await(so -> so.answers().size() >= quorum, deadline);
             if (uploaded.answers().size() < quorum) {
                 throw uploaded.shortfall("job " + request.id, quorum, sites.federation());
@@ -159,14 +160,20 @@ final class Submission {
         }
     }
 
-    /** Whether there were any. */
-    private boolean uploadMissingBlobs(Site site) {
+    private Set<ByteString> missingBlobs(Site site) {
         Set<ByteString> missing = new LinkedHashSet<>(blobs.keySet());
         missing.retainAll(site.files()
                 .withDeadline(Patience.after(sites.patience().answer()))
                 .missingBlobs(
                         BlobDigests.newBuilder().addAllDigests(blobs.keySet()).build())
                 .getDigestsList());
+        return missing;
+    }
+
+    /** Whether there were any. A site that has just said that it lacks none is not asked again. */
+    private boolean uploadMissingBlobs(Site site, Canvass<Set<ByteString>> asked) {
+        Map<String, Set<ByteString>> known = asked.await(so -> so.isHeard(site.name()), deadline).answers();
+        Set<ByteString> missing = Set.of().equals(known.get(site.name())) ? Set.of() : missingBlobs(site);
         if (missing.isEmpty()) {
             return false;
         }

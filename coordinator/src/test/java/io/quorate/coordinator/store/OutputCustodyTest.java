@@ -58,6 +58,16 @@ class OutputCustodyTest {
     }
 
     @Test
+    void textCrossesTheLinkDeflated() throws IOException {
+        ByteString text = ByteString.copyFromUtf8("bank 7 owes bank 12\n".repeat(SMALL / 20));
+        federation.decide(federation.compute("job", text, text, INTERMEDIATE_BYTES));
+        federation.run(20_000);
+
+        assertThat(federation.holdersOf("job")).containsExactly("a", "b", "c");
+        assertThat(federation.sentBytes()).isLessThan(SMALL / 10);
+    }
+
+    @Test
     void aLargeOutputAtRestCostsNothing() throws IOException {
         commit(LARGE);
         long before = federation.sentBytes();

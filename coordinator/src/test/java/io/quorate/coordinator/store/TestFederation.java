@@ -189,7 +189,11 @@ final class TestFederation {
 
     /** Sites a and b store two parts of this size and an empty one. Nothing is decided yet. */
     Proposal.Builder compute(String id, int partBytes, long intermediateBytes) throws IOException {
-        outputs.put(id, List.of(bytes(partBytes), bytes(partBytes), ByteString.EMPTY));
+        return compute(id, bytes(partBytes), bytes(partBytes), intermediateBytes);
+    }
+
+    Proposal.Builder compute(String id, ByteString first, ByteString second, long intermediateBytes) throws IOException {
+        outputs.put(id, List.of(first, second, ByteString.EMPTY));
         JobResult.Builder result = JobResult.newBuilder()
                 .setJobId(id)
                 .setIntermediateBytes(intermediateBytes)
