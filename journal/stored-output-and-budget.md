@@ -68,3 +68,17 @@ burst of challenges that timed out would set off a burst of recomputing.
 | A holder is cut off | another site recomputes | 127 s | not counted |
 
 Byte counts include heartbeats, catching up and the job's code. In the first row 1% of the intermediate data is 2.7 MB.
+
+## "Stored" means now
+
+A statement first took a part's read-back as proof that it was stored, however long ago that was: a takeover or a stall may lie in between. Reading
+everything again before signing would put the whole output through the coordinator, on the critical path of every sort. So the store is always asked
+for a listing, which finds a part that is gone or cut short, and a part is read again only if its last reading is older than the whole output takes at
+20 MB/s. That is 0.2 s for the settlement's result and a quarter of an hour for 16 GiB. Within that time a flipped bit is left to the scrub that follows the commit.
+
+## The third copy, deflated
+
+At 4 x 8 machines the links carried 0.15% of the intermediate data against an aim of 0.1%, nearly all of it the result's copy for slack. Dropping the
+copy would give up the slack. A real result of 3,189,865 bytes, deflated in pieces of 64 KiB, takes 1,098,442 at level 1, 1,032,112 at the default and 1,018,543 at
+level 9. At the default, the 15.6 MB of those runs would be about 5.6 MB, or 0.054%; that is arithmetic, not a new run. It is done on the store's threads. gRPC's own compression
+would have run on the core's thread, and the budget would not have seen the saving.

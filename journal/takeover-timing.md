@@ -67,3 +67,62 @@ it had read their messages, take over, and blame them all.
 - That fix released the stuck tasks only if the peer's vote was there before the probe's result. Two sites that are mended together
   probe in step, and their votes cross: with tasks of equal length, a simulated job of 12 s took 219 s. A probe that changed the site's
   result now releases them when the task is agreed, and the job takes 30 s, counting the wait for the first probe.
+
+## A head start
+
+Of the 19.9 s that a job took with a site dark, over four were spent waiting for the silence to be certain.
+
+| Option | Verdict |
+|---|---|
+| Call a site silent after 1 s | A pause for garbage collection or one slow sync would then cost a whole run and a demerit. Not built |
+| Heartbeats every 100 ms while a job runs | By arithmetic half a second more, for 10 KB/s, which a small, slow job's traffic floor cannot pay. Not built |
+| Take a broken connection as proof | Helps only when a process dies. The worst case is a silent cut. Not built |
+| Start the whole run early, and close it if the site returns | Attempts that are in flight when the job is closed would be taken for outputs that the engine holds. Not built |
+| **Feed the standby at the active sites' pace while the doubt lasts** | Chosen. Nothing is ever stopped, and a false alarm costs about as long as it lasted, plus a second and one wave of maps |
+
+The threshold is twice the longest gap that any peer has shown in the last minute or two, so an overloaded host raises it by itself, and
+one false alarm prevents the next. A liar can raise it too, but only back to the 4 s. Time in which the standby was itself held up does
+not count. Inputs under 2 GB get no head start: a false alarm would run all of such a job.
+
+On real processes (2 GiB, embedded, 2 cores a site, on a busy machine with a load of 17 to 45) the standby began 2.9 s before it called the
+site silent, in each of three cuts. Six runs without faults had no false alarm. That is too few to give a rate.
+
+The first version replayed the times of the first votes. A job with little intermediate data sends its votes in bursts two seconds apart, which would
+starve the standby, so it now uses their average pace. We suspected that when the first scenes showed no gain at all, and were wrong: their input was under the 2 GB.
+
+A disputed reduce starts a head start as well, which hides the time of running it again. Two more signs now end that wait early: every active site has
+run the same reduce twice and kept its result, or three quarters of a round are disputed. The second took the night on which a site gets every reduce wrong from 1,770 s to 1,572 s.
+
+## Timing a round by its own votes
+
+The simulated night showed one allowance to be wrong in both directions. 40% of the time so far is 340 s for a last task that takes 76 s, and
+too little for a second wave of reduces that take 270 s. The votes show how long a reduce takes, and whether a site is at work on the round at all.
+
+| Night (simulated), s | One allowance | Rounds timed by their votes |
+|---|---|---|
+| a never finishes any reduce | 1,840 | 1,666 |
+| a never finishes the last task | 2,027 | 1,778 |
+| a never finishes one reduce of 4,000 | 1,903 | **2,005** |
+| a lacks one machine: tasks at the standby | 15,926 | 0 |
+| Three of a's machines are bad: tasks at the standby | 24,096 | 96, all of them tie-breaks |
+
+The third row got worse, and is the price of the last two: one reduce that is withheld looks exactly like one that waits for a free core. We took
+that trade because a liar that chooses its moment gets 2.4 runs under either rule, while a site that is a machine short is an ordinary night.
+
+A dispute used to earn a second allowance, so a liar that lagged and also cast one wrong vote could cost 2.8 runs. It now earns 8 s and 45%.
+
+## The fixed cost of a job
+
+Counted at 80 ms between all parties, not measured:
+
+| Step | Before, ms | Now |
+|---|---|---|
+| The client looks up the ID and the dataset | 80 | 80 |
+| It fetches the manifest, to count the maps | 80 | 0 if its last job had the same input |
+| It asks which sites lack the code | 80 | 0: asked with the first step |
+| The offer, and the register's three delays | 160 | 160 |
+| Votes: one delay for each round that is still unagreed when the last task ends | 40 to 120 | the same |
+| Statements, the register again, and the answer | 200 | 200 |
+
+The engine never waits for a vote between rounds, at an active site or at a standby. Starting it before the binding is decided would save up to 120 ms more. That
+was not built: the order of the sites is part of what is being decided, and the engine would have to run, and then forget, a specification that lost the race for its ID.

@@ -1,11 +1,11 @@
 package io.quorate.client;
 
-import io.quorate.protocol.model.Manifests;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.ByteString;
 import io.grpc.Deadline;
 import io.quorate.protocol.evidence.RequestRules;
 import io.quorate.protocol.model.Digests;
+import io.quorate.protocol.model.Manifests;
 import io.quorate.protocol.model.Names;
 import io.quorate.protocol.model.Signer;
 import io.quorate.protocol.wire.BindDataset;
@@ -140,8 +140,11 @@ final class Datasets {
     /** Remembered for the last input, since it costs a round trip and a client's jobs often share theirs. */
     long countSplits(BindDataset dataset, long splitBytes) {
         Splits splits = lastSplits;
-        if (splits == null || !splits.manifestDigest().equals(dataset.getManifestDigest()) || splits.splitBytes() != splitBytes) {
-            splits = new Splits(dataset.getManifestDigest(), splitBytes, Manifests.countSplits(manifest(dataset), splitBytes));
+        if (splits == null
+                || !splits.manifestDigest().equals(dataset.getManifestDigest())
+                || splits.splitBytes() != splitBytes) {
+            splits = new Splits(
+                    dataset.getManifestDigest(), splitBytes, Manifests.countSplits(manifest(dataset), splitBytes));
             lastSplits = splits;
         }
         return splits.count();

@@ -6,7 +6,6 @@ import io.grpc.Deadline;
 import io.quorate.api.Plan;
 import io.quorate.protocol.evidence.RequestRules;
 import io.quorate.protocol.evidence.Requests;
-import io.quorate.protocol.model.Manifests;
 import io.quorate.protocol.model.Names;
 import io.quorate.protocol.model.Signer;
 import io.quorate.protocol.wire.BindDataset;
@@ -172,7 +171,8 @@ final class Submission {
 
     /** Whether there were any. A site that has just said that it lacks none is not asked again. */
     private boolean uploadMissingBlobs(Site site, Canvass<Set<ByteString>> asked) {
-        Map<String, Set<ByteString>> known = asked.await(so -> so.isHeard(site.name()), deadline).answers();
+        Map<String, Set<ByteString>> known =
+                asked.await(so -> so.isHeard(site.name()), deadline).answers();
         Set<ByteString> missing = Set.of().equals(known.get(site.name())) ? Set.of() : missingBlobs(site);
         if (missing.isEmpty()) {
             return false;

@@ -192,7 +192,8 @@ final class TestFederation {
         return compute(id, bytes(partBytes), bytes(partBytes), intermediateBytes);
     }
 
-    Proposal.Builder compute(String id, ByteString first, ByteString second, long intermediateBytes) throws IOException {
+    Proposal.Builder compute(String id, ByteString first, ByteString second, long intermediateBytes)
+            throws IOException {
         outputs.put(id, List.of(first, second, ByteString.EMPTY));
         JobResult.Builder result = JobResult.newBuilder()
                 .setJobId(id)

@@ -60,7 +60,9 @@ class CunningLiarScenarioTest {
         scenario.pass(500);
         sendToAll("a", message(job).addBatches(votes("a", job, List.of(0), task -> job.output(task, 13))));
         scenario.world.oracle().onSigning = (node, signed) -> {
-            if (node.site().equals("b") && signed instanceof VoteBatch batch) {
+            if (node.site().equals("b")
+                    && signed instanceof VoteBatch batch
+                    && batch.getTasks(0) < Scenario.FIRST_FINAL) {
                 long delayMillis = Math.max(7_500, (scenario.nowMillis() - submittedAtMillis) * 38 / 100);
                 VotingMessage.Builder late = message(job).addBatches(votes("a", job, batch.getTasksList(), job::truth));
                 scenario.world.timeline().after(delayMillis, () -> sendToAll("a", late));
