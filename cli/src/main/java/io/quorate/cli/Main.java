@@ -1,5 +1,7 @@
 package io.quorate.cli;
 
+import picocli.CommandLine.Model.CommandSpec;
+import io.quorate.transport.ConfigurationException;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.quorate.client.Client;
@@ -21,8 +23,10 @@ import picocli.CommandLine.ScopeType;
 @Command(
         name = "quorate",
         description = "Runs map-reduce jobs at several providers, and returns only what f+1 of them computed alike.",
+        versionProvider = Release.class,
         synopsisSubcommandLabel = "COMMAND",
         footer = {
+            "  site     Runs one provider's site: see `quorate site --help`.",
             "  lab      Runs several providers on this host, and breaks them: see `quorate lab --help`.",
             "  demo     Starts a lab, runs a job through a corruption and an outage, and verifies it.",
             "%nExamples:",
@@ -46,6 +50,9 @@ import picocli.CommandLine.ScopeType;
             ExplainCommand.class,
             GetCommand.class,
             VerifyCommand.class,
+            DoctorCommand.class,
+            KeysCommand.class,
+            FederationCommand.class,
             CompletionCommand.class
         })
 public final class Main {
@@ -71,6 +78,9 @@ public final class Main {
             usageHelp = true,
             description = "Shows this help.")
     boolean help;
+
+    @Option(names = "--version", versionHelp = true, description = "Shows the release, and what must match elsewhere.")
+    boolean version;
 
     private final PrintStream out;
     private final PrintStream err;
@@ -108,6 +118,10 @@ public final class Main {
                 .execute(arguments);
     }
 
+    static Main of(CommandSpec command) {
+        return (Main) command.root().userObject();
+    }
+
     Client connect() {
         FederationFile federation = Client.readFederation(home);
         warmUp.await();
@@ -135,6 +149,9 @@ public final class Main {
     }
 
     private int failed(Exception problem) {
+        if (problem instanceof ConfigurationException mistake) {
+            return failed(new QuorateException(QuorateException.Kind.REFUSED, mistake.getMessage()));
+        }
         if (problem instanceof QuorateException known) {
             terminal().error(known.getMessage(), known.kind().exitCode());
             return known.kind().exitCode();

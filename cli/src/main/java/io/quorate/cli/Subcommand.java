@@ -17,7 +17,7 @@ abstract class Subcommand implements Callable<Integer> {
 
     @Override
     public final Integer call() {
-        Main main = (Main) command.root().userObject();
+        Main main = Main.of(command);
         try (Client client = main.connect()) {
             return run(client, main.terminal());
         }

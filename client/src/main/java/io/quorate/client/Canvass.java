@@ -141,7 +141,7 @@ final class Canvass<T> implements AutoCloseable {
 
     private static boolean isRefusal(Status status) {
         return switch (status.getCode()) {
-            case INVALID_ARGUMENT, NOT_FOUND, PERMISSION_DENIED, UNAUTHENTICATED -> true;
+            case INVALID_ARGUMENT, NOT_FOUND, PERMISSION_DENIED, UNAUTHENTICATED, UNIMPLEMENTED -> true;
             default -> false;
         };
     }

@@ -211,6 +211,11 @@ public final class Client implements AutoCloseable {
         }
     }
 
+    /** For those who keep the federation running. */
+    public Upkeep upkeep() {
+        return new Upkeep(sites, register);
+    }
+
     /** Ends a machine's quarantine. That is one site's own affair, so its word is taken. */
     public void release(String site, String machine) {
         ReleaseRequest request = ReleaseRequest.newBuilder().setMachine(machine).build();

@@ -1,5 +1,6 @@
 package io.quorate.client;
 
+import io.quorate.protocol.model.Unpadded;
 import com.google.protobuf.Message;
 import io.quorate.protocol.evidence.Receipts;
 import io.quorate.protocol.model.Digests;
@@ -19,11 +20,9 @@ import java.util.TreeMap;
 
 /** How a job ended, according to a receipt that was verified. */
 public final class Outcome {
-    private final Notary notary;
     private final Receipts.Proven proven;
 
-    Outcome(Notary notary, Receipts.Proven proven) {
-        this.notary = notary;
+    Outcome(Receipts.Proven proven) {
         this.proven = proven;
     }
 
@@ -36,7 +35,7 @@ public final class Outcome {
                     "the sites decided " + outcome.value().getName() + " without evidence: " + rejected.reason()
                             + ". More than f of them are faulty; do not use this federation's results");
         }
-        return new Outcome(notary, (Receipts.Proven) finding);
+        return new Outcome((Receipts.Proven) finding);
     }
 
     /** The request that the job's ID is bound to. */
@@ -99,10 +98,15 @@ public final class Outcome {
         return outcome.hasCommitted() ? JobState.COMMITTED : outcome.hasFailed() ? JobState.FAILED : JobState.CANCELLED;
     }
 
-    private <T extends Message> SortedMap<String, T> open(List<Signed> statements, T prototype) {
+    /** The receipt's check covered the signatures, which may be those of retired keys. */
+    private static <T extends Message> T parse(Signed statement, T prototype) {
+        return Unpadded.parse(statement.getPayload(), prototype).orElseThrow();
+    }
+
+    private static <T extends Message> SortedMap<String, T> open(List<Signed> statements, T prototype) {
         SortedMap<String, T> opened = new TreeMap<>();
         statements.forEach(each -> opened.put(
-                each.getSigner(), notary.openFromSite(each, prototype).orElseThrow()));
+                each.getSigner(), parse(each, prototype)));
         return opened;
     }
 }

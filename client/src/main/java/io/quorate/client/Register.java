@@ -1,5 +1,6 @@
 package io.quorate.client;
 
+import com.google.common.collect.Maps;
 import io.grpc.Deadline;
 import io.grpc.Status;
 import io.quorate.protocol.evidence.Decisions;
@@ -125,7 +126,12 @@ final class Register {
 
     /** Every name of one kind that any site can prove, once n-f sites have shown all that they know. */
     SortedMap<String, Proposal> list(String prefix, Deadline deadline) {
-        SortedMap<String, Proposal> proven = new ConcurrentSkipListMap<>();
+        return new TreeMap<>(Maps.transformValues(proofs(prefix, deadline), Proof::value));
+    }
+
+    /** The same, with each value's proof. */
+    SortedMap<String, Proof> proofs(String prefix, Deadline deadline) {
+        SortedMap<String, Proof> proven = new ConcurrentSkipListMap<>();
         try (Canvass<Integer> canvass = sites.canvass(site -> listAt(site, prefix, proven, deadline))) {
             requireAllButFaulty(canvass.gather(sites.allButFaulty(), deadline), "the list");
             return new TreeMap<>(proven);
@@ -133,14 +139,14 @@ final class Register {
     }
 
     /** Each entry must prove a name that the site has not yet shown, so no stream is endless. */
-    private int listAt(Site site, String prefix, Map<String, Proposal> proven, Deadline deadline) {
+    private int listAt(Site site, String prefix, Map<String, Proof> proven, Deadline deadline) {
         Set<String> shown = new HashSet<>();
         ListRequest request = ListRequest.newBuilder().setNamePrefix(prefix).build();
         Iterator<Decision> stream = site.ask().withDeadline(deadline).list(request);
         while (stream.hasNext()) {
             Decision decision = stream.next();
             Optional<Proposal> value = Unpadded.parse(decision.getProposal(), Proposal.getDefaultInstance())
-                    .filter(claimed -> claimed.equals(proven.get(claimed.getName())))
+                    .filter(claimed -> proven.containsKey(claimed.getName()) && claimed.equals(proven.get(claimed.getName()).value()))
                     .or(() -> Decisions.open(sites.notary(), decision))
                     .filter(opened -> opened.getName().startsWith(prefix) && shown.add(opened.getName()));
             if (value.isEmpty()) {
@@ -148,7 +154,7 @@ final class Register {
                         .withDescription("sent a false list")
                         .asRuntimeException();
             }
-            proven.put(value.get().getName(), value.get());
+            proven.putIfAbsent(value.get().getName(), new Proof(decision, value.get()));
         }
         return shown.size();
     }

@@ -116,7 +116,7 @@ public final class ResultFolder {
         if (finding instanceof Receipts.Rejected rejected) {
             throw unverified(folder, RECEIPT + " is rejected: " + rejected.reason());
         }
-        return new Outcome(notary, (Receipts.Proven) finding);
+        return new Outcome((Receipts.Proven) finding);
     }
 
     private static Receipts.Finding findingIn(Notary notary, Path folder) throws IOException {

@@ -1,5 +1,6 @@
 package io.quorate.client;
 
+import io.quorate.protocol.model.Digests;
 import com.google.common.primitives.Ints;
 import com.google.protobuf.ByteString;
 import io.grpc.Deadline;
@@ -206,6 +207,14 @@ final class Submission {
         throw conflict(bound, aspects.keySet());
     }
 
+    /** Two compilers make different jars of one source, and nothing shows a client that they compute alike. */
+    private static String hint(Specification bound, Collection<String> differences) {
+        return List.copyOf(differences).equals(List.of("jar"))
+                ? "If this is a repeat from another build (the bound jar is " + Digests.hex(bound.getCodeDigest())
+                        + "; see `quorate --version`), the job needs no repeating. "
+                : "";
+    }
+
     private static QuorateException conflict(SubmitJob bound, Collection<String> differences) {
         Specification specification = bound.getSpecification();
         return new QuorateException(
@@ -213,7 +222,7 @@ final class Submission {
                 "job " + bound.getId() + " is bound to " + Untrusted.line(specification.getClassName())
                         + " on dataset " + specification.getDataset() + " (splits of " + specification.getSplitBytes()
                         + " bytes, partitions " + specification.getPartitionsList() + "), and yours differs in: "
-                        + String.join(", ", differences) + ". `quorate get " + bound.getId()
+                        + String.join(", ", differences) + ". " + hint(specification, differences) + "`quorate get " + bound.getId()
                         + " DIR` fetches that job's result; submit yours under another ID");
     }
 }

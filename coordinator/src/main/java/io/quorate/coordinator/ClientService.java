@@ -1,5 +1,7 @@
 package io.quorate.coordinator;
 
+import io.quorate.transport.Caller;
+import io.quorate.protocol.evidence.Authority;
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
 import io.grpc.stub.ServerCallStreamObserver;
@@ -35,6 +37,11 @@ final class ClientService extends ClientServiceGrpc.ClientServiceImplBase {
 
     @Override
     public void offer(OfferRequest request, StreamObserver<LookupReply> reply) {
+        String caller = Caller.current().name();
+        if (Authority.requestIn(request.getProposal()).filter(signed -> !signed.getSigner().equals(caller)).isPresent()) {
+            reply.onError(error(Status.PERMISSION_DENIED, "not authorised: a client offers only its own requests"));
+            return;
+        }
         answer(reply, loop.offer(request.getProposal()).thenCompose(answer -> {
             requireTaken(answer);
             return await(request.getProposal().getName(), request.getWaitMillis());

@@ -1,5 +1,8 @@
 package io.quorate.coordinator;
 
+import io.quorate.transport.Versions;
+import io.quorate.transport.ConfigurationException;
+import io.quorate.protocol.register.KeyChange;
 import com.google.common.util.concurrent.ThreadFactoryBuilder;
 import io.grpc.Server;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
@@ -76,13 +79,15 @@ final class Coordinator implements Shell {
                     return fileHost.relay(event);
                 },
                 metrics);
-        store = new StoreWorker(Store.open(site.store().toString(), site.hadoop()), event -> {
+        Store files = Store.open(site.store().toString(), site.hadoop());
+        store = new StoreWorker(files, event -> {
             // Each event answers a command, so the core itself bounds how many can wait.
             var unused = loop.post(new Event.FromStore(event));
         });
         server = Servers.builder(site.identity(), site.federation(), site.listen())
                 .executor(handlers)
                 .addService(peers.service())
+                .addService(new DoctorService(site, new StoreProbe(files, handlers)))
                 .addService(new ClientService(loop))
                 .addService(new SiteFiles(store, signer, fileHost))
                 .build();
@@ -97,7 +102,7 @@ final class Coordinator implements Shell {
         }
         engine.start();
         peers.start();
-        LOG.info("site {} listens on {}", site.name(), site.listen());
+        LOG.info("site {} listens on {}; release {}, federation {}", site.name(), site.listen(), Versions.release(), site.federation().fingerprint());
     }
 
     /** Makes the calling thread the core thread, until {@link #stop}. */
@@ -142,11 +147,25 @@ final class Coordinator implements Shell {
         return engine.send(command);
     }
 
-    private SiteCore recoverCore(Context context, Recovered recovered) {
+    private Recovered carryOverKeys(Context context, Recovered recovered) throws IOException {
+        KeyChange.Finding finding = KeyChange.examine(context.notary(), context.signer(), recovered);
+        if (finding instanceof KeyChange.Unfit unfit) {
+            throw new ConfigurationException(unfit.reason());
+        }
+        List<Effects.JournalChange> changes = ((KeyChange.Fit) finding).changes();
+        if (changes.isEmpty()) {
+            return recovered;
+        }
+        journal.commit(changes);
+        return journal.recover();
+    }
+
+    private SiteCore recoverCore(Context context, Recovered recovered) throws IOException {
         if (recovered.entries().isEmpty()) {
             LOG.warn("the journal is empty, so this site catches up as one that lost its disk."
-                    + " (The sites of a new federation are prepared with --init.)");
+                    + " (The sites of a new federation are prepared with `quorate site init`.)");
         }
+        recovered = carryOverKeys(context, recovered);
         SiteCore core = new Site(context, site.queue(), recovered, CoreLoop.nowMillis());
         for (CoordinatorHook hook : hooks) {
             LOG.warn("fault injection is on the classpath: {}", hook.getClass().getName());

@@ -1,5 +1,6 @@
 package io.quorate.coordinator;
 
+import io.quorate.transport.Versions;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import io.quorate.coordinator.engine.EngineSettings;
@@ -21,6 +22,9 @@ import java.util.stream.Stream;
 /** Reads the {@code [engine]} table of a site's file into the engine's command line and properties. */
 final class EngineSection {
     private static final String MAIN_CLASS = "io.quorate.engine.Main";
+    /** The launcher names the engine that came with this coordinator. */
+    private static final String RELEASE_CLASSPATH = "quorate.engine.classpath";
+
     private static final String SPARK_SECRET = "spark.authenticate.secret";
 
     // Spark reaches into these packages of the JDK.
@@ -45,13 +49,17 @@ final class EngineSection {
     }
 
     private static List<String> javaArguments(Settings engine) {
-        String classpath = classpath(engine, "classpath");
+        String classpath = Stream.of(System.getProperty(RELEASE_CLASSPATH, ""), classpath(engine, "classpath"))
+                .filter(entries -> !entries.isEmpty())
+                .collect(Collectors.joining(File.pathSeparator));
         if (classpath.isEmpty()) {
             throw engine.refuse("classpath", "is missing; list the engine's jar and its lib/*");
         }
         List<String> options = engine.texts("jvm_options");
         // A job's failure is voted on, so its stack trace must not depend on what the JIT has compiled.
         List<String> arguments = new ArrayList<>(List.of("-Dfile.encoding=UTF-8", "-XX:-OmitStackTraceInFastThrow"));
+        // Differing arguments keep a coordinator from adopting another release's engine.
+        arguments.add("-Dquorate.release=" + Versions.release());
         // The JVM refuses to start with two collectors.
         if (options.stream().noneMatch(option -> option.matches("-XX:\\+Use\\w+GC"))) {
             arguments.add("-XX:+UseParallelGC");
@@ -73,7 +81,7 @@ final class EngineSection {
             properties.put(key, value);
         });
         engine.optionalNumber("cores", 1).ifPresent(cores -> properties.put("cores", cores.toString()));
-        engine.optional("master", text -> text).ifPresent(master -> properties.put("master", master));
+        engine.optional("master", EngineSection::master).ifPresent(master -> properties.put("master", master));
         addSecret(engine, properties);
         engine.optional("machine", text -> text).ifPresent(machine -> properties.put("machine", machine));
         engine.optional("executor_heap", EngineSection::heap).ifPresent(heap -> properties.put("memory", heap));
@@ -92,6 +100,13 @@ final class EngineSection {
             throw new IllegalArgumentException("write a size such as 512M or 8G, not '" + text + "'");
         }
         return megabytes % 1024 == 0 ? megabytes / 1024 + "g" : megabytes + "m";
+    }
+
+    private static String master(String text) {
+        checkArgument(
+                text.startsWith("spark://") || text.equals("yarn"),
+                "write spark://host:port or yarn, not '%s'; for the embedded engine, leave it out", text);
+        return text;
     }
 
     /** A standalone master shares one secret with its workers and applications, so the engine cannot make one up. */

@@ -20,8 +20,17 @@ import org.slf4j.LoggerFactory;
 public final class Main {
     private static final int EXIT_BROKEN = 1;
     private static final int EXIT_CANNOT_START = 2;
-    private static final String USAGE =
-            "the arguments are SITE.toml, or --init SITE.toml..., or --identity FOLDER NAME";
+    private static final String USAGE = """
+            Usage: quorate site COMMAND SITE.toml
+            Runs one provider's site. docs/operating.md has the steps.
+              init   Writes the first journal. Only when the federation is founded, and never again.
+              check  Tries the file, the keys, the store, the Spark master and the peers' ports.
+              run    Runs the coordinator and its engine, until SIGTERM or Ctrl-C.
+
+            Examples:
+              quorate site check site.toml
+              quorate site run site.toml
+            """;
 
     private Main() {}
 
@@ -29,23 +38,25 @@ public final class Main {
         Thread.setDefaultUncaughtExceptionHandler(
                 (thread, failure) -> halt("a bug in thread " + thread.getName(), failure));
         try {
-            if (arguments.length > 1 && arguments[0].equals("--init")) {
-                for (String file : List.of(arguments).subList(1, arguments.length)) {
+            List<String> words = List.of(arguments);
+            if (words.contains("--help") || words.contains("-h")) {
+                System.out.print(USAGE);
+            } else if (words.size() > 1 && words.get(0).equals("init")) {
+                for (String file : words.subList(1, words.size())) {
                     initialise(Path.of(file));
                 }
-            } else if (arguments.length == 3 && arguments[0].equals("--identity")) {
-                System.out.print(Identity.create(Path.of(arguments[1]), arguments[2])
-                        .member()
-                        .toToml());
-            } else if (arguments.length == 1 && !arguments[0].startsWith("-")) {
-                run(SiteConfiguration.read(Path.of(arguments[0])));
+            } else if (words.size() == 2 && words.get(0).equals("check")) {
+                boolean passed = new SiteCheck(SiteConfiguration.read(Path.of(words.get(1))), System.out).run();
+                Runtime.getRuntime().halt(passed ? 0 : EXIT_CANNOT_START);
+            } else if (words.size() == 2 && words.get(0).equals("run")) {
+                run(SiteConfiguration.read(Path.of(words.get(1))));
             } else {
-                throw new ConfigurationException(USAGE);
+                throw new ConfigurationException("give init, check or run, and the site's file; see `quorate site --help`");
             }
         } catch (ConfigurationException e) {
             refuse(e.getMessage());
         } catch (IOException e) {
-            refuse(e.getCause() == null ? e.toString() : e.getMessage() + ": " + Throwables.getRootCause(e));
+            refuse(e.getCause() == null ? describe(e) : e.getMessage() + ": " + Throwables.getRootCause(e));
         }
     }
 
@@ -55,10 +66,13 @@ public final class Main {
      */
     public static void initialise(Path siteFile) throws IOException {
         SiteConfiguration site = SiteConfiguration.read(siteFile);
+        if (!site.federation().federation().retired().bySite().isEmpty()) {
+            throw new ConfigurationException("this federation has replaced keys, so it is not new; run the site without init");
+        }
         try (StateFolder state = StateFolder.lock(site.state())) {
             if (Files.exists(state.journal())) {
                 throw new ConfigurationException(
-                        state.journal() + " exists, so the site needs no --init; start it as it is");
+                        state.journal() + " exists, so the site needs no init; start it as it is");
             }
             List<Effects.JournalChange> first = new ArrayList<>();
             Register.firstJournal(site.federation().federation(), site.name())
@@ -111,8 +125,13 @@ public final class Main {
         }
     }
 
+    /** Our own messages are sentences; those of the JDK's subclasses are often just a path. */
+    private static String describe(IOException problem) {
+        return problem.getClass() == IOException.class ? problem.getMessage() : problem.toString();
+    }
+
     private static void refuse(String problem) {
-        System.err.println("quorate coordinator: " + problem);
+        System.err.println("quorate site: " + problem);
         Runtime.getRuntime().halt(EXIT_CANNOT_START);
     }
 }

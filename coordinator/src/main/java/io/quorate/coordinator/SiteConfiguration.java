@@ -24,6 +24,7 @@ import java.util.Optional;
  */
 record SiteConfiguration(
         Identity identity,
+        Path identityFolder,
         FederationFile federation,
         Path state,
         HostAndPort listen,
@@ -51,7 +52,8 @@ record SiteConfiguration(
     private static SiteConfiguration from(Settings site) {
         String name = site.required("name", text -> text);
         FederationFile federation = FederationFile.read(site.required("federation", site::resolve));
-        Identity identity = Identity.load(site.required("identity", site::resolve));
+        Path identityFolder = site.required("identity", site::resolve);
+        Identity identity = Identity.load(identityFolder);
         if (!federation.federation().sites().contains(name)) {
             throw site.refuse(
                     "name",
@@ -67,6 +69,7 @@ record SiteConfiguration(
         Map<String, String> hadoop = store.table("hadoop").passThrough();
         return new SiteConfiguration(
                 identity,
+                identityFolder,
                 federation,
                 state,
                 site.required("listen", Settings::address),

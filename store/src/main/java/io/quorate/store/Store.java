@@ -1,5 +1,7 @@
 package io.quorate.store;
 
+import com.google.protobuf.ByteString;
+import java.util.UUID;
 import java.io.Closeable;
 import java.io.IOException;
 import java.net.URI;
@@ -57,6 +59,18 @@ public final class Store implements Closeable {
 
     public Outputs outputs() {
         return new Outputs(volume);
+    }
+
+    /** Throws unless a file can be written, synced, renamed, read back and deleted. */
+    public void probe() throws IOException {
+        ByteString bytes = ByteString.copyFromUtf8(UUID.randomUUID().toString());
+        String path = StorePaths.DRAFTS + "/probe-" + bytes.toStringUtf8();
+        Draft.write(volume, path, bytes.toByteArray());
+        ByteString found = volume.read(path, 0, bytes.size());
+        volume.delete(path);
+        if (!found.equals(bytes)) {
+            throw new IOException("a file did not read back as it was written");
+        }
     }
 
     /** Deletes the half-written files that crashed writers left. */

@@ -1,5 +1,7 @@
 package io.quorate.transport;
 
+import io.grpc.Metadata;
+import io.grpc.stub.MetadataUtils;
 import io.grpc.ChannelCredentials;
 import io.grpc.ManagedChannel;
 import io.grpc.TlsChannelCredentials;
@@ -19,8 +21,11 @@ public final class Channels {
                 .keyManager(Transport.keyManager(self))
                 .trustManager(new PinnedTrust(Set.of(site.member().certificate()), "site " + site.name()))
                 .build();
+        Metadata version = new Metadata();
+        version.put(Versions.HEADER, Integer.toString(Versions.PROTOCOL));
         return NettyChannelBuilder.forAddress(
                         site.address().getHost(), site.address().getPort(), credentials)
+                .intercept(MetadataUtils.newAttachHeadersInterceptor(version))
                 .flowControlWindow(Transport.WINDOW_BYTES)
                 .maxInboundMessageSize(Transport.MAX_MESSAGE_BYTES)
                 // Callers know what is safe to repeat; gRPC would keep a copy of every stream in case.

@@ -1,5 +1,20 @@
 package io.quorate.transport;
 
+import io.quorate.protocol.model.ClientRole;
+import io.quorate.protocol.model.RetiredKeys;
+import io.quorate.protocol.model.Hasher;
+import com.google.common.collect.ImmutableListMultimap;
+import com.google.common.collect.ImmutableSet;
+import com.google.common.collect.Sets;
+import java.util.Set;
+import java.util.Collection;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.nio.file.StandardCopyOption;
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
+import static java.nio.file.StandardOpenOption.WRITE;
+import static java.nio.file.StandardOpenOption.SYNC;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.collect.ImmutableSortedMap;
@@ -27,24 +42,60 @@ public final class FederationFile {
     private final List<SiteEntry> sites;
     private final List<Member> clients;
 
-    private FederationFile(ByteString id, int faults, List<SiteEntry> sites, List<Member> clients) {
+    private FederationFile(ByteString id, int faults, List<SiteEntry> sites, List<Member> clients, Map<String, ClientRole> roles, RetiredKeys retired) {
         this.sites =
                 sites.stream().sorted(Comparator.comparing(SiteEntry::name)).toList();
         this.clients =
                 clients.stream().sorted(Comparator.comparing(Member::name)).toList();
         this.federation =
-                new Federation(id, faults, keysOf(sites.stream().map(SiteEntry::member)), keysOf(clients.stream()));
+                new Federation(id, faults, keysOf(sites.stream().map(SiteEntry::member)), keysOf(clients.stream()), ImmutableSortedMap.copyOf(roles), retired);
         requireDistinct("signing key", Member::signingKey);
         requireDistinct("certificate", Member::certificate);
+        members().forEach(member -> checkArgument(
+                !retired.bySite().containsValue(member.signingKey()),
+                "the key of %s was retired; make a new one", member.name()));
     }
 
-    /** A new federation, with a random ID. */
+    /** A new federation, with a random ID. These first clients may do everything. */
     public static FederationFile create(int faults, List<SiteEntry> sites, List<Member> clients) {
-        try {
-            return new FederationFile(Identity.randomKey(), faults, sites, clients);
-        } catch (IllegalArgumentException e) {
-            throw new ConfigurationException(e.getMessage(), e);
+        Map<String, ClientRole> roles = new HashMap<>();
+        clients.forEach(client -> roles.put(client.name(), ClientRole.OPERATE));
+        return checked(() -> new FederationFile(Identity.randomKey(), faults, sites, clients, roles, RetiredKeys.NONE));
+    }
+
+    /** Adds the client, or changes its role. A name keeps its keys for good, since receipts are checked with them. */
+    public FederationFile withClient(Member client, ClientRole role) {
+        List<Member> all = new ArrayList<>(clients);
+        if (!all.contains(client)) {
+            if (federation.clientKeys().containsKey(client.name())) {
+                throw new ConfigurationException("client " + client.name()
+                        + " is listed with other keys; revoke it, and make the new keys under a new name");
+            }
+            all.add(client);
+        } else if (role != ClientRole.REVOKED && federation.roleOf(client.name()) == ClientRole.REVOKED) {
+            throw new ConfigurationException("client " + client.name() + " is revoked; make new keys under a new name");
         }
+        Map<String, ClientRole> roles = new HashMap<>(federation.clientRoles());
+        roles.put(client.name(), role);
+        return checked(
+                () -> new FederationFile(federation.id(), federation.faults(), sites, all, roles, federation.retired()));
+    }
+
+    /**
+     * Gives a site new keys, and retires its signing key.
+     *
+     * @param decided the SHA-256 of every value that the register has bound
+     */
+    public FederationFile withNewKeys(SiteEntry site, Set<ByteString> decided) {
+        SiteEntry former = site(site.name());
+        List<SiteEntry> all = sites.stream().map(each -> each.equals(former) ? site : each).toList();
+        RetiredKeys retired = retired(
+                ImmutableListMultimap.<String, ByteString>builder()
+                        .putAll(federation.retired().bySite())
+                        .put(site.name(), former.member().signingKey()),
+                Sets.union(federation.retired().decided(), decided));
+        return checked(() ->
+                new FederationFile(federation.id(), federation.faults(), all, clients, federation.clientRoles(), retired));
     }
 
     public static FederationFile read(Path file) {
@@ -55,20 +106,41 @@ public final class FederationFile {
         }
     }
 
+    /** Replaces the file in one step, so that a site that is starting never reads half of it. */
     public void write(Path file) {
-        StringBuilder text = new StringBuilder("# A Quorate federation. Every site and client holds a copy.\n");
+        Path draft = file.resolveSibling(file.getFileName() + ".draft");
+        try {
+            Files.createDirectories(file.toAbsolutePath().getParent());
+            Files.writeString(draft, "# A Quorate federation. Every site and client holds a copy.\n" + text(),
+                    CREATE, TRUNCATE_EXISTING, WRITE, SYNC);
+            Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
+        } catch (IOException e) {
+            throw new ConfigurationException("cannot write " + file + ": " + e, e);
+        }
+    }
+
+    /** Of all that the file says, however it is laid out. Operators compare it. */
+    public String fingerprint() {
+        return Fingerprints.of(new Hasher("quorate federation").add(text()));
+    }
+
+    private String text() {
+        StringBuilder text = new StringBuilder("version = " + Versions.FEDERATION_FILE + "\n");
         text.append("id = \"").append(Base64Text.of(federation.id())).append("\"\n");
         text.append("faults = ").append(federation.faults()).append('\n');
         for (SiteEntry site : sites) {
             text.append(section("sites", site.member()));
             text.append("address = \"").append(site.address()).append("\"\n");
+            text.append(list("retired_keys", federation.retired().bySite().get(site.name())));
         }
-        clients.forEach(client -> text.append(section("clients", client)));
-        try {
-            Files.writeString(file, text);
-        } catch (IOException e) {
-            throw new ConfigurationException("cannot write " + file + ": " + e, e);
+        for (Member client : clients) {
+            text.append(section("clients", client));
+            text.append("role = \"").append(federation.roleOf(client.name())).append("\"\n");
         }
+        if (!federation.retired().decided().isEmpty()) {
+            text.append("\n[history]\n").append(list("decided", federation.retired().decided()));
+        }
+        return text.toString();
     }
 
     public Federation federation() {
@@ -103,6 +175,9 @@ public final class FederationFile {
             throw new ConfigurationException("not authorised: the federation's file does not list '" + identity.name()
                     + "' with this identity's keys; have them added, or use an identity that is listed");
         }
+        if (federation.clientRoles().get(identity.name()) == ClientRole.REVOKED) {
+            throw new ConfigurationException(ClientRole.REVOKED.refusal(identity.name(), ClientRole.READ));
+        }
     }
 
     private Stream<Member> members() {
@@ -119,26 +194,59 @@ public final class FederationFile {
     }
 
     private static FederationFile from(Settings settings) {
+        int version = settings.requiredNumber("version", 1);
+        if (version != Versions.FEDERATION_FILE) {
+            throw settings.refuse(
+                    "version",
+                    "is " + version + ", and release " + Versions.release() + " reads " + Versions.FEDERATION_FILE
+                            + "; install the release that the other members use");
+        }
         ByteString id = settings.required("id", Base64Text::key);
         int faults = settings.requiredNumber("faults", 0);
         List<SiteEntry> sites = new ArrayList<>();
+        ImmutableListMultimap.Builder<String, ByteString> retiredKeys = ImmutableListMultimap.builder();
         Settings siteTables = settings.table("sites");
         for (String name : siteTables.keys()) {
             Settings site = siteTables.table(name);
-            sites.add(new SiteEntry(member(name, site), site.required("address", Settings::address)));
+            sites.add(new SiteEntry(Member.from(name, site), site.required("address", Settings::address)));
+            retiredKeys.putAll(name, site.list("retired_keys", Base64Text::key));
         }
+        List<Member> clients = new ArrayList<>();
+        Map<String, ClientRole> roles = new HashMap<>();
         Settings clientTables = settings.table("clients");
-        List<Member> clients = clientTables.keys().stream()
-                .map(name -> member(name, clientTables.table(name)))
-                .toList();
-        return new FederationFile(id, faults, sites, clients);
+        for (String name : clientTables.keys()) {
+            Settings client = clientTables.table(name);
+            clients.add(Member.from(name, client));
+            roles.put(name, client.required("role", ClientRole::parse));
+        }
+        List<ByteString> decided = settings.table("history").list("decided", Base64Text::key);
+        return new FederationFile(id, faults, sites, clients, roles, retired(retiredKeys, decided));
     }
 
-    private static Member member(String name, Settings settings) {
-        return new Member(
-                name,
-                settings.required("signing_key", Base64Text::key),
-                settings.required("certificate", Base64Text::certificate));
+    /** In one order, so that operators who each make the same change get the same fingerprint. */
+    private static RetiredKeys retired(
+            ImmutableListMultimap.Builder<String, ByteString> keys, Collection<ByteString> decided) {
+        return new RetiredKeys(
+                keys.orderKeysBy(Comparator.naturalOrder()).build(),
+                decided.stream()
+                        .sorted(ByteString.unsignedLexicographicalComparator())
+                        .collect(ImmutableSet.toImmutableSet()));
+    }
+
+    private static FederationFile checked(Supplier<FederationFile> construction) {
+        try {
+            return construction.get();
+        } catch (IllegalArgumentException e) {
+            throw new ConfigurationException(e.getMessage(), e);
+        }
+    }
+
+    private static String list(String key, Collection<ByteString> items) {
+        return items.isEmpty()
+                ? ""
+                : items.stream()
+                        .map(item -> "  \"" + Base64Text.of(item) + "\",\n")
+                        .collect(Collectors.joining("", key + " = [\n", "]\n"));
     }
 
     private static String section(String kind, Member member) {

@@ -32,7 +32,7 @@ public final class Identity {
     /** Where a client keeps its identity, under its home. */
     public static final String CLIENT_FOLDER = "client";
 
-    private static final String FILE = "identity.toml";
+    public static final String FILE = "identity.toml";
 
     private final Member member;
     private final ByteString signingKey;
@@ -60,6 +60,16 @@ public final class Identity {
             throw new ConfigurationException("cannot save an identity in " + folder + ": " + e, e);
         }
         return identity;
+    }
+
+    /** Whether users other than its owner may read the identity in this folder. */
+    public static boolean isExposed(Path folder) {
+        try {
+            return Files.getPosixFilePermissions(folder.resolve(FILE)).stream()
+                    .anyMatch(permission -> !permission.name().startsWith("OWNER"));
+        } catch (IOException e) {
+            throw new ConfigurationException("cannot read " + folder.resolve(FILE) + ": " + e, e);
+        }
     }
 
     public static Identity load(Path folder) {

@@ -1,5 +1,6 @@
 package io.quorate.transport;
 
+import io.quorate.protocol.model.Hasher;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.protobuf.ByteString;
@@ -14,6 +15,18 @@ import io.quorate.protocol.model.Names;
 public record Member(String name, ByteString signingKey, ByteString certificate) {
     public Member {
         checkArgument(Names.isValid(name), "'%s' is not a name: use %s", name, Names.RULE);
+    }
+
+    static Member from(String name, Settings settings) {
+        return new Member(
+                name,
+                settings.required("signing_key", Base64Text::key),
+                settings.required("certificate", Base64Text::certificate));
+    }
+
+    /** Of the name and both keys, for telling by telephone that they arrived unchanged. */
+    public String fingerprint() {
+        return Fingerprints.of(new Hasher("quorate member").add(name).add(signingKey).add(certificate));
     }
 
     /** The lines of this member's table in the federation's file. */

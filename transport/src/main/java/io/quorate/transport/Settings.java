@@ -83,6 +83,15 @@ public final class Settings {
         return items.stream().map(String.class::cast).toList();
     }
 
+    /** Empty if the key is absent. The parser is as for {@link #optional}. */
+    public <T> List<T> list(String key, Function<String, T> parser) {
+        try {
+            return texts(key).stream().map(parser).toList();
+        } catch (IllegalArgumentException e) {
+            throw refuse(key, "is wrong: " + e.getMessage());
+        }
+    }
+
     /** Empty if the key is absent. */
     public Settings table(String key) {
         TomlTable found = value(key, TomlTable.class, "a table").orElseGet(() -> Toml.parse(""));

@@ -1,5 +1,6 @@
 package io.quorate.coordinator.core;
 
+import io.quorate.transport.Versions;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.protobuf.ByteString;
@@ -21,6 +22,9 @@ import org.sqlite.SQLiteConfig;
 
 /** A site's durable memory: a sorted map in one SQLite file. For one thread at a time. */
 public final class Journal implements AutoCloseable {
+    /** Raise it with any change after which an older release would misread the entries. */
+    static final int FORMAT = 1;
+
     private final Path file;
     private final Connection connection;
     private final PreparedStatement put;
@@ -128,6 +132,7 @@ public final class Journal implements AutoCloseable {
 
     private static void claim(Connection connection, Path file, String owner) throws SQLException, IOException {
         try (Statement statement = connection.createStatement()) {
+            requireFormat(statement, file);
             statement.execute("CREATE TABLE IF NOT EXISTS entries"
                     + " (key BLOB PRIMARY KEY, value BLOB NOT NULL, checksum INTEGER NOT NULL)");
             statement.execute("CREATE TABLE IF NOT EXISTS owner (name TEXT NOT NULL)");
@@ -145,6 +150,20 @@ public final class Journal implements AutoCloseable {
             }
         }
         connection.commit();
+    }
+
+    /** A new file has the number 0. */
+    private static void requireFormat(Statement statement, Path file) throws SQLException, IOException {
+        int format;
+        try (ResultSet row = statement.executeQuery("PRAGMA user_version")) {
+            format = row.next() ? row.getInt(1) : 0;
+        }
+        if (format == 0) {
+            statement.execute("PRAGMA user_version = " + FORMAT);
+        } else if (format != FORMAT) {
+            throw new IOException(file + " has format " + format + ", and release " + Versions.release() + " reads "
+                    + FORMAT + "; start the site with the release that wrote it");
+        }
     }
 
     private static IOException unreadable(Path file, String reason) {

@@ -1,5 +1,9 @@
 package io.quorate.coordinator.core;
 
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.Statement;
+import java.sql.SQLException;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -75,6 +79,23 @@ class JournalTest {
         commit(put("vote", "x"));
 
         assertThatThrownBy(() -> Journal.open(file(), "site b")).hasMessageContaining("belongs to site a");
+    }
+
+    @Test
+    void aJournalOfAnotherFormatIsRefusedAndLeftAlone() throws IOException, SQLException {
+        commit(put("vote", "x"));
+        setFormat(Journal.FORMAT + 1);
+        assertThatThrownBy(this::recover).hasMessageContaining("has format " + (Journal.FORMAT + 1));
+
+        setFormat(Journal.FORMAT);
+        assertThat(recover()).containsOnlyKeys("vote");
+    }
+
+    private void setFormat(int format) throws SQLException {
+        try (Connection connection = DriverManager.getConnection("jdbc:sqlite:" + file().toUri());
+                Statement statement = connection.createStatement()) {
+            statement.execute("PRAGMA user_version = " + format);
+        }
     }
 
     private Path file() {

@@ -1,5 +1,7 @@
 package io.quorate.engine.spark;
 
+import java.util.Optional;
+import com.google.common.base.Splitter;
 import io.quorate.engine.Settings;
 import io.quorate.engine.machine.MachineSettings;
 import java.io.File;
@@ -45,6 +47,13 @@ final class SparkSettings {
         // Whoever reaches a port of Spark's without it can run code here. Embedded and on YARN, Spark makes up
         // the secret; a standalone cluster has its own, which the coordinator passes on.
         conf.set("spark.authenticate", "true");
+        if (settings.master().equals(Optional.of("yarn"))) {
+            // The machines have the jars already, so there is nothing to upload at each start.
+            conf.set("spark.yarn.jars", Splitter.on(File.pathSeparator).splitToStream(classpath(settings))
+                    .filter(entry -> entry.endsWith(".jar"))
+                    .map(jar -> "local:" + jar)
+                    .collect(Collectors.joining(",")));
+        }
         // The planner notices silence in seconds, and harmlessly. Spark's verdict kills, so it may be slow.
         conf.set("spark.network.timeout", "120s");
         conf.set("spark.shuffle.io.maxRetries", "0");

@@ -49,7 +49,7 @@ public final class HostRunner {
                 requireNotStarted(setup.plan().address(setup.plan().list().head(site), Port.COORDINATOR));
             }
             setup.writeConfiguration();
-            Process process = new ProcessBuilder(setup.coordinator("--init").command())
+            Process process = new ProcessBuilder(setup.coordinator("init").command())
                     .redirectErrorStream(true)
                     .redirectOutput(setup.log("founding").toFile())
                     .start();
@@ -73,7 +73,7 @@ public final class HostRunner {
                 }
                 setup.writeConfiguration();
                 keepEngineLogWithTheOthers();
-                startIfDown(setup.coordinator());
+                startIfDown(setup.coordinator("run"));
             }
             if (setup.host().works()) {
                 startIfDown(setup.dataNode());

@@ -132,10 +132,10 @@ public final class HostSetup {
         file.write(scratch("site.toml"));
     }
 
-    Launch coordinator(String... options) {
+    Launch coordinator(String verb) {
         List<String> command = Checkout.java("1g", runtime.classpath("coordinator", addedJars()));
         command.add("io.quorate.coordinator.Main");
-        command.addAll(List.of(options));
+        command.add(verb);
         command.add(scratch("site.toml").toString());
         return launch(Role.COORDINATOR, command, Map.of());
     }

@@ -128,7 +128,7 @@ public record SiteSetup(LabHome home, LabPlan plan, SitePlan site, Checkout chec
     Launch coordinator() {
         List<String> command = Checkout.java("1g", checkout.classpath("coordinator", labJars()));
         command.addAll(
-                List.of("io.quorate.coordinator.Main", folder().configuration().toString()));
+                List.of("io.quorate.coordinator.Main", "run", folder().configuration().toString()));
         return launch(Role.COORDINATOR, name(), command, Map.of());
     }
 

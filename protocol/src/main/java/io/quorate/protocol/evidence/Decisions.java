@@ -50,7 +50,7 @@ public final class Decisions {
         Set<Integer> rounds = new HashSet<>();
         for (Signed signed : decision.getPrecommitsList()) {
             Precommit precommit = present(
-                    notary.openFromSite(signed, Precommit.getDefaultInstance()),
+                    notary.forValue(digest).openFromSite(signed, Precommit.getDefaultInstance()),
                     "a signature is not that of a site of this federation");
             require(
                     precommit.getName().equals(proposal.getName())

@@ -23,7 +23,8 @@ import java.util.function.Function;
  * Judges a value for one of the register's names, so that no site can invent, fail or cancel a job.
  *
  * <p>A verdict follows from the proposal and from decisions, which never change. So all correct sites
- * reach the same one, at any time. That is why a dataset's removal plays no part here.
+ * reach the same one, at any time. That is why a dataset's removal plays no part here. The one
+ * exception is a client whose role has changed, while some sites still have the former federation's file.
  */
 public final class Evidence {
     private static final Verdict VALID = new Verdict.Valid();
@@ -46,7 +47,7 @@ public final class Evidence {
     public Verdict check(Proposal proposal, Function<String, Optional<Proposal>> decided) {
         try {
             requireBounded(proposal);
-            return switch (proposal.getValueCase()) {
+            Verdict verdict = switch (proposal.getValueCase()) {
                 case DATASET -> checkDataset(proposal);
                 case REMOVAL -> checkRemoval(proposal, decided);
                 case OUTPUT_REMOVAL -> checkOutputRemoval(proposal, decided);
@@ -54,6 +55,10 @@ public final class Evidence {
                 case COMMITTED, FAILED, CANCELLED -> checkOutcome(proposal, decided);
                 case VALUE_NOT_SET -> throw new Flaw("the proposal has no value");
             };
+            if (verdict instanceof Verdict.Valid) {
+                Authority.check(notary.federation(), proposal, decided);
+            }
+            return verdict;
         } catch (Flaw flaw) {
             return new Verdict.Invalid(flaw.getMessage());
         }

@@ -1,5 +1,6 @@
 package io.quorate.protocol.evidence;
 
+import io.quorate.protocol.model.Digests;
 import static io.quorate.protocol.evidence.Flaw.require;
 
 import com.google.protobuf.ByteString;
@@ -47,7 +48,7 @@ public final class Receipts {
             Proposal outcome = open(notary, receipt.getOutcome(), "the job's outcome");
             // The register's q signatures imply the evidence. Checking it too means that a result is
             // never believed on the word of sites that did not compute it.
-            new OutcomeRules(notary, job).check(outcome);
+            new OutcomeRules(notary.forValue(Digests.sha256(receipt.getOutcome().getProposal())), job).check(outcome);
             return new Proven(job, outcome);
         } catch (Flaw flaw) {
             return new Rejected(flaw.getMessage());

@@ -1,5 +1,6 @@
 package io.quorate.protocol.model;
 
+import com.google.common.collect.Maps;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.collect.ImmutableList;
@@ -13,13 +14,26 @@ import java.util.Collections;
  * @param id random, and part of every signature, so that none is valid in another federation
  * @param faults f, the number of sites that may fail in any way
  * @param siteKeys each site's public signing key
- * @param clientKeys each client's public signing key
+ * @param clientKeys each client's public signing key, those of revoked clients too
  */
 public record Federation(
         ByteString id,
         int faults,
         ImmutableSortedMap<String, ByteString> siteKeys,
-        ImmutableSortedMap<String, ByteString> clientKeys) {
+        ImmutableSortedMap<String, ByteString> clientKeys,
+        ImmutableSortedMap<String, ClientRole> clientRoles,
+        RetiredKeys retired) {
+
+    /** One whose clients may all do everything, and whose sites have their first keys. */
+    public Federation(
+            ByteString id,
+            int faults,
+            ImmutableSortedMap<String, ByteString> siteKeys,
+            ImmutableSortedMap<String, ByteString> clientKeys) {
+        this(id, faults, siteKeys, clientKeys,
+                ImmutableSortedMap.copyOfSorted(Maps.transformValues(clientKeys, key -> ClientRole.OPERATE)),
+                RetiredKeys.NONE);
+    }
 
     public Federation {
         checkArgument(faults >= 0, "the number of faults cannot be negative");
@@ -38,6 +52,10 @@ public record Federation(
     /** In order of name. */
     public ImmutableList<String> sites() {
         return siteKeys.keySet().asList();
+    }
+
+    public ClientRole roleOf(String client) {
+        return clientRoles.getOrDefault(client, ClientRole.REVOKED);
     }
 
     public int size() {

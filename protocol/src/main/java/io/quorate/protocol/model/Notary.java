@@ -9,17 +9,34 @@ import java.util.Optional;
 /**
  * Checks signatures against a federation's keys. What is signed is the {@link Hasher} digest of
  * ("quorate signature", federation ID, signer, the payload's full protobuf type name, payload).
+ *
+ * @param acceptsRetired true only for a notary from {@link #forValue}
  */
-public record Notary(Federation federation, SignatureScheme scheme) {
+public record Notary(Federation federation, SignatureScheme scheme, boolean acceptsRetired) {
+    public Notary(Federation federation, SignatureScheme scheme) {
+        this(federation, scheme, false);
+    }
+
+    /** For the signatures on and in the value with this SHA-256, which may be older than some sites' keys. */
+    public Notary forValue(ByteString valueSha256) {
+        return new Notary(federation, scheme, federation.retired().decided().contains(valueSha256));
+    }
+
 
     /** The payload, if a site signed it as a message of the prototype's type. */
     public <T extends Message> Optional<T> openFromSite(Signed signed, T prototype) {
-        return open(signed, prototype, federation.siteKeys());
+        Optional<T> payload = open(signed, prototype, federation.siteKeys().get(signed.getSigner()));
+        if (payload.isPresent() || !acceptsRetired) {
+            return payload;
+        }
+        return federation.retired().bySite().get(signed.getSigner()).stream()
+                .flatMap(key -> open(signed, prototype, key).stream())
+                .findFirst();
     }
 
-    /** The payload, if a client signed it as a message of the prototype's type. */
+    /** The payload, if a client, whatever its role, signed it as a message of the prototype's type. */
     public <T extends Message> Optional<T> openFromClient(Signed signed, T prototype) {
-        return open(signed, prototype, federation.clientKeys());
+        return open(signed, prototype, federation.clientKeys().get(signed.getSigner()));
     }
 
     public Signer signer(String name, ByteString privateKey) {
@@ -33,8 +50,7 @@ public record Notary(Federation federation, SignatureScheme scheme) {
         };
     }
 
-    private <T extends Message> Optional<T> open(Signed signed, T prototype, Map<String, ByteString> keys) {
-        ByteString key = keys.get(signed.getSigner());
+    private <T extends Message> Optional<T> open(Signed signed, T prototype, ByteString key) {
         if (key == null
                 || signed.getUnknownFields().getSerializedSize() > 0
                 || !scheme.verify(

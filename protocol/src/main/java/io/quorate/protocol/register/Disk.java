@@ -24,7 +24,7 @@ import java.util.TreeMap;
  */
 final class Disk {
     private static final String KEY = "register/disk";
-    private static final String MARKS = "register/mark/";
+    static final String MARKS = "register/mark/";
 
     private static final int ERA_SHIFT = 32;
 

@@ -17,8 +17,8 @@ import java.util.stream.Stream;
 
 /** Keeps one instance in the journal. A value is written once, however often the state changes. */
 final class InstanceJournal {
-    private static final String KEYS = "register/open/";
-    private static final String STATE = "/state";
+    static final String KEYS = "register/open/";
+    static final String STATE = "/state";
     private static final String VALUES = "/value/";
 
     private final Surroundings site;

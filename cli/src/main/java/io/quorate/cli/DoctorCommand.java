@@ -1,0 +1,71 @@
+package io.quorate.cli;
+
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import io.quorate.client.Client;
+import io.quorate.client.Upkeep;
+import io.quorate.client.QuorateException;
+import io.quorate.transport.FederationFile;
+import io.quorate.transport.Identity;
+import java.util.ArrayList;
+import java.util.List;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.concurrent.locks.LockSupport;
+import com.google.common.collect.Lists;
+@Command(
+        name = "doctor",
+        description = "Checks keys, peers, clocks, versions, engines and stores, and says how to mend each. Exits 4 if"
+                + " anything needs mending.",
+        footer = {"%nExamples:", "  quorate doctor", "  quorate doctor --wait 2m"})
+final class DoctorCommand extends Subcommand {
+    private static final Duration BETWEEN_TRIES = Duration.ofSeconds(1);
+
+    @Option(
+            names = "--wait",
+            paramLabel = "TIME",
+            converter = Converters.Time.class,
+            description = "Keeps looking for so long, until all is well. For after a start.")
+    Duration patience = Duration.ZERO;
+
+    @Override
+    int run(Client client, Terminal terminal) {
+        Path home = Main.of(command).home();
+        FederationFile federation = Client.readFederation(home);
+        long startNanos = System.nanoTime();
+        Upkeep.Checkups checkups = client.upkeep().examine();
+        while (!Diagnosis.of(federation, checkups).isEmpty()
+                && Duration.ofNanos(System.nanoTime() - startNanos).compareTo(patience) < 0) {
+            LockSupport.parkNanos(BETWEEN_TRIES.toNanos());
+            checkups = client.upkeep().examine();
+        }
+        List<Diagnosis.Problem> problems = new ArrayList<>(Diagnosis.of(federation, checkups));
+        Path keys = home.resolve(Identity.CLIENT_FOLDER);
+        if (Identity.isExposed(keys)) {
+            problems.add(new Diagnosis.Problem(
+                    "keys", "other users may read this client's private keys", "chmod 600 " + keys.resolve(Identity.FILE)));
+        }
+        List<String> examined = List.copyOf(checkups.bySite().keySet());
+        terminal.result(
+                Json.object(
+                        "healthy", problems.isEmpty(),
+                        "examined", examined,
+                        "fingerprint", federation.fingerprint(),
+                        "problems", Lists.transform(problems, each -> Json.object(
+                                "subject", each.subject(), "finding", each.finding(), "remedy", each.remedy()))),
+                lines(problems, examined));
+        return problems.isEmpty() ? DONE : QuorateException.Kind.NO_ANSWER.exitCode();
+    }
+
+    private static List<String> lines(List<Diagnosis.Problem> problems, List<String> examined) {
+        Table table = new Table();
+        for (String subject : Diagnosis.SUBJECTS) {
+            List<Diagnosis.Problem> own = problems.stream().filter(each -> each.subject().equals(subject)).toList();
+            if (own.isEmpty()) {
+                table.row(subject, examined.isEmpty() ? "unknown" : "ok", examined.isEmpty() ? "" : "at " + String.join(", ", examined));
+            }
+            own.forEach(each -> table.row(subject, "PROBLEM", each.finding()).row("", "", "to mend it: " + each.remedy()));
+        }
+        return table.lines();
+    }
+}

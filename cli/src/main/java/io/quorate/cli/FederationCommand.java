@@ -1,0 +1,173 @@
+package io.quorate.cli;
+
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Option;
+import java.nio.file.Path;
+import java.util.List;
+import picocli.CommandLine.Spec;
+import picocli.CommandLine.Model.CommandSpec;
+import io.quorate.transport.PublicHalf;
+import io.quorate.transport.FederationFile;
+import io.quorate.transport.Member;
+import io.quorate.transport.SiteEntry;
+import io.quorate.protocol.model.ClientRole;
+import io.quorate.protocol.model.Federation;
+import io.quorate.client.Client;
+import io.quorate.client.QuorateException;
+import java.nio.file.Files;
+import java.util.ArrayList;
+import com.google.gson.JsonArray;
+@Command(
+        name = "federation",
+        description = "Makes, changes and shows the federation's file in the home. A change counts at a site once it"
+                + " restarts with the new file.",
+        footer = {"%nExamples:", "  quorate federation show"},
+        subcommands = {
+            FederationCommand.Create.class,
+            FederationCommand.Show.class,
+            FederationCommand.Admit.class,
+            FederationCommand.Revoke.class,
+            FederationCommand.ReplaceKey.class
+        })
+final class FederationCommand {
+    /** A command that writes the file, and then shows it. */
+    private abstract static class Change implements Runnable {
+        @Spec
+        CommandSpec command;
+
+        abstract FederationFile next(Main main);
+
+        @Override
+        public final void run() {
+            Main main = Main.of(command);
+            FederationFile file = next(main);
+            file.write(main.home().resolve(FederationFile.NAME));
+            show(main.terminal(), file);
+        }
+    }
+
+    @Command(
+            name = "create",
+            description = "Assembles a new federation from its sites' public halves.",
+            footer = {"%nExamples:", "  quorate federation create --faults 1 north.pub east.pub south.pub west.pub"})
+    static final class Create extends Change {
+        @Option(names = "--faults", paramLabel = "F", description = "How many sites may fail; it takes 3F+1. Default: 1")
+        int faults = 1;
+
+        @Parameters(paramLabel = "SITE.pub", arity = "1..*", description = "Each site's public half.")
+        List<Path> halves;
+
+        @Override
+        FederationFile next(Main main) {
+            if (Files.exists(main.home().resolve(FederationFile.NAME))) {
+                throw refused(main.home() + " has a federation already, whose receipts need its file; use another home");
+            }
+            return FederationFile.create(
+                    faults, halves.stream().map(half -> PublicHalf.read(half).asSite()).toList(), List.of());
+        }
+    }
+
+    @Command(
+            name = "show",
+            description = "Lists the members, and the fingerprints that operators compare.",
+            footer = {"%nExamples:", "  quorate federation show"})
+    static final class Show implements Runnable {
+        @Spec
+        CommandSpec command;
+
+        @Override
+        public void run() {
+            Main main = Main.of(command);
+            show(main.terminal(), Client.readFederation(main.home()));
+        }
+    }
+
+    @Command(
+            name = "admit",
+            description = "Adds a client, or changes its role.",
+            footer = {"%nExamples:", "  quorate federation admit tallyhouse.pub --role submit"})
+    static final class Admit extends Change {
+        @Parameters(paramLabel = "CLIENT.pub", description = "The client's public half.")
+        Path half;
+
+        @Option(
+                names = "--role",
+                required = true,
+                paramLabel = "ROLE",
+                description = "read: look and fetch. submit: also add datasets, and run and cancel its own jobs. operate: all.")
+        String role;
+
+        @Override
+        FederationFile next(Main main) {
+            if (!List.of("read", "submit", "operate").contains(role)) {
+                throw refused("--role must be read, submit or operate");
+            }
+            return Client.readFederation(main.home()).withClient(PublicHalf.read(half).asClient(), ClientRole.parse(role));
+        }
+    }
+
+    @Command(
+            name = "revoke",
+            description = "Shuts a client out for good. Its receipts stay valid, and its running jobs go on.",
+            footer = {"%nExamples:", "  quorate federation revoke tallyhouse"})
+    static final class Revoke extends Change {
+        @Parameters(paramLabel = "CLIENT", description = "The client's name.")
+        String name;
+
+        @Override
+        FederationFile next(Main main) {
+            FederationFile file = Client.readFederation(main.home());
+            Member client = file.clients().stream()
+                    .filter(each -> each.name().equals(name))
+                    .findFirst()
+                    .orElseThrow(() -> refused("there is no client '" + name + "'; see `quorate federation show`"));
+            return file.withClient(client, ClientRole.REVOKED);
+        }
+    }
+
+    @Command(
+            name = "replace-key",
+            description = "Gives a site new keys, between jobs. Asks the sites for all that has been decided, which is"
+                    + " all that the former key still counts for.",
+            footer = {"%nExamples:", "  quorate federation replace-key north.pub"})
+    static final class ReplaceKey extends Change {
+        @Parameters(paramLabel = "SITE.pub", description = "The public half of the site's new keys.")
+        Path half;
+
+        @Override
+        FederationFile next(Main main) {
+            SiteEntry site = PublicHalf.read(half).asSite();
+            try (Client client = main.connect()) {
+                return Client.readFederation(main.home()).withNewKeys(site, client.upkeep().settledHistory());
+            }
+        }
+    }
+
+    private static void show(Terminal terminal, FederationFile file) {
+        Federation federation = file.federation();
+        Table table = new Table().row("MEMBER", "IS", "KEYS");
+        JsonArray sites = new JsonArray();
+        for (SiteEntry site : file.sites()) {
+            int retired = federation.retired().bySite().get(site.name()).size();
+            String keys = site.member().fingerprint();
+            table.row(site.name(), "site at " + site.address(), keys + (retired == 0 ? "" : " (" + retired + " retired)"));
+            sites.add(Json.object("name", site.name(), "address", site.address(), "keys", keys, "retiredKeys", retired));
+        }
+        JsonArray clients = new JsonArray();
+        for (Member client : file.clients()) {
+            ClientRole role = federation.roleOf(client.name());
+            table.row(client.name(), "client: " + role, client.fingerprint());
+            clients.add(Json.object("name", client.name(), "role", role, "keys", client.fingerprint()));
+        }
+        List<String> lines = new ArrayList<>(table.lines());
+        lines.add("f = " + federation.faults() + "; the federation's fingerprint is " + file.fingerprint());
+        terminal.result(
+                Json.object("fingerprint", file.fingerprint(), "faults", federation.faults(), "sites", sites, "clients", clients),
+                lines);
+    }
+
+    private static QuorateException refused(String message) {
+        return new QuorateException(QuorateException.Kind.REFUSED, message);
+    }
+}

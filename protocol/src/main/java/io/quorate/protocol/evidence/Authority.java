@@ -1,0 +1,48 @@
+package io.quorate.protocol.evidence;
+
+import static io.quorate.protocol.evidence.Flaw.require;
+import io.quorate.protocol.model.ClientRole;
+import io.quorate.protocol.model.Federation;
+import io.quorate.protocol.model.Names;
+import io.quorate.protocol.wire.Proposal;
+import io.quorate.protocol.wire.Signed;
+import java.util.Optional;
+import java.util.function.Function;
+/**
+ * Whether the client behind a value may ask for it now. Only sites that are asked to support a value check this:
+ * a decision shows that q sites found it so, and outlives the client's role.
+ */
+public final class Authority {
+    private Authority() {}
+
+    /** The client's request in the value, unchecked. Empty for a value that rests on sites' statements alone. */
+    public static Optional<Signed> requestIn(Proposal proposal) {
+        return switch (proposal.getValueCase()) {
+            case DATASET -> Optional.of(proposal.getDataset().getRequest());
+            case REMOVAL -> Optional.of(proposal.getRemoval());
+            case JOB -> Optional.of(proposal.getJob().getRequest());
+            case CANCELLED -> Optional.of(proposal.getCancelled());
+            case COMMITTED, FAILED, VALUE_NOT_SET -> Optional.empty();
+        };
+    }
+
+    /** For a value whose evidence is valid otherwise. */
+    static void check(Federation federation, Proposal proposal, Function<String, Optional<Proposal>> decided)
+            throws Flaw {
+        Optional<String> client = requestIn(proposal).map(Signed::getSigner);
+        if (client.isPresent()) {
+            ClientRole needed = needed(client.get(), proposal, decided);
+            ClientRole role = federation.roleOf(client.get());
+            require(role.includes(needed), "%s", role.refusal(client.get(), needed));
+        }
+    }
+
+    private static ClientRole needed(String client, Proposal proposal, Function<String, Optional<Proposal>> decided) {
+        boolean cancelsOwnJob = proposal.hasCancelled()
+                && decided.apply(Names.JOB + Names.subjectOf(proposal.getName()))
+                        .flatMap(Authority::requestIn)
+                        .filter(submission -> submission.getSigner().equals(client))
+                        .isPresent();
+        return proposal.hasDataset() || proposal.hasJob() || cancelsOwnJob ? ClientRole.SUBMIT : ClientRole.OPERATE;
+    }
+}

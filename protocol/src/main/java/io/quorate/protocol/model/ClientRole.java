@@ -1,0 +1,39 @@
+package io.quorate.protocol.model;
+
+import java.util.Locale;
+import java.util.Arrays;
+/** What a client may do. Each role includes those before it. */
+public enum ClientRole {
+    /** Nothing. The client stays listed because receipts hold its signature. */
+    REVOKED,
+    /** Look at datasets, jobs and sites, and fetch results. */
+    READ,
+    /** Add datasets, submit jobs, and cancel its own. */
+    SUBMIT,
+    /** Cancel anyone's job, remove datasets and output, and release machines. */
+    OPERATE;
+
+    public static ClientRole parse(String text) {
+        return Arrays.stream(values())
+                .filter(role -> role.toString().equals(text))
+                .findFirst()
+                .orElseThrow(() ->
+                        new IllegalArgumentException("write read, submit, operate or revoked, not '" + text + "'"));
+    }
+
+    public boolean includes(ClientRole other) {
+        return compareTo(other) >= 0;
+    }
+
+    /** For a client with this role that asked for more. */
+    public String refusal(String client, ClientRole needed) {
+        return this == REVOKED
+                ? "not authorised: client " + client + " is revoked"
+                : "not authorised: this takes the role '" + needed + "', and client " + client + " has '" + this + "'";
+    }
+
+    @Override
+    public String toString() {
+        return name().toLowerCase(Locale.ROOT);
+    }
+}

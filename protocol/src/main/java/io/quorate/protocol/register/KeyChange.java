@@ -1,0 +1,138 @@
+package io.quorate.protocol.register;
+
+import io.quorate.protocol.core.JournalKeys;
+import com.google.protobuf.ByteString;
+import com.google.protobuf.Message;
+import com.google.protobuf.Parser;
+import com.google.protobuf.InvalidProtocolBufferException;
+import io.quorate.protocol.core.Effects;
+import io.quorate.protocol.core.Recovered;
+import io.quorate.protocol.evidence.Decisions;
+import io.quorate.protocol.model.Federation;
+import io.quorate.protocol.model.Hasher;
+import io.quorate.protocol.model.Names;
+import io.quorate.protocol.model.Notary;
+import io.quorate.protocol.model.Signer;
+import io.quorate.protocol.wire.Decision;
+import io.quorate.protocol.wire.Precommit;
+import io.quorate.protocol.wire.Prevote;
+import io.quorate.protocol.wire.RegisterInstance;
+import io.quorate.protocol.wire.Signed;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.SortedMap;
+import java.util.stream.Stream;
+import java.util.Map;
+/**
+ * Carries a journal over to a federation's file in which a site has another key, before the site starts.
+ *
+ * <p>Signatures of the former key stop counting, so nothing unfinished may rest on them: a lock that nobody else
+ * can check, or a running job's votes, would block its name for good. And a decision that the file does not list
+ * could never be proven again. A site refuses to start on any of these, and loses nothing by that.
+ */
+public final class KeyChange {
+    private static final String KEY = "register/keys";
+    private static final String FINISH =
+            "Start this site with the former file and keys, beside its peers, until that has ended;"
+                    + " then run `quorate federation replace-key` on the former file again";
+
+    public sealed interface Finding {}
+
+    /** The site may start once these are synced. There are none unless the keys have changed. */
+    public record Fit(List<Effects.JournalChange> changes) implements Finding {}
+
+    public record Unfit(String reason) implements Finding {}
+
+    private KeyChange() {}
+
+    public static Finding examine(Notary notary, Signer signer, Recovered journal) {
+        ByteString keys = digestOfKeys(notary.federation());
+        ByteString former = journal.entries().get(KEY);
+        if (keys.equals(former)) {
+            return new Fit(List.of());
+        }
+        List<Effects.JournalChange> changes = new ArrayList<>(List.of(new Effects.Put(KEY, keys)));
+        if (former == null && notary.federation().retired().bySite().isEmpty()) {
+            return new Fit(changes);
+        }
+        Optional<String> objection = objectionTo(notary, journal);
+        if (objection.isPresent()) {
+            return new Unfit("the sites' keys have changed, but " + objection.get() + ". " + FINISH);
+        }
+        dropFormerMarks(notary, journal, changes);
+        signOwnVotesAgain(signer, journal, changes);
+        return new Fit(changes);
+    }
+
+    private static Optional<String> objectionTo(Notary notary, Recovered journal) {
+        SortedMap<String, Decision> decisions = journal.readAll(JournalKeys.DECISIONS, Decision.parser());
+        for (Map.Entry<String, Decision> decision : decisions.entrySet()) {
+            String name = decision.getKey();
+            if (Decisions.open(notary, decision.getValue()).isEmpty()) {
+                return Optional.of("the federation's file does not list the decision on " + name);
+            }
+            if (name.startsWith(Names.JOB) && !decisions.containsKey(Names.OUTCOME + Names.subjectOf(name))) {
+                return Optional.of("job " + Names.subjectOf(name) + " has not ended, as far as this site knows");
+            }
+        }
+        return InstanceJournal.namesIn(journal).stream()
+                .filter(name -> !polkasHold(notary, name, stateOf(name, journal)))
+                .findFirst()
+                .map(name -> name + " is still being decided");
+    }
+
+    private static boolean polkasHold(Notary notary, String name, RegisterInstance state) {
+        return Stream.of(state.getLockList(), state.getRivalList(), state.getLatestPolkaList())
+                .allMatch(polka -> polka.isEmpty() || Polka.open(notary, name, polka).isPresent());
+    }
+
+    /** A thief may have signed any serial, and the site's next vote makes a new mark. */
+    private static void dropFormerMarks(Notary notary, Recovered journal, List<Effects.JournalChange> changes) {
+        // The journal erases by prefix, and one site's name can be the start of another's.
+        changes.add(new Effects.Erase(Disk.MARKS));
+        journal.readAll(Disk.MARKS, Signed.parser()).forEach((site, mark) -> {
+            if (Vote.openEither(notary, mark).isPresent()) {
+                changes.add(new Effects.Put(Disk.MARKS + site, mark.toByteString()));
+            }
+        });
+    }
+
+    /** The same votes, so the site contradicts nothing. If its own key is unchanged, so are the signatures. */
+    private static void signOwnVotesAgain(Signer signer, Recovered journal, List<Effects.JournalChange> changes) {
+        for (String name : InstanceJournal.namesIn(journal)) {
+            RegisterInstance.Builder state = stateOf(name, journal).toBuilder();
+            if (state.hasPrevote()) {
+                state.setPrevote(signer.sign(payloadOf(state.getPrevote(), Prevote.parser())));
+            }
+            if (state.hasPrecommit()) {
+                state.setPrecommit(signer.sign(payloadOf(state.getPrecommit(), Precommit.parser())));
+            }
+            changes.add(new Effects.Put(keyOf(name), state.build().toByteString()));
+        }
+    }
+
+    private static Message payloadOf(Signed vote, Parser<? extends Message> parser) {
+        try {
+            return parser.parseFrom(vote.getPayload());
+        } catch (InvalidProtocolBufferException e) {
+            throw new IllegalStateException("one of this site's own votes in the journal is damaged", e);
+        }
+    }
+
+    private static RegisterInstance stateOf(String name, Recovered journal) {
+        return journal.read(keyOf(name), RegisterInstance.parser()).orElseThrow();
+    }
+
+    private static String keyOf(String name) {
+        return InstanceJournal.KEYS + name + InstanceJournal.STATE;
+    }
+
+    private static ByteString digestOfKeys(Federation federation) {
+        Hasher hasher = new Hasher("quorate site keys");
+        federation.siteKeys().forEach((site, key) -> hasher.add(site).add(key));
+        federation.retired().bySite().forEach((site, key) -> hasher.add(site).add(key));
+        federation.retired().decided().forEach(hasher::add);
+        return hasher.finish();
+    }
+}
