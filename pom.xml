@@ -304,6 +304,18 @@
   </build>
 
   <profiles>
+    <!-- The launcher's build has no use for an archive. With -Dquick, add -Prelease to get one. -->
+    <profile>
+      <id>release</id>
+      <activation>
+        <property>
+          <name>!quick</name>
+        </property>
+      </activation>
+      <modules>
+        <module>release</module>
+      </modules>
+    </profile>
     <!-- The peers need all of Spark SQL, which the launcher's first build should not have to download. -->
     <profile>
       <id>bench</id>

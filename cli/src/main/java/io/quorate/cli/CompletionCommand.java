@@ -22,8 +22,8 @@ final class CompletionCommand implements Runnable {
     @Override
     public void run() {
         CommandLine root = command.root().commandLine();
-        // The launcher gives these two to another classpath, so only their names are known here.
-        List.of("lab", "demo").forEach(name -> root.addSubcommand(name, CommandSpec.create()));
+        // The launcher gives these to other classpaths, so only their names are known here.
+        List.of("site", "lab", "demo").forEach(name -> root.addSubcommand(name, CommandSpec.create()));
         String script = AutoComplete.bash(root.getCommandName(), root);
         main.terminal().result(Json.object("script", script), List.of(script));
     }

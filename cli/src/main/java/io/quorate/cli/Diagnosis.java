@@ -1,28 +1,27 @@
 package io.quorate.cli;
 
-import io.quorate.client.Upkeep;
-import io.quorate.client.Untrusted;
+import com.google.common.collect.Maps;
 import io.quorate.client.SitesReport;
+import io.quorate.client.Untrusted;
+import io.quorate.client.Upkeep;
+import io.quorate.protocol.wire.MachineView;
+import io.quorate.protocol.wire.PeerView;
+import io.quorate.protocol.wire.SiteView;
 import io.quorate.transport.FederationFile;
 import io.quorate.transport.Versions;
 import io.quorate.transport.wire.Examination;
-import io.quorate.protocol.wire.SiteView;
-import io.quorate.protocol.wire.PeerView;
-import io.quorate.protocol.wire.MachineView;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.TreeMap;
-import com.google.common.collect.Maps;
-import java.util.function.Function;
-import java.util.Optional;
 import java.util.function.Predicate;
-import java.util.stream.Collectors;
+
 /** Turns the sites' words on themselves into findings with remedies. */
 final class Diagnosis {
     /** The protocol reads no wall clock. Beyond this, the sites' logs are hard to read side by side. */
     private static final long MAX_CLOCK_ERROR_MILLIS = 2_000;
 
-    static final List<String> SUBJECTS = List.of("keys", "federation", "peers", "clocks", "versions", "engine", "store");
+    static final List<String> SUBJECTS =
+            List.of("keys", "federation", "peers", "clocks", "versions", "engine", "store");
 
     record Problem(String subject, String finding, String remedy) {}
 
@@ -46,7 +45,8 @@ final class Diagnosis {
                         new TreeMap<>(Maps.transformValues(checkups.bySite(), Upkeep.Checkup::view)),
                         checkups.unreachable())
                 .javaWarning()
-                .ifPresent(warning -> diagnosis.add("versions", warning, "set JAVA_HOME to one major version everywhere"));
+                .ifPresent(
+                        warning -> diagnosis.add("versions", warning, "set JAVA_HOME to one major version everywhere"));
         return diagnosis.problems;
     }
 
@@ -55,33 +55,51 @@ final class Diagnosis {
         if (words.contains("of the protocol")) {
             add("versions", finding, "compare `quorate --version` here and there");
         } else if (words.matches("(?i).*(not authorised|certificate|ssl|tls|handshake).*")) {
-            add("keys", finding, "one of the two has an old federation's file; compare `quorate federation show` here and there");
+            add(
+                    "keys",
+                    finding,
+                    "one of the two has an old federation's file; compare `quorate federation show` here and there");
         } else {
-            add("peers", finding, "at that site, run `quorate site check`, start it, and open its port to this machine");
+            add(
+                    "peers",
+                    finding,
+                    "at that site, run `quorate site check`, start it, and open its port to this machine");
         }
     }
 
     private void installation(String site, Upkeep.Checkup checkup) {
         Examination examination = checkup.examination();
         if (examination.getKeysExposed()) {
-            add("keys", "other users may read the private keys of site " + site,
+            add(
+                    "keys",
+                    "other users may read the private keys of site " + site,
                     "there, `chmod 600` its identity.toml and restart it; replace the keys if anyone may have read them");
         }
         if (!examination.getFederationFingerprint().equals(federation.fingerprint())) {
-            add("federation", "site " + site + " runs with another federation's file: " + examination.getFederationFingerprint(),
+            add(
+                    "federation",
+                    "site " + site + " runs with another federation's file: " + examination.getFederationFingerprint(),
                     "agree on one file, hand it to every member, and restart the sites that had another");
         }
         if (!examination.getRelease().equals(Versions.release())) {
-            add("versions", "site " + site + " runs release " + examination.getRelease() + ", and this client " + Versions.release(),
+            add(
+                    "versions",
+                    "site " + site + " runs release " + examination.getRelease() + ", and this client "
+                            + Versions.release(),
                     "they work together, but finish the upgrade");
         }
         long ahead = checkup.aheadMillis();
         if (ahead > MAX_CLOCK_ERROR_MILLIS || ahead < -MAX_CLOCK_ERROR_MILLIS) {
-            add("clocks", "the clock of site " + site + " is " + Math.abs(ahead / 1_000) + " s " + (ahead > 0 ? "ahead of" : "behind") + " this machine's",
+            add(
+                    "clocks",
+                    "the clock of site " + site + " is " + Math.abs(ahead / 1_000) + " s "
+                            + (ahead > 0 ? "ahead of" : "behind") + " this machine's",
                     "turn on NTP at both; results do not depend on it, but reading logs does");
         }
         if (!examination.getStoreProblem().isEmpty()) {
-            add("store", "the store of site " + site + " does not work: " + examination.getStoreProblem(),
+            add(
+                    "store",
+                    "the store of site " + site + " does not work: " + examination.getStoreProblem(),
                     "there, check store.uri, the free space, and that the site's user may write to it");
         }
         String restoring = checkup.view().getCustody().getRestoring();
@@ -91,13 +109,18 @@ final class Diagnosis {
         checkup.view().getCustody().getDatasetsList().stream()
                 .filter(dataset -> !dataset.getProblem().isEmpty())
                 .findFirst()
-                .ifPresent(dataset -> add("store", "site " + site + " does not hold dataset " + dataset.getName() + ": " + dataset.getProblem(),
+                .ifPresent(dataset -> add(
+                        "store",
+                        "site " + site + " does not hold dataset " + dataset.getName() + ": " + dataset.getProblem(),
                         "repeat the `dataset put` or `dataset adopt`; `quorate sites` lists all that is missing"));
     }
 
     private void peers(String site, SiteView view, Predicate<String> answered) {
         if (!view.getCaughtUp()) {
-            add("peers", "site " + site + " is catching up", "wait; if it lasts, bring up the peers that its log names");
+            add(
+                    "peers",
+                    "site " + site + " is catching up",
+                    "wait; if it lasts, bring up the peers that its log names");
         }
         // A site that nobody reaches has its own finding.
         view.getPeersList().stream()
@@ -105,22 +128,33 @@ final class Diagnosis {
                 .map(PeerView::getName)
                 .filter(answered)
                 .distinct()
-                .forEach(peer -> add("peers", "site " + site + " hears nothing from site " + peer + ", which is up",
-                        "open the port of " + site + " to " + peer + "; the log of " + peer + " says why its link is down"));
+                .forEach(peer -> add(
+                        "peers",
+                        "site " + site + " hears nothing from site " + peer + ", which is up",
+                        "open the port of " + site + " to " + peer + "; the log of " + peer
+                                + " says why its link is down"));
     }
 
     private void engine(String site, SiteView view) {
         String log = "there, read engine/engine.log in the state folder";
         if (view.getCaughtUp() && !view.getImpediment().isEmpty()) {
-            add("engine", "site " + site + " cannot compute: " + view.getImpediment(), log + ", and run `quorate site check`");
+            add(
+                    "engine",
+                    "site " + site + " cannot compute: " + view.getImpediment(),
+                    log + ", and run `quorate site check`");
         } else if (view.getCaughtUp() && view.getMachinesList().stream().noneMatch(MachineView::getAlive)) {
-            add("engine", "the engine of site " + site + " has no machine",
+            add(
+                    "engine",
+                    "the engine of site " + site + " has no machine",
                     log + "; the cluster must have a worker with engine.executor_heap free, and the same secret");
         }
         view.getMachinesList().stream()
                 .filter(machine -> !machine.getQuarantineReason().isEmpty())
                 .findFirst()
-                .ifPresent(machine -> add("engine", "site " + site + " has quarantined machine " + machine.getName() + ": " + machine.getQuarantineReason(),
+                .ifPresent(machine -> add(
+                        "engine",
+                        "site " + site + " has quarantined machine " + machine.getName() + ": "
+                                + machine.getQuarantineReason(),
                         "test or replace it, then `quorate sites release`"));
     }
 

@@ -1,18 +1,19 @@
 package io.quorate.cli;
 
-import picocli.CommandLine.Command;
-import picocli.CommandLine.Option;
+import com.google.common.collect.Lists;
 import io.quorate.client.Client;
-import io.quorate.client.Upkeep;
 import io.quorate.client.QuorateException;
+import io.quorate.client.Upkeep;
 import io.quorate.transport.FederationFile;
 import io.quorate.transport.Identity;
-import java.util.ArrayList;
-import java.util.List;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.locks.LockSupport;
-import com.google.common.collect.Lists;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
 @Command(
         name = "doctor",
         description = "Checks keys, peers, clocks, versions, engines and stores, and says how to mend each. Exits 4 if"
@@ -43,7 +44,9 @@ final class DoctorCommand extends Subcommand {
         Path keys = home.resolve(Identity.CLIENT_FOLDER);
         if (Identity.isExposed(keys)) {
             problems.add(new Diagnosis.Problem(
-                    "keys", "other users may read this client's private keys", "chmod 600 " + keys.resolve(Identity.FILE)));
+                    "keys",
+                    "other users may read this client's private keys",
+                    "chmod 600 " + keys.resolve(Identity.FILE)));
         }
         List<String> examined = List.copyOf(checkups.bySite().keySet());
         terminal.result(
@@ -51,8 +54,16 @@ final class DoctorCommand extends Subcommand {
                         "healthy", problems.isEmpty(),
                         "examined", examined,
                         "fingerprint", federation.fingerprint(),
-                        "problems", Lists.transform(problems, each -> Json.object(
-                                "subject", each.subject(), "finding", each.finding(), "remedy", each.remedy()))),
+                        "problems",
+                                Lists.transform(
+                                        problems,
+                                        each -> Json.object(
+                                                "subject",
+                                                each.subject(),
+                                                "finding",
+                                                each.finding(),
+                                                "remedy",
+                                                each.remedy()))),
                 lines(problems, examined));
         return problems.isEmpty() ? DONE : QuorateException.Kind.NO_ANSWER.exitCode();
     }
@@ -60,11 +71,17 @@ final class DoctorCommand extends Subcommand {
     private static List<String> lines(List<Diagnosis.Problem> problems, List<String> examined) {
         Table table = new Table();
         for (String subject : Diagnosis.SUBJECTS) {
-            List<Diagnosis.Problem> own = problems.stream().filter(each -> each.subject().equals(subject)).toList();
+            List<Diagnosis.Problem> own = problems.stream()
+                    .filter(each -> each.subject().equals(subject))
+                    .toList();
             if (own.isEmpty()) {
-                table.row(subject, examined.isEmpty() ? "unknown" : "ok", examined.isEmpty() ? "" : "at " + String.join(", ", examined));
+                table.row(
+                        subject,
+                        examined.isEmpty() ? "unknown" : "ok",
+                        examined.isEmpty() ? "" : "at " + String.join(", ", examined));
             }
-            own.forEach(each -> table.row(subject, "PROBLEM", each.finding()).row("", "", "to mend it: " + each.remedy()));
+            own.forEach(
+                    each -> table.row(subject, "PROBLEM", each.finding()).row("", "", "to mend it: " + each.remedy()));
         }
         return table.lines();
     }

@@ -1,23 +1,24 @@
 package io.quorate.cli;
 
-import picocli.CommandLine.Command;
-import picocli.CommandLine.Parameters;
-import picocli.CommandLine.Option;
-import java.nio.file.Path;
-import java.util.List;
-import picocli.CommandLine.Spec;
-import picocli.CommandLine.Model.CommandSpec;
-import io.quorate.transport.PublicHalf;
-import io.quorate.transport.FederationFile;
-import io.quorate.transport.Member;
-import io.quorate.transport.SiteEntry;
-import io.quorate.protocol.model.ClientRole;
-import io.quorate.protocol.model.Federation;
+import com.google.gson.JsonArray;
 import io.quorate.client.Client;
 import io.quorate.client.QuorateException;
+import io.quorate.protocol.model.ClientRole;
+import io.quorate.protocol.model.Federation;
+import io.quorate.transport.FederationFile;
+import io.quorate.transport.Member;
+import io.quorate.transport.PublicHalf;
+import io.quorate.transport.SiteEntry;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
-import com.google.gson.JsonArray;
+import java.util.List;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
+
 @Command(
         name = "federation",
         description = "Makes, changes and shows the federation's file in the home. A change counts at a site once it"
@@ -52,7 +53,10 @@ final class FederationCommand {
             description = "Assembles a new federation from its sites' public halves.",
             footer = {"%nExamples:", "  quorate federation create --faults 1 north.pub east.pub south.pub west.pub"})
     static final class Create extends Change {
-        @Option(names = "--faults", paramLabel = "F", description = "How many sites may fail; it takes 3F+1. Default: 1")
+        @Option(
+                names = "--faults",
+                paramLabel = "F",
+                description = "How many sites may fail; it takes 3F+1. Default: 1")
         int faults = 1;
 
         @Parameters(paramLabel = "SITE.pub", arity = "1..*", description = "Each site's public half.")
@@ -61,10 +65,13 @@ final class FederationCommand {
         @Override
         FederationFile next(Main main) {
             if (Files.exists(main.home().resolve(FederationFile.NAME))) {
-                throw refused(main.home() + " has a federation already, whose receipts need its file; use another home");
+                throw refused(
+                        main.home() + " has a federation already, whose receipts need its file; use another home");
             }
             return FederationFile.create(
-                    faults, halves.stream().map(half -> PublicHalf.read(half).asSite()).toList(), List.of());
+                    faults,
+                    halves.stream().map(half -> PublicHalf.read(half).asSite()).toList(),
+                    List.of());
         }
     }
 
@@ -95,7 +102,8 @@ final class FederationCommand {
                 names = "--role",
                 required = true,
                 paramLabel = "ROLE",
-                description = "read: look and fetch. submit: also add datasets, and run and cancel its own jobs. operate: all.")
+                description =
+                        "read: look and fetch. submit: also add datasets, and run and cancel its own jobs. operate: all.")
         String role;
 
         @Override
@@ -103,7 +111,8 @@ final class FederationCommand {
             if (!List.of("read", "submit", "operate").contains(role)) {
                 throw refused("--role must be read, submit or operate");
             }
-            return Client.readFederation(main.home()).withClient(PublicHalf.read(half).asClient(), ClientRole.parse(role));
+            return Client.readFederation(main.home())
+                    .withClient(PublicHalf.read(half).asClient(), ClientRole.parse(role));
         }
     }
 
@@ -139,7 +148,8 @@ final class FederationCommand {
         FederationFile next(Main main) {
             SiteEntry site = PublicHalf.read(half).asSite();
             try (Client client = main.connect()) {
-                return Client.readFederation(main.home()).withNewKeys(site, client.upkeep().settledHistory());
+                return Client.readFederation(main.home())
+                        .withNewKeys(site, client.upkeep().settledHistory());
             }
         }
     }
@@ -151,8 +161,12 @@ final class FederationCommand {
         for (SiteEntry site : file.sites()) {
             int retired = federation.retired().bySite().get(site.name()).size();
             String keys = site.member().fingerprint();
-            table.row(site.name(), "site at " + site.address(), keys + (retired == 0 ? "" : " (" + retired + " retired)"));
-            sites.add(Json.object("name", site.name(), "address", site.address(), "keys", keys, "retiredKeys", retired));
+            table.row(
+                    site.name(),
+                    "site at " + site.address(),
+                    keys + (retired == 0 ? "" : " (" + retired + " retired)"));
+            sites.add(
+                    Json.object("name", site.name(), "address", site.address(), "keys", keys, "retiredKeys", retired));
         }
         JsonArray clients = new JsonArray();
         for (Member client : file.clients()) {
@@ -163,7 +177,15 @@ final class FederationCommand {
         List<String> lines = new ArrayList<>(table.lines());
         lines.add("f = " + federation.faults() + "; the federation's fingerprint is " + file.fingerprint());
         terminal.result(
-                Json.object("fingerprint", file.fingerprint(), "faults", federation.faults(), "sites", sites, "clients", clients),
+                Json.object(
+                        "fingerprint",
+                        file.fingerprint(),
+                        "faults",
+                        federation.faults(),
+                        "sites",
+                        sites,
+                        "clients",
+                        clients),
                 lines);
     }
 

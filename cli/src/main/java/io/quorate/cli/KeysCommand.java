@@ -1,18 +1,19 @@
 package io.quorate.cli;
 
-import picocli.CommandLine.Command;
-import picocli.CommandLine.Parameters;
-import picocli.CommandLine.Option;
-import java.nio.file.Path;
-import java.util.List;
-import picocli.CommandLine.Spec;
-import picocli.CommandLine.Model.CommandSpec;
+import com.google.common.net.HostAndPort;
+import io.quorate.client.QuorateException;
 import io.quorate.transport.Identity;
 import io.quorate.transport.PublicHalf;
 import io.quorate.transport.Settings;
-import com.google.common.net.HostAndPort;
+import java.nio.file.Path;
+import java.util.List;
 import java.util.Optional;
-import io.quorate.client.QuorateException;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
+
 @Command(
         name = "keys",
         description = "Makes a site's or a client's keys, on the machine that will use them.",
@@ -33,7 +34,11 @@ final class KeysCommand {
         @Parameters(index = "1", paramLabel = "DIR", description = "Where to keep the keys.")
         Path folder;
 
-        @Option(names = "--address", required = true, paramLabel = "HOST:PORT", description = "Where peers and clients reach it.")
+        @Option(
+                names = "--address",
+                required = true,
+                paramLabel = "HOST:PORT",
+                description = "Where peers and clients reach it.")
         String address;
 
         @Override
@@ -50,7 +55,8 @@ final class KeysCommand {
 
     @Command(
             name = "client",
-            description = "Makes this client's keys in its home, and the public half that goes into the federation's file.",
+            description =
+                    "Makes this client's keys in its home, and the public half that goes into the federation's file.",
             footer = {"%nExamples:", "  quorate keys client tallyhouse"})
     static final class OfClient implements Runnable {
         @Spec
@@ -70,7 +76,13 @@ final class KeysCommand {
         PublicHalf half = new PublicHalf(Identity.create(folder, name).member(), address);
         Path file = half.writeInto(folder);
         terminal.result(
-                Json.object("name", name, "publicHalf", file, "fingerprint", half.member().fingerprint()),
+                Json.object(
+                        "name",
+                        name,
+                        "publicHalf",
+                        file,
+                        "fingerprint",
+                        half.member().fingerprint()),
                 List.of(
                         "keep secret  " + folder.resolve(Identity.FILE),
                         "hand out     " + file,

@@ -1,12 +1,11 @@
 package io.quorate.cli;
 
-import picocli.CommandLine.Model.CommandSpec;
-import io.quorate.transport.ConfigurationException;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.quorate.client.Client;
 import io.quorate.client.QuorateException;
 import io.quorate.client.Untrusted;
+import io.quorate.transport.ConfigurationException;
 import io.quorate.transport.FederationFile;
 import java.io.PrintStream;
 import java.io.PrintWriter;
@@ -15,6 +14,7 @@ import java.util.List;
 import java.util.Objects;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.ScopeType;

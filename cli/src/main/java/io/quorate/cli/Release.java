@@ -1,13 +1,14 @@
 package io.quorate.cli;
 
-import picocli.CommandLine.IVersionProvider;
-import io.quorate.transport.Versions;
+import com.google.protobuf.ByteString;
 import io.quorate.client.JobCode;
 import io.quorate.protocol.model.Digests;
-import com.google.protobuf.ByteString;
-import java.nio.file.Files;
+import io.quorate.transport.Versions;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import picocli.CommandLine.IVersionProvider;
+
 /** What {@code --version} prints. The built-in jobs' digest is part of each such job's identity. */
 final class Release implements IVersionProvider {
     @Override

@@ -1,11 +1,11 @@
 package io.quorate.client;
 
-import io.quorate.protocol.model.Unpadded;
 import com.google.protobuf.Message;
 import io.quorate.protocol.evidence.Receipts;
 import io.quorate.protocol.model.Digests;
 import io.quorate.protocol.model.Notary;
 import io.quorate.protocol.model.TaskLayout;
+import io.quorate.protocol.model.Unpadded;
 import io.quorate.protocol.wire.FailureStatement;
 import io.quorate.protocol.wire.Part;
 import io.quorate.protocol.wire.Proposal;
@@ -105,8 +105,7 @@ public final class Outcome {
 
     private static <T extends Message> SortedMap<String, T> open(List<Signed> statements, T prototype) {
         SortedMap<String, T> opened = new TreeMap<>();
-        statements.forEach(each -> opened.put(
-                each.getSigner(), parse(each, prototype)));
+        statements.forEach(each -> opened.put(each.getSigner(), parse(each, prototype)));
         return opened;
     }
 }

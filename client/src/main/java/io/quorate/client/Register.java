@@ -146,7 +146,8 @@ final class Register {
         while (stream.hasNext()) {
             Decision decision = stream.next();
             Optional<Proposal> value = Unpadded.parse(decision.getProposal(), Proposal.getDefaultInstance())
-                    .filter(claimed -> proven.containsKey(claimed.getName()) && claimed.equals(proven.get(claimed.getName()).value()))
+                    .filter(claimed -> proven.containsKey(claimed.getName())
+                            && claimed.equals(proven.get(claimed.getName()).value()))
                     .or(() -> Decisions.open(sites.notary(), decision))
                     .filter(opened -> opened.getName().startsWith(prefix) && shown.add(opened.getName()));
             if (value.isEmpty()) {

@@ -1,12 +1,12 @@
 package io.quorate.client;
 
-import io.quorate.protocol.model.Digests;
 import com.google.common.primitives.Ints;
 import com.google.protobuf.ByteString;
 import io.grpc.Deadline;
 import io.quorate.api.Plan;
 import io.quorate.protocol.evidence.RequestRules;
 import io.quorate.protocol.evidence.Requests;
+import io.quorate.protocol.model.Digests;
 import io.quorate.protocol.model.Names;
 import io.quorate.protocol.model.Signer;
 import io.quorate.protocol.wire.BindDataset;
@@ -222,7 +222,8 @@ final class Submission {
                 "job " + bound.getId() + " is bound to " + Untrusted.line(specification.getClassName())
                         + " on dataset " + specification.getDataset() + " (splits of " + specification.getSplitBytes()
                         + " bytes, partitions " + specification.getPartitionsList() + "), and yours differs in: "
-                        + String.join(", ", differences) + ". " + hint(specification, differences) + "`quorate get " + bound.getId()
+                        + String.join(", ", differences) + ". " + hint(specification, differences) + "`quorate get "
+                        + bound.getId()
                         + " DIR` fetches that job's result; submit yours under another ID");
     }
 }

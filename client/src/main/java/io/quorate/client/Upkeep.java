@@ -1,17 +1,18 @@
 package io.quorate.client;
 
 import com.google.protobuf.ByteString;
+import io.grpc.Deadline;
 import io.quorate.protocol.model.Digests;
 import io.quorate.protocol.model.Names;
+import io.quorate.protocol.wire.SiteView;
 import io.quorate.transport.wire.DoctorServiceGrpc;
 import io.quorate.transport.wire.Examination;
 import io.quorate.transport.wire.Nothing;
-import io.quorate.protocol.wire.SiteView;
 import java.time.Duration;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.stream.Collectors;
-import io.grpc.Deadline;
+
 /** Questions about the federation itself. Every method blocks, and throws {@link QuorateException}. */
 public final class Upkeep {
     /** The register's whole history may be tens of megabytes. */
@@ -38,7 +39,8 @@ public final class Upkeep {
     /** Waits for every site, since a slow one is what the caller is looking for. */
     public Checkups examine() {
         try (Canvass<Checkup> canvass = sites.canvass(this::examine)) {
-            Replies<Checkup> replies = canvass.await(Replies::allHeard, Patience.after(sites.patience().answer()));
+            Replies<Checkup> replies = canvass.await(
+                    Replies::allHeard, Patience.after(sites.patience().answer()));
             return new Checkups(replies.answers(), replies.missing());
         }
     }

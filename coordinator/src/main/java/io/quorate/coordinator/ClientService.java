@@ -1,13 +1,12 @@
 package io.quorate.coordinator;
 
-import io.quorate.transport.Caller;
-import io.quorate.protocol.evidence.Authority;
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
 import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.StreamObserver;
 import io.quorate.coordinator.console.Chronicle;
 import io.quorate.coordinator.core.CoreLoop;
+import io.quorate.protocol.evidence.Authority;
 import io.quorate.protocol.site.SiteCore;
 import io.quorate.protocol.wire.Decision;
 import io.quorate.protocol.wire.JobView;
@@ -38,7 +37,9 @@ final class ClientService extends ClientServiceGrpc.ClientServiceImplBase {
     @Override
     public void offer(OfferRequest request, StreamObserver<LookupReply> reply) {
         String caller = Caller.current().name();
-        if (Authority.requestIn(request.getProposal()).filter(signed -> !signed.getSigner().equals(caller)).isPresent()) {
+        if (Authority.requestIn(request.getProposal())
+                .filter(signed -> !signed.getSigner().equals(caller))
+                .isPresent()) {
             reply.onError(error(Status.PERMISSION_DENIED, "not authorised: a client offers only its own requests"));
             return;
         }

@@ -1,8 +1,5 @@
 package io.quorate.coordinator;
 
-import io.quorate.transport.Versions;
-import io.quorate.transport.ConfigurationException;
-import io.quorate.protocol.register.KeyChange;
 import com.google.common.util.concurrent.ThreadFactoryBuilder;
 import io.grpc.Server;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
@@ -23,12 +20,15 @@ import io.quorate.protocol.core.Outbox;
 import io.quorate.protocol.core.Recovered;
 import io.quorate.protocol.model.Notary;
 import io.quorate.protocol.model.Signer;
+import io.quorate.protocol.register.KeyChange;
 import io.quorate.protocol.site.Event;
 import io.quorate.protocol.site.Site;
 import io.quorate.protocol.site.SiteCore;
 import io.quorate.protocol.wire.EngineCommand;
 import io.quorate.store.Store;
+import io.quorate.transport.ConfigurationException;
 import io.quorate.transport.Servers;
+import io.quorate.transport.Versions;
 import java.io.IOException;
 import java.security.SecureRandom;
 import java.time.InstantSource;
@@ -102,7 +102,12 @@ final class Coordinator implements Shell {
         }
         engine.start();
         peers.start();
-        LOG.info("site {} listens on {}; release {}, federation {}", site.name(), site.listen(), Versions.release(), site.federation().fingerprint());
+        LOG.info(
+                "site {} listens on {}; release {}, federation {}",
+                site.name(),
+                site.listen(),
+                Versions.release(),
+                site.federation().fingerprint());
     }
 
     /** Makes the calling thread the core thread, until {@link #stop}. */

@@ -1,12 +1,13 @@
 package io.quorate.coordinator;
 
+import io.grpc.stub.ServerCallStreamObserver;
+import io.grpc.stub.StreamObserver;
+import io.quorate.transport.Identity;
+import io.quorate.transport.Versions;
 import io.quorate.transport.wire.DoctorServiceGrpc;
 import io.quorate.transport.wire.Examination;
 import io.quorate.transport.wire.Nothing;
-import io.grpc.stub.StreamObserver;
-import io.grpc.stub.ServerCallStreamObserver;
-import io.quorate.transport.Identity;
-import io.quorate.transport.Versions;
+
 /** Tells {@code quorate doctor} what the core does not know. */
 final class DoctorService extends DoctorServiceGrpc.DoctorServiceImplBase {
     private final Examination installation;

@@ -1,11 +1,11 @@
 package io.quorate.coordinator;
 
-import io.quorate.transport.Versions;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import io.quorate.coordinator.engine.EngineSettings;
 import io.quorate.transport.Settings;
 import io.quorate.transport.Units;
+import io.quorate.transport.Versions;
 import java.io.File;
 import java.io.IOException;
 import java.net.URI;
@@ -105,7 +105,8 @@ final class EngineSection {
     private static String master(String text) {
         checkArgument(
                 text.startsWith("spark://") || text.equals("yarn"),
-                "write spark://host:port or yarn, not '%s'; for the embedded engine, leave it out", text);
+                "write spark://host:port or yarn, not '%s'; for the embedded engine, leave it out",
+                text);
         return text;
     }
 

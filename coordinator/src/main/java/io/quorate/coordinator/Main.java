@@ -5,7 +5,6 @@ import io.quorate.coordinator.core.Journal;
 import io.quorate.protocol.core.Effects;
 import io.quorate.protocol.register.Register;
 import io.quorate.transport.ConfigurationException;
-import io.quorate.transport.Identity;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -26,6 +25,7 @@ public final class Main {
               init   Writes the first journal. Only when the federation is founded, and never again.
               check  Tries the file, the keys, the store, the Spark master and the peers' ports.
               run    Runs the coordinator and its engine, until SIGTERM or Ctrl-C.
+              stop   Sends it SIGTERM, and waits until both are gone.
 
             Examples:
               quorate site check site.toml
@@ -48,10 +48,13 @@ public final class Main {
             } else if (words.size() == 2 && words.get(0).equals("check")) {
                 boolean passed = new SiteCheck(SiteConfiguration.read(Path.of(words.get(1))), System.out).run();
                 Runtime.getRuntime().halt(passed ? 0 : EXIT_CANNOT_START);
+            } else if (words.size() == 2 && words.get(0).equals("stop")) {
+                StateFolder.stopOwner(SiteConfiguration.stateIn(Path.of(words.get(1))));
             } else if (words.size() == 2 && words.get(0).equals("run")) {
                 run(SiteConfiguration.read(Path.of(words.get(1))));
             } else {
-                throw new ConfigurationException("give init, check or run, and the site's file; see `quorate site --help`");
+                throw new ConfigurationException(
+                        "give init, check, run or stop, and the site's file; see `quorate site --help`");
             }
         } catch (ConfigurationException e) {
             refuse(e.getMessage());
@@ -67,7 +70,8 @@ public final class Main {
     public static void initialise(Path siteFile) throws IOException {
         SiteConfiguration site = SiteConfiguration.read(siteFile);
         if (!site.federation().federation().retired().bySite().isEmpty()) {
-            throw new ConfigurationException("this federation has replaced keys, so it is not new; run the site without init");
+            throw new ConfigurationException(
+                    "this federation has replaced keys, so it is not new; run the site without init");
         }
         try (StateFolder state = StateFolder.lock(site.state())) {
             if (Files.exists(state.journal())) {

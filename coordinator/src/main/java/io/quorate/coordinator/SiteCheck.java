@@ -1,10 +1,10 @@
 package io.quorate.coordinator;
 
-import io.quorate.transport.Settings;
 import com.google.common.base.Splitter;
 import com.google.common.net.HostAndPort;
 import io.quorate.store.Store;
 import io.quorate.transport.Identity;
+import io.quorate.transport.Settings;
 import io.quorate.transport.SiteEntry;
 import java.io.IOException;
 import java.io.PrintStream;
@@ -12,9 +12,9 @@ import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.ForkJoinPool;
+
 /** What can be found out at a site's own machine, whether or not its coordinator runs. */
 final class SiteCheck {
     private static final int CONNECT_MILLIS = 3_000;
@@ -42,7 +42,9 @@ final class SiteCheck {
 
     private void checkKeys() {
         if (Identity.isExposed(site.identityFolder())) {
-            problem("other users may read the private keys", "chmod 600 " + site.identityFolder().resolve(Identity.FILE));
+            problem(
+                    "other users may read the private keys",
+                    "chmod 600 " + site.identityFolder().resolve(Identity.FILE));
         }
     }
 

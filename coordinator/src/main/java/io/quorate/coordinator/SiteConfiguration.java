@@ -40,6 +40,11 @@ record SiteConfiguration(
         return Settings.read(file, SiteConfiguration::from);
     }
 
+    /** Checks nothing else, since a site must be stoppable while its files are being changed. */
+    static Path stateIn(Path file) {
+        return Settings.readPart(file, site -> site.required("state", site::resolve));
+    }
+
     String name() {
         return identity.name();
     }

@@ -33,6 +33,24 @@ final class StateFolder implements AutoCloseable {
         return new StateFolder(folder, lock);
     }
 
+    /** Sends SIGTERM to the folder's coordinator, if it has one, and returns once that and its engine are gone. */
+    static void stopOwner(Path folder) throws IOException {
+        if (!Files.exists(folder.resolve("coordinator.pid"))) {
+            return;
+        }
+        try (FileChannel lock = FileChannel.open(folder.resolve("coordinator.lock"), WRITE)) {
+            // Only while the lock is held is the process ID known not to have been reused.
+            if (lock.tryLock() == null) {
+                long pid = Long.parseLong(
+                        Files.readString(folder.resolve("coordinator.pid")).strip());
+                if (!ProcessHandle.of(pid).map(ProcessHandle::destroy).orElse(false)) {
+                    throw new IOException("process " + pid + " cannot be signalled; run this as the site's user");
+                }
+                lock.lock();
+            }
+        }
+    }
+
     Path journal() {
         return folder.resolve("journal.db");
     }

@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+
 /** Tries the store out. A store that hangs holds one thread, however often it is asked about. */
 final class StoreProbe {
     // Well within a client's patience, and many times a sync on a working store.

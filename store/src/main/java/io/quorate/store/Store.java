@@ -1,7 +1,6 @@
 package io.quorate.store;
 
 import com.google.protobuf.ByteString;
-import java.util.UUID;
 import java.io.Closeable;
 import java.io.IOException;
 import java.net.URI;
@@ -9,6 +8,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Map;
+import java.util.UUID;
 
 /**
  * A site's files. Any number of threads and processes may use one store at once. Nothing that is

@@ -1,11 +1,11 @@
 package io.quorate.transport;
 
-import io.grpc.Metadata;
-import io.grpc.stub.MetadataUtils;
 import io.grpc.ChannelCredentials;
 import io.grpc.ManagedChannel;
+import io.grpc.Metadata;
 import io.grpc.TlsChannelCredentials;
 import io.grpc.netty.shaded.io.grpc.netty.NettyChannelBuilder;
+import io.grpc.stub.MetadataUtils;
 import java.util.Set;
 
 /** Connections to a site. Whatever answers at the address must hold that very site's key. */
@@ -17,15 +17,18 @@ public final class Channels {
     }
 
     static NettyChannelBuilder builder(Identity self, SiteEntry site) {
+        Metadata version = new Metadata();
+        version.put(Versions.HEADER, Integer.toString(Versions.PROTOCOL));
+        return anyVersion(self, site).intercept(MetadataUtils.newAttachHeadersInterceptor(version));
+    }
+
+    static NettyChannelBuilder anyVersion(Identity self, SiteEntry site) {
         ChannelCredentials credentials = TlsChannelCredentials.newBuilder()
                 .keyManager(Transport.keyManager(self))
                 .trustManager(new PinnedTrust(Set.of(site.member().certificate()), "site " + site.name()))
                 .build();
-        Metadata version = new Metadata();
-        version.put(Versions.HEADER, Integer.toString(Versions.PROTOCOL));
         return NettyChannelBuilder.forAddress(
                         site.address().getHost(), site.address().getPort(), credentials)
-                .intercept(MetadataUtils.newAttachHeadersInterceptor(version))
                 .flowControlWindow(Transport.WINDOW_BYTES)
                 .maxInboundMessageSize(Transport.MAX_MESSAGE_BYTES)
                 // Callers know what is safe to repeat; gRPC would keep a copy of every stream in case.

@@ -1,36 +1,36 @@
 package io.quorate.transport;
 
-import io.quorate.protocol.model.ClientRole;
-import io.quorate.protocol.model.RetiredKeys;
-import io.quorate.protocol.model.Hasher;
-import com.google.common.collect.ImmutableListMultimap;
-import com.google.common.collect.ImmutableSet;
-import com.google.common.collect.Sets;
-import java.util.Set;
-import java.util.Collection;
-import java.util.function.Supplier;
-import java.util.stream.Collectors;
-import java.nio.file.StandardCopyOption;
+import static com.google.common.base.Preconditions.checkArgument;
 import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.SYNC;
 import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
 import static java.nio.file.StandardOpenOption.WRITE;
-import static java.nio.file.StandardOpenOption.SYNC;
-import static com.google.common.base.Preconditions.checkArgument;
 
+import com.google.common.collect.ImmutableListMultimap;
+import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.ImmutableSortedMap;
+import com.google.common.collect.Sets;
 import com.google.protobuf.ByteString;
+import io.quorate.protocol.model.ClientRole;
 import io.quorate.protocol.model.Ed25519;
 import io.quorate.protocol.model.Federation;
+import io.quorate.protocol.model.Hasher;
 import io.quorate.protocol.model.Notary;
+import io.quorate.protocol.model.RetiredKeys;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** The one file that all sites and clients share: who takes part, where, and with which keys. No secrets. */
@@ -42,18 +42,31 @@ public final class FederationFile {
     private final List<SiteEntry> sites;
     private final List<Member> clients;
 
-    private FederationFile(ByteString id, int faults, List<SiteEntry> sites, List<Member> clients, Map<String, ClientRole> roles, RetiredKeys retired) {
+    private FederationFile(
+            ByteString id,
+            int faults,
+            List<SiteEntry> sites,
+            List<Member> clients,
+            Map<String, ClientRole> roles,
+            RetiredKeys retired) {
         this.sites =
                 sites.stream().sorted(Comparator.comparing(SiteEntry::name)).toList();
         this.clients =
                 clients.stream().sorted(Comparator.comparing(Member::name)).toList();
-        this.federation =
-                new Federation(id, faults, keysOf(sites.stream().map(SiteEntry::member)), keysOf(clients.stream()), ImmutableSortedMap.copyOf(roles), retired);
+        this.federation = new Federation(
+                id,
+                faults,
+                keysOf(sites.stream().map(SiteEntry::member)),
+                keysOf(clients.stream()),
+                ImmutableSortedMap.copyOf(roles),
+                retired);
         requireDistinct("signing key", Member::signingKey);
         requireDistinct("certificate", Member::certificate);
-        members().forEach(member -> checkArgument(
-                !retired.bySite().containsValue(member.signingKey()),
-                "the key of %s was retired; make a new one", member.name()));
+        members()
+                .forEach(member -> checkArgument(
+                        !retired.bySite().containsValue(member.signingKey()),
+                        "the key of %s was retired; make a new one",
+                        member.name()));
     }
 
     /** A new federation, with a random ID. These first clients may do everything. */
@@ -77,8 +90,8 @@ public final class FederationFile {
         }
         Map<String, ClientRole> roles = new HashMap<>(federation.clientRoles());
         roles.put(client.name(), role);
-        return checked(
-                () -> new FederationFile(federation.id(), federation.faults(), sites, all, roles, federation.retired()));
+        return checked(() ->
+                new FederationFile(federation.id(), federation.faults(), sites, all, roles, federation.retired()));
     }
 
     /**
@@ -88,14 +101,15 @@ public final class FederationFile {
      */
     public FederationFile withNewKeys(SiteEntry site, Set<ByteString> decided) {
         SiteEntry former = site(site.name());
-        List<SiteEntry> all = sites.stream().map(each -> each.equals(former) ? site : each).toList();
+        List<SiteEntry> all =
+                sites.stream().map(each -> each.equals(former) ? site : each).toList();
         RetiredKeys retired = retired(
                 ImmutableListMultimap.<String, ByteString>builder()
                         .putAll(federation.retired().bySite())
                         .put(site.name(), former.member().signingKey()),
                 Sets.union(federation.retired().decided(), decided));
-        return checked(() ->
-                new FederationFile(federation.id(), federation.faults(), all, clients, federation.clientRoles(), retired));
+        return checked(() -> new FederationFile(
+                federation.id(), federation.faults(), all, clients, federation.clientRoles(), retired));
     }
 
     public static FederationFile read(Path file) {
@@ -111,8 +125,13 @@ public final class FederationFile {
         Path draft = file.resolveSibling(file.getFileName() + ".draft");
         try {
             Files.createDirectories(file.toAbsolutePath().getParent());
-            Files.writeString(draft, "# A Quorate federation. Every site and client holds a copy.\n" + text(),
-                    CREATE, TRUNCATE_EXISTING, WRITE, SYNC);
+            Files.writeString(
+                    draft,
+                    "# A Quorate federation. Every site and client holds a copy.\n" + text(),
+                    CREATE,
+                    TRUNCATE_EXISTING,
+                    WRITE,
+                    SYNC);
             Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
         } catch (IOException e) {
             throw new ConfigurationException("cannot write " + file + ": " + e, e);
@@ -138,7 +157,8 @@ public final class FederationFile {
             text.append("role = \"").append(federation.roleOf(client.name())).append("\"\n");
         }
         if (!federation.retired().decided().isEmpty()) {
-            text.append("\n[history]\n").append(list("decided", federation.retired().decided()));
+            text.append("\n[history]\n")
+                    .append(list("decided", federation.retired().decided()));
         }
         return text.toString();
     }

@@ -1,23 +1,23 @@
 package io.quorate.transport;
 
-import io.quorate.protocol.model.ClientRole;
-import io.quorate.protocol.model.Federation;
-import io.grpc.MethodDescriptor;
 import com.google.common.primitives.Ints;
-import java.util.Objects;
 import com.google.protobuf.ByteString;
 import io.grpc.Context;
 import io.grpc.Contexts;
 import io.grpc.Grpc;
 import io.grpc.Metadata;
+import io.grpc.MethodDescriptor;
 import io.grpc.ServerCall;
 import io.grpc.ServerCallHandler;
 import io.grpc.ServerInterceptor;
 import io.grpc.Status;
+import io.quorate.protocol.model.ClientRole;
+import io.quorate.protocol.model.Federation;
 import io.quorate.transport.wire.PeerServiceGrpc;
 import java.security.cert.CertificateEncodingException;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import javax.net.ssl.SSLPeerUnverifiedException;

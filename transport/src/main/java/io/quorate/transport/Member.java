@@ -1,9 +1,9 @@
 package io.quorate.transport;
 
-import io.quorate.protocol.model.Hasher;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.protobuf.ByteString;
+import io.quorate.protocol.model.Hasher;
 import io.quorate.protocol.model.Names;
 
 /**
@@ -26,7 +26,8 @@ public record Member(String name, ByteString signingKey, ByteString certificate)
 
     /** Of the name and both keys, for telling by telephone that they arrived unchanged. */
     public String fingerprint() {
-        return Fingerprints.of(new Hasher("quorate member").add(name).add(signingKey).add(certificate));
+        return Fingerprints.of(
+                new Hasher("quorate member").add(name).add(signingKey).add(certificate));
     }
 
     /** The lines of this member's table in the federation's file. */

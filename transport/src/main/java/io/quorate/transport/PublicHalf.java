@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Optional;
+
 /**
  * The file that a new site or client hands to whoever assembles the federation's file. No secrets.
  *

@@ -42,6 +42,11 @@ public final class Settings {
         return result;
     }
 
+    /** The same, but ignores the other keys. */
+    public static <T> T readPart(Path file, Function<Settings, T> reader) {
+        return reader.apply(new Settings(file, "", parse(file)));
+    }
+
     public SortedSet<String> keys() {
         return new TreeSet<>(table.keySet());
     }

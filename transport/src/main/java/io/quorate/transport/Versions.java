@@ -1,10 +1,11 @@
 package io.quorate.transport;
 
+import io.grpc.Metadata;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.util.Properties;
-import io.grpc.Metadata;
+
 /** What must match before two programs, or a program and a file, can be trusted to mean the same. */
 public final class Versions {
     /**

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.net.HostAndPort;
+import com.google.protobuf.ByteString;
+import io.quorate.protocol.model.ClientRole;
 import io.quorate.protocol.wire.Part;
 import io.quorate.protocol.wire.Signed;
 import java.io.IOException;
@@ -11,6 +13,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -51,6 +54,8 @@ class FederationFileTest {
 
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
+            version = 1     | version = 2             | version is 2, and release
+            "operate"       | "admin"                 | clients.teller.role is wrong
             faults = 0      | faults = 1              | at least 4 sites
             faults = 0      | faults = "none"         | faults must be a whole number
             faults = 0      | ''                      | faults is missing
@@ -58,7 +63,7 @@ class FederationFileTest {
             :7400           | ''                      | sites.north.1.address is wrong: write host:port
             signing_key = " | signing_key = "AAAA     | sites.north.1.signing_key is wrong
             certificate = " | certificate = "AAAA     | sites.north.1.certificate is wrong
-            faults = 0      | faults = = 0            | line 3
+            faults = 0      | faults = = 0            | line 4
             """)
     void aMistakeIsRefusedByName(String good, String bad, String message) throws IOException {
         Files.writeString(path, Files.readString(path).replace(good, bad.replace("\\n", "\n")));
@@ -67,6 +72,51 @@ class FederationFileTest {
                 .isInstanceOf(ConfigurationException.class)
                 .hasMessageContaining(path.toString())
                 .hasMessageContaining(message);
+    }
+
+    @Test
+    void theFingerprintCoversWhatTheFileSaysAndNotHowItIsWritten() throws IOException {
+        String text = Files.readString(path);
+        Files.writeString(path, "# ours\n" + text.replace(" = ", "="));
+        assertThat(FederationFile.read(path).fingerprint()).isEqualTo(written.fingerprint());
+
+        for (String changed : List.of(text.replace("operate", "read"), text.replace(":7400", ":7401"))) {
+            Files.writeString(path, changed);
+            assertThat(FederationFile.read(path).fingerprint()).isNotEqualTo(written.fingerprint());
+        }
+    }
+
+    @Test
+    void aRetiredKeyIsKeptWithItsHistoryAndNeverComesBack() {
+        SiteEntry renewed = new SiteEntry(
+                Identity.create(folder.resolve("new"), site.name()).member(), ADDRESS);
+        ByteString decided = Identity.randomKey();
+        written.withNewKeys(renewed, Set.of(decided)).write(path);
+        FederationFile read = FederationFile.read(path);
+
+        assertThat(read.federation().retired().bySite().get(site.name()))
+                .containsExactly(site.member().signingKey());
+        assertThat(read.federation().retired().decided()).containsExactly(decided);
+        assertThat(read.fingerprint())
+                .isNotEqualTo(written.withNewKeys(renewed, Set.of()).fingerprint());
+        assertThatThrownBy(() -> read.withNewKeys(new SiteEntry(site.member(), ADDRESS), Set.of()))
+                .hasMessageContaining("was retired");
+    }
+
+    @Test
+    void aClientsNameKeepsItsKeysAndItsRevocation() {
+        Member teller = written.clients().get(0);
+        Member namesake = Identity.create(folder.resolve("namesake"), "teller").member();
+
+        assertThatThrownBy(() -> written.withClient(namesake, ClientRole.READ)).hasMessageContaining("other keys");
+        assertThatThrownBy(() -> written.withClient(teller, ClientRole.REVOKED).withClient(teller, ClientRole.READ))
+                .hasMessageContaining("is revoked");
+    }
+
+    @Test
+    void privateKeysAreNotTakenForAPublicHalf() {
+        assertThatThrownBy(() -> PublicHalf.read(folder.resolve("site").resolve(Identity.FILE)))
+                .hasMessageContaining("must stay with their owner");
     }
 
     @Test

@@ -6,14 +6,19 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.net.HostAndPort;
 import io.grpc.ManagedChannel;
+import io.grpc.Metadata;
 import io.grpc.Server;
 import io.grpc.Status;
+import io.grpc.stub.MetadataUtils;
 import io.grpc.stub.StreamObserver;
+import io.quorate.protocol.model.ClientRole;
 import io.quorate.protocol.wire.PeerMessage;
 import io.quorate.protocol.wire.SiteView;
 import io.quorate.transport.wire.ClientServiceGrpc;
 import io.quorate.transport.wire.Nothing;
+import io.quorate.transport.wire.OfferRequest;
 import io.quorate.transport.wire.PeerServiceGrpc;
+import io.quorate.transport.wire.ReleaseRequest;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -36,6 +41,8 @@ class MutualTlsTest {
     private Identity a;
     private Identity b;
     private Identity client;
+    private Identity reader;
+    private Identity revoked;
     private Server serverOfA;
 
     @BeforeEach
@@ -43,10 +50,14 @@ class MutualTlsTest {
         a = Identity.create(folder.resolve("a"), "a");
         b = Identity.create(folder.resolve("b"), "b");
         client = Identity.create(folder.resolve("client"), "teller");
+        reader = Identity.create(folder.resolve("reader"), "auditor");
+        revoked = Identity.create(folder.resolve("revoked"), "leaver");
         FederationFile file = FederationFile.create(
-                0,
-                List.of(new SiteEntry(a.member(), ANY_PORT), new SiteEntry(b.member(), ANY_PORT)),
-                List.of(client.member()));
+                        0,
+                        List.of(new SiteEntry(a.member(), ANY_PORT), new SiteEntry(b.member(), ANY_PORT)),
+                        List.of(client.member()))
+                .withClient(reader.member(), ClientRole.READ)
+                .withClient(revoked.member(), ClientRole.REVOKED);
         serverOfA = Servers.builder(Identity.load(folder.resolve("a")), file, ANY_PORT)
                 .addService(new ClientServiceGrpc.ClientServiceImplBase() {
                     @Override
@@ -108,6 +119,35 @@ class MutualTlsTest {
     @Test
     void aSiteCannotAnswerForAnother() {
         assertThatThrownBy(() -> describeSite(connect(client, b))).hasStackTraceContaining("not that of site b");
+        assertThat(admitted).isEmpty();
+    }
+
+    @Test
+    void aClientGetsNoFurtherThanItsRole() {
+        assertThatThrownBy(() -> describeSite(connect(revoked, a))).hasMessageContaining("client leaver is revoked");
+        assertThat(admitted).isEmpty();
+
+        ManagedChannel channel = connect(reader, a);
+        describeSite(channel);
+        var calls = ClientServiceGrpc.newBlockingStub(channel);
+        assertThatThrownBy(() -> calls.offer(OfferRequest.getDefaultInstance()))
+                .hasMessageContaining("takes the role 'submit'");
+        assertThatThrownBy(() -> calls.release(ReleaseRequest.getDefaultInstance()))
+                .hasMessageContaining("takes the role 'operate'");
+    }
+
+    @Test
+    void anotherVersionOfTheProtocolIsRefusedInWords() {
+        Metadata later = new Metadata();
+        later.put(Versions.HEADER, Integer.toString(Versions.PROTOCOL + 1));
+        HostAndPort address = HostAndPort.fromParts("127.0.0.1", serverOfA.getPort());
+        ManagedChannel channel = Channels.anyVersion(client, new SiteEntry(a.member(), address))
+                .intercept(MetadataUtils.newAttachHeadersInterceptor(later))
+                .build();
+        channels.add(channel);
+
+        assertThatThrownBy(() -> describeSite(channel))
+                .hasMessageContaining("teller speaks " + (Versions.PROTOCOL + 1) + "; install the same release");
         assertThat(admitted).isEmpty();
     }
 

@@ -1,11 +1,11 @@
 package io.quorate.coordinator.core;
 
-import io.quorate.transport.Versions;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.protobuf.ByteString;
 import io.quorate.protocol.core.Effects;
 import io.quorate.protocol.core.Recovered;
+import io.quorate.transport.Versions;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.Connection;

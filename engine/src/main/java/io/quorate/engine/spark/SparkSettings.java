@@ -1,12 +1,12 @@
 package io.quorate.engine.spark;
 
-import java.util.Optional;
 import com.google.common.base.Splitter;
 import io.quorate.engine.Settings;
 import io.quorate.engine.machine.MachineSettings;
 import java.io.File;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.Optional;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.spark.SparkConf;
@@ -49,10 +49,13 @@ final class SparkSettings {
         conf.set("spark.authenticate", "true");
         if (settings.master().equals(Optional.of("yarn"))) {
             // The machines have the jars already, so there is nothing to upload at each start.
-            conf.set("spark.yarn.jars", Splitter.on(File.pathSeparator).splitToStream(classpath(settings))
-                    .filter(entry -> entry.endsWith(".jar"))
-                    .map(jar -> "local:" + jar)
-                    .collect(Collectors.joining(",")));
+            conf.set(
+                    "spark.yarn.jars",
+                    Splitter.on(File.pathSeparator)
+                            .splitToStream(classpath(settings))
+                            .filter(entry -> entry.endsWith(".jar"))
+                            .map(jar -> "local:" + jar)
+                            .collect(Collectors.joining(",")));
         }
         // The planner notices silence in seconds, and harmlessly. Spark's verdict kills, so it may be slow.
         conf.set("spark.network.timeout", "120s");

@@ -127,8 +127,8 @@ public record SiteSetup(LabHome home, LabPlan plan, SitePlan site, Checkout chec
 
     Launch coordinator() {
         List<String> command = Checkout.java("1g", checkout.classpath("coordinator", labJars()));
-        command.addAll(
-                List.of("io.quorate.coordinator.Main", "run", folder().configuration().toString()));
+        command.addAll(List.of(
+                "io.quorate.coordinator.Main", "run", folder().configuration().toString()));
         return launch(Role.COORDINATOR, name(), command, Map.of());
     }
 

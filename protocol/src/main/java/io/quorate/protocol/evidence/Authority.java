@@ -1,6 +1,7 @@
 package io.quorate.protocol.evidence;
 
 import static io.quorate.protocol.evidence.Flaw.require;
+
 import io.quorate.protocol.model.ClientRole;
 import io.quorate.protocol.model.Federation;
 import io.quorate.protocol.model.Names;
@@ -8,6 +9,7 @@ import io.quorate.protocol.wire.Proposal;
 import io.quorate.protocol.wire.Signed;
 import java.util.Optional;
 import java.util.function.Function;
+
 /**
  * Whether the client behind a value may ask for it now. Only sites that are asked to support a value check this:
  * a decision shows that q sites found it so, and outlives the client's role.
@@ -20,6 +22,7 @@ public final class Authority {
         return switch (proposal.getValueCase()) {
             case DATASET -> Optional.of(proposal.getDataset().getRequest());
             case REMOVAL -> Optional.of(proposal.getRemoval());
+            case OUTPUT_REMOVAL -> Optional.of(proposal.getOutputRemoval());
             case JOB -> Optional.of(proposal.getJob().getRequest());
             case CANCELLED -> Optional.of(proposal.getCancelled());
             case COMMITTED, FAILED, VALUE_NOT_SET -> Optional.empty();

@@ -1,9 +1,9 @@
 package io.quorate.protocol.evidence;
 
-import io.quorate.protocol.model.Digests;
 import static io.quorate.protocol.evidence.Flaw.require;
 
 import com.google.protobuf.ByteString;
+import io.quorate.protocol.model.Digests;
 import io.quorate.protocol.model.Notary;
 import io.quorate.protocol.model.Unpadded;
 import io.quorate.protocol.wire.Decision;

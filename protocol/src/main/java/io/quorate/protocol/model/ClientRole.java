@@ -1,7 +1,8 @@
 package io.quorate.protocol.model;
 
-import java.util.Locale;
 import java.util.Arrays;
+import java.util.Locale;
+
 /** What a client may do. Each role includes those before it. */
 public enum ClientRole {
     /** Nothing. The client stays listed because receipts hold its signature. */

@@ -1,10 +1,10 @@
 package io.quorate.protocol.model;
 
-import com.google.common.collect.Maps;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.ImmutableSortedMap;
+import com.google.common.collect.Maps;
 import com.google.protobuf.ByteString;
 import java.util.Collections;
 
@@ -30,7 +30,11 @@ public record Federation(
             int faults,
             ImmutableSortedMap<String, ByteString> siteKeys,
             ImmutableSortedMap<String, ByteString> clientKeys) {
-        this(id, faults, siteKeys, clientKeys,
+        this(
+                id,
+                faults,
+                siteKeys,
+                clientKeys,
                 ImmutableSortedMap.copyOfSorted(Maps.transformValues(clientKeys, key -> ClientRole.OPERATE)),
                 RetiredKeys.NONE);
     }

@@ -3,7 +3,6 @@ package io.quorate.protocol.model;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Message;
 import io.quorate.protocol.wire.Signed;
-import java.util.Map;
 import java.util.Optional;
 
 /**
@@ -21,7 +20,6 @@ public record Notary(Federation federation, SignatureScheme scheme, boolean acce
     public Notary forValue(ByteString valueSha256) {
         return new Notary(federation, scheme, federation.retired().decided().contains(valueSha256));
     }
-
 
     /** The payload, if a site signed it as a message of the prototype's type. */
     public <T extends Message> Optional<T> openFromSite(Signed signed, T prototype) {

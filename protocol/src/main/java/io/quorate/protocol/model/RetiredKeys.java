@@ -1,8 +1,9 @@
 package io.quorate.protocol.model;
 
-import com.google.protobuf.ByteString;
 import com.google.common.collect.ImmutableListMultimap;
 import com.google.common.collect.ImmutableSet;
+import com.google.protobuf.ByteString;
+
 /**
  * Signing keys that sites have replaced. Any of them may have been stolen, so they count only for what was
  * decided before, which is listed in full. A thief can sign those values again, and nothing else.

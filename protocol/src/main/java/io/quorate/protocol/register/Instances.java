@@ -18,7 +18,7 @@ import java.util.stream.Stream;
 
 /** The undecided names, and the bounds on what a peer can make this site keep for them. */
 final class Instances {
-    private static final String DOUBTS = "register/doubt/";
+    static final String DOUBTS = "register/doubt/";
 
     /** A correct peer repeats itself, so a rumour that is pushed out is only put off. */
     private static final int MAX_RUMOURS_PER_PEER = 128;

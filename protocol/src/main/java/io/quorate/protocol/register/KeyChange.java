@@ -1,11 +1,11 @@
 package io.quorate.protocol.register;
 
-import io.quorate.protocol.core.JournalKeys;
 import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Message;
 import com.google.protobuf.Parser;
-import com.google.protobuf.InvalidProtocolBufferException;
 import io.quorate.protocol.core.Effects;
+import io.quorate.protocol.core.JournalKeys;
 import io.quorate.protocol.core.Recovered;
 import io.quorate.protocol.evidence.Decisions;
 import io.quorate.protocol.model.Federation;
@@ -16,14 +16,16 @@ import io.quorate.protocol.model.Signer;
 import io.quorate.protocol.wire.Decision;
 import io.quorate.protocol.wire.Precommit;
 import io.quorate.protocol.wire.Prevote;
+import io.quorate.protocol.wire.RegisterDoubt;
 import io.quorate.protocol.wire.RegisterInstance;
 import io.quorate.protocol.wire.Signed;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.stream.Stream;
-import java.util.Map;
+
 /**
  * Carries a journal over to a federation's file in which a site has another key, before the site starts.
  *
@@ -76,15 +78,20 @@ public final class KeyChange {
                 return Optional.of("job " + Names.subjectOf(name) + " has not ended, as far as this site knows");
             }
         }
-        return InstanceJournal.namesIn(journal).stream()
-                .filter(name -> !polkasHold(notary, name, stateOf(name, journal)))
-                .findFirst()
-                .map(name -> name + " is still being decided");
+        Stream<String> locked = InstanceJournal.namesIn(journal).stream()
+                .filter(name -> !polkasHold(notary, name, stateOf(name, journal)));
+        // With part of its proof gone, a doubt would cover fewer rounds than the site may have voted in.
+        Stream<String> doubted = journal.readAll(Instances.DOUBTS, RegisterDoubt.parser()).entrySet().stream()
+                .filter(doubt -> doubt.getValue().getRoundProofList().stream()
+                        .anyMatch(vote -> Vote.openEither(notary, vote).isEmpty()))
+                .map(doubt -> doubt.getKey().substring(0, doubt.getKey().length() - 1));
+        return Stream.concat(locked, doubted).findFirst().map(name -> name + " is still being decided");
     }
 
     private static boolean polkasHold(Notary notary, String name, RegisterInstance state) {
         return Stream.of(state.getLockList(), state.getRivalList(), state.getLatestPolkaList())
-                .allMatch(polka -> polka.isEmpty() || Polka.open(notary, name, polka).isPresent());
+                .allMatch(polka ->
+                        polka.isEmpty() || Polka.open(notary, name, polka).isPresent());
     }
 
     /** A thief may have signed any serial, and the site's next vote makes a new mark. */

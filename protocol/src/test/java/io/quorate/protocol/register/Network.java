@@ -46,11 +46,11 @@ final class Network {
         }
     }
 
-    final Federation federation;
-    final Notary notary;
+    Federation federation;
+    Notary notary;
     final Random random;
     final List<Node> nodes = new ArrayList<>();
-    final Referee referee;
+    Referee referee;
     long nowMillis;
     double crashBeforeSync;
     BiPredicate<Node, String> silence = (node, peer) -> !node(peer).isUp();

@@ -98,7 +98,14 @@ final class Node implements Register.Host {
             crash();
             return;
         }
-        for (Effects.JournalChange change : effects.journal()) {
+        save(effects.journal());
+        effects.messages()
+                .forEach(envelope ->
+                        network.send(this, envelope.to(), envelope.message().getRegister()));
+    }
+
+    void save(List<Effects.JournalChange> changes) {
+        for (Effects.JournalChange change : changes) {
             if (change instanceof Effects.Put put) {
                 journal.put(put.key(), put.value());
             } else if (change instanceof Effects.Erase erase) {
@@ -106,9 +113,6 @@ final class Node implements Register.Host {
                         .clear();
             }
         }
-        effects.messages()
-                .forEach(envelope ->
-                        network.send(this, envelope.to(), envelope.message().getRegister()));
     }
 
     @Override

@@ -1,0 +1,136 @@
+package io.quorate.protocol.evidence;
+
+import static io.quorate.protocol.evidence.Paperwork.digest;
+import static io.quorate.protocol.evidence.Paperwork.submit;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.collect.ImmutableListMultimap;
+import com.google.common.collect.ImmutableSet;
+import com.google.common.collect.ImmutableSortedMap;
+import com.google.protobuf.ByteString;
+import io.quorate.protocol.model.ClientRole;
+import io.quorate.protocol.model.Digests;
+import io.quorate.protocol.model.Ed25519;
+import io.quorate.protocol.model.Federation;
+import io.quorate.protocol.model.Notary;
+import io.quorate.protocol.model.RetiredKeys;
+import io.quorate.protocol.wire.CancelJob;
+import io.quorate.protocol.wire.Decision;
+import io.quorate.protocol.wire.Proposal;
+import io.quorate.protocol.wire.Receipt;
+import io.quorate.protocol.wire.RemoveDataset;
+import io.quorate.protocol.wire.Request;
+import java.util.Map;
+import java.util.Optional;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** What still counts once site b has replaced its key, or the client's role has changed. */
+class ChangedMembersTest {
+    private final Paperwork papers = new Paperwork("ours");
+    private final Federation before = papers.notary.federation();
+    private final Proposal dataset = papers.dataset("in", "a", "c", "d");
+    private final Proposal job = papers.job(submit("job"));
+    private final Proposal outcome = papers.committed("job");
+    private final Receipt receipt =
+            Receipts.of(papers.decide(job, "a", "b", "c"), papers.decide(outcome, "b", "c", "d"));
+
+    @Test
+    void anOldReceiptOutlivesASitesKeyAndItsClient() {
+        assertThat(Receipts.verify(replaced(job, outcome), receipt)).isInstanceOf(Receipts.Proven.class);
+        assertThat(Receipts.verify(withRole(ClientRole.REVOKED), receipt)).isInstanceOf(Receipts.Proven.class);
+    }
+
+    @Test
+    void aRetiredKeyProvesNoDecisionThatIsNotListed() {
+        assertThat(Receipts.verify(replaced(job), receipt)).isInstanceOf(Receipts.Rejected.class);
+        Decision rival = papers.decide(papers.job(submit("job").setReplicas(3)), "a", "b", "c");
+        assertThat(Decisions.open(papers.notary, rival)).isPresent();
+        assertThat(Decisions.open(replaced(job, outcome), rival)).isEmpty();
+    }
+
+    @Test
+    void aThiefAndOneLiarCannotCertifyAResult() {
+        assertThat(judge(papers.notary, outcome)).isInstanceOf(Verdict.Valid.class);
+        assertThat(judge(replaced(job), outcome)).isInstanceOf(Verdict.Invalid.class);
+        Receipt withoutThiefInRegister = receipt.toBuilder()
+                .setOutcome(papers.decide(outcome, "a", "c", "d"))
+                .build();
+        assertThat(Receipts.verify(replaced(job), withoutThiefInRegister)).isInstanceOf(Receipts.Rejected.class);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"REVOKED, false, false", "READ, false, false", "SUBMIT, true, false", "OPERATE, true, true"})
+    void sitesSupportOnlyWhatTheClientsRoleAllows(ClientRole role, boolean submits, boolean operates) {
+        Proposal removal = Proposal.newBuilder()
+                .setName("removal/night")
+                .setRemoval(papers.sign(
+                        "client",
+                        Request.newBuilder()
+                                .setRemoveDataset(RemoveDataset.newBuilder().setName("night"))
+                                .build()))
+                .build();
+        Notary notary = withRole(role);
+
+        assertThat(Stream.of(dataset, job, cancelledBy("client"), removal, cancelledBy("other")))
+                .map(proposal -> judge(notary, proposal) instanceof Verdict.Valid)
+                .containsExactly(submits, submits, submits, operates, operates);
+        assertThat(judge(notary, outcome))
+                .as("a revoked client's job still ends")
+                .isInstanceOf(Verdict.Valid.class);
+    }
+
+    private Proposal cancelledBy(String client) {
+        CancelJob.Builder cancel =
+                CancelJob.newBuilder().setId("job").setSpecificationDigest(Digests.of(Paperwork.SPECIFICATION));
+        return Proposal.newBuilder()
+                .setName("outcome/job")
+                .setCancelled(papers.sign(
+                        client, Request.newBuilder().setCancelJob(cancel).build()))
+                .build();
+    }
+
+    private Verdict judge(Notary notary, Proposal proposal) {
+        Map<String, Proposal> decided = Map.of(dataset.getName(), dataset, job.getName(), job);
+        return new Evidence(notary).check(proposal, name -> Optional.ofNullable(decided.get(name)));
+    }
+
+    private Notary withRole(ClientRole role) {
+        return new Notary(
+                new Federation(
+                        before.id(),
+                        1,
+                        before.siteKeys(),
+                        ImmutableSortedMap.of(
+                                "client",
+                                before.clientKeys().get("client"),
+                                "other",
+                                Ed25519.publicKeyOf(digest("other"))),
+                        ImmutableSortedMap.of("client", role, "other", role),
+                        RetiredKeys.NONE),
+                new Ed25519());
+    }
+
+    private Notary replaced(Proposal... listed) {
+        SortedMap<String, ByteString> keys = new TreeMap<>(before.siteKeys());
+        ByteString former = keys.put("b", Ed25519.publicKeyOf(digest("b's second key")));
+        RetiredKeys retired = new RetiredKeys(
+                ImmutableListMultimap.of("b", former),
+                Stream.of(listed)
+                        .map(value -> Digests.sha256(value.toByteString()))
+                        .collect(ImmutableSet.toImmutableSet()));
+        return new Notary(
+                new Federation(
+                        before.id(),
+                        1,
+                        ImmutableSortedMap.copyOfSorted(keys),
+                        before.clientKeys(),
+                        before.clientRoles(),
+                        retired),
+                new Ed25519());
+    }
+}

@@ -1,0 +1,57 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<assembly xmlns="http://maven.apache.org/ASSEMBLY/2.2.0">
+  <id>archive</id>
+  <!-- Nearly all of it is jars, which are compressed already. -->
+  <formats>
+    <format>tar</format>
+  </formats>
+  <fileSets>
+    <fileSet>
+      <directory>bin</directory>
+      <fileMode>0755</fileMode>
+    </fileSet>
+    <fileSet>
+      <directory>conf</directory>
+    </fileSet>
+    <fileSet>
+      <directory>${project.basedir}/..</directory>
+      <outputDirectory>.</outputDirectory>
+      <includes>
+        <include>LICENSE</include>
+        <include>README.md</include>
+        <include>CHANGELOG.md</include>
+        <include>docs/**</include>
+        <include>journal/**</include>
+        <include>examples/**</include>
+      </includes>
+      <excludes>
+        <exclude>**/target/**</exclude>
+      </excludes>
+    </fileSet>
+    <!-- A classpath for each process, so that neither Spark nor a job's code is ever near a site's keys. -->
+    <fileSet>
+      <directory>${project.basedir}/../cli/target</directory>
+      <outputDirectory>lib/cli</outputDirectory>
+      <includes>
+        <include>quorate-cli.jar</include>
+        <include>lib/**/*.jar</include>
+      </includes>
+    </fileSet>
+    <fileSet>
+      <directory>${project.basedir}/../coordinator/target</directory>
+      <outputDirectory>lib/coordinator</outputDirectory>
+      <includes>
+        <include>quorate-coordinator.jar</include>
+        <include>lib/**/*.jar</include>
+      </includes>
+    </fileSet>
+    <fileSet>
+      <directory>${project.basedir}/../engine/target</directory>
+      <outputDirectory>lib/engine</outputDirectory>
+      <includes>
+        <include>quorate-engine.jar</include>
+        <include>lib/**/*.jar</include>
+      </includes>
+    </fileSet>
+  </fileSets>
+</assembly>
