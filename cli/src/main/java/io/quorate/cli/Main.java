@@ -40,6 +40,8 @@ import picocli.CommandLine.ScopeType;
         subcommands = {
             DatasetCommand.class,
             SubmitCommand.class,
+            HadoopCommand.class,
+            TryCommand.class,
             WaitCommand.class,
             StatusCommand.class,
             JobsCommand.class,

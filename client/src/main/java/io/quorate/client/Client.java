@@ -21,6 +21,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.SortedMap;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 
@@ -141,6 +142,11 @@ public final class Client implements AutoCloseable {
     /** In order of name, without the removed ones. */
     public List<Dataset> datasets() {
         return datasets.list(soon());
+    }
+
+    /** The lengths of the dataset's files, by their paths. */
+    public SortedMap<String, Long> filesOf(String name) {
+        return datasets.filesOf(datasetName(name), soon());
     }
 
     public Dataset dataset(String name) {

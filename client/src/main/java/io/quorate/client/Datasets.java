@@ -4,6 +4,7 @@ import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.ByteString;
 import io.grpc.Deadline;
 import io.quorate.protocol.evidence.RequestRules;
+import io.quorate.protocol.evidence.Requests;
 import io.quorate.protocol.model.Digests;
 import io.quorate.protocol.model.Manifests;
 import io.quorate.protocol.model.Names;
@@ -22,6 +23,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
@@ -148,6 +150,14 @@ final class Datasets {
             lastSplits = splits;
         }
         return splits.count();
+    }
+
+    SortedMap<String, Long> filesOf(String name, Deadline deadline) {
+        SortedMap<String, Long> lengths = new TreeMap<>();
+        manifest(Requests.datasetOf(find(name, deadline).getDataset()))
+                .getFilesList()
+                .forEach(file -> lengths.put(file.getPath(), file.getLengthBytes()));
+        return lengths;
     }
 
     Manifest manifest(BindDataset dataset) {

@@ -12,14 +12,15 @@ import java.util.stream.Stream;
 public final class JobJar {
     private static final Path CLASSES = Checkout.ROOT.resolve("acceptance/target/test-classes");
 
-    public static final Path PATH = pack();
+    public static final Path PATH = pack("jobs");
 
     private JobJar() {}
 
-    private static Path pack() {
-        Path file = Checkout.scratch("jar").resolve("jobs.jar");
+    /** Packs the classes of one package beneath {@code io.quorate.acceptance}. */
+    public static Path pack(String name) {
+        Path file = Checkout.scratch("jar").resolve(name + ".jar");
         try (JarOutputStream jar = new JarOutputStream(Files.newOutputStream(file));
-                Stream<Path> classes = Files.list(CLASSES.resolve("io/quorate/acceptance/jobs"))) {
+                Stream<Path> classes = Files.list(CLASSES.resolve("io/quorate/acceptance/" + name))) {
             for (Path each : classes.sorted().toList()) {
                 jar.putNextEntry(new JarEntry(CLASSES.relativize(each).toString()));
                 Files.copy(each, jar);

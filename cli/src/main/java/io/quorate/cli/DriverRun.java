@@ -1,0 +1,142 @@
+package io.quorate.cli;
+
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
+import io.quorate.client.QuorateException;
+import io.quorate.hadoop.launch.Backend;
+import io.quorate.hadoop.launch.Launcher;
+import io.quorate.hadoop.launch.Step;
+import java.io.IOException;
+import java.io.PrintStream;
+import java.lang.reflect.InvocationTargetException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.SortedMap;
+import java.util.concurrent.atomic.AtomicBoolean;
+
+/**
+ * One run of a Hadoop driver. Drivers swallow exceptions and call {@code System.exit}, so the first thing that went
+ * wrong is noted here, and decides the exit code however the driver ends.
+ */
+abstract class DriverRun implements Backend {
+    final Terminal terminal;
+
+    /** What became of each job, for {@code --json}. */
+    final List<Object> jobs = new ArrayList<>();
+
+    private final AtomicBoolean finished = new AtomicBoolean();
+    private volatile Optional<QuorateException> problem = Optional.empty();
+    private Path scratch;
+
+    DriverRun(Terminal terminal) {
+        this.terminal = terminal;
+    }
+
+    /** Throws {@link QuorateException} if the job has no outcome. */
+    abstract Result runStep(Step step) throws IOException;
+
+    /** Returns the exit code, unless the driver exits first. */
+    final int launch(Path jar, List<String> words, Optional<Long> splitBytes) {
+        try {
+            scratch = Files.createTempDirectory("quorate-hadoop");
+        } catch (IOException e) {
+            throw refusal("cannot make a temporary folder: " + e);
+        }
+        Runtime.getRuntime().addShutdownHook(new Thread(() -> {
+            if (finish() && problem.isPresent()) {
+                Runtime.getRuntime().halt(exitCode());
+            }
+        }));
+        PrintStream before = System.out;
+        System.setOut(terminal.json() ? terminal.err() : terminal.out());
+        try {
+            Launcher.run(jar, words, splitBytes.map(OptionalLong::of).orElse(OptionalLong.empty()), scratch, this);
+        } catch (IllegalArgumentException e) {
+            note(refusal(e.getMessage()));
+        } catch (IOException e) {
+            note(refusal("cannot read the jar " + jar + ": " + e));
+        } catch (InvocationTargetException e) {
+            if (problem.isEmpty()) {
+                e.getCause().printStackTrace(terminal.err());
+                note(new QuorateException(QuorateException.Kind.NO_RESULT, "the driver threw " + e.getCause()));
+            }
+        } finally {
+            System.setOut(before);
+        }
+        finish();
+        return exitCode();
+    }
+
+    @Override
+    public final Result run(Step step) throws IOException {
+        try {
+            Result result = runStep(step);
+            result.failure().ifPresent(reason -> note(new QuorateException(QuorateException.Kind.NO_RESULT, reason)));
+            return result;
+        } catch (QuorateException e) {
+            note(e);
+            throw new IOException(e.getMessage(), e);
+        }
+    }
+
+    @Override
+    public final Optional<SortedMap<String, Long>> filesOf(String dataset) {
+        try {
+            return Optional.of(list(dataset));
+        } catch (QuorateException e) {
+            if (e.kind() == QuorateException.Kind.REFUSED) {
+                return Optional.empty();
+            }
+            note(e);
+            throw e;
+        }
+    }
+
+    /** Refuses if there is no such dataset. */
+    abstract SortedMap<String, Long> list(String dataset);
+
+    @Override
+    public final void refuse(String reason) {
+        note(refusal(reason));
+    }
+
+    final Path newFolder() throws IOException {
+        return Files.createTempDirectory(scratch, "files");
+    }
+
+    static QuorateException refusal(String reason) {
+        return new QuorateException(QuorateException.Kind.REFUSED, reason);
+    }
+
+    static boolean isOccupied(Path folder) {
+        String[] names = folder.toFile().list();
+        return names == null ? Files.exists(folder) : names.length > 0;
+    }
+
+    private void note(QuorateException next) {
+        problem = problem.or(() -> Optional.of(next));
+    }
+
+    private int exitCode() {
+        return problem.map(first -> first.kind().exitCode()).orElse(Subcommand.DONE);
+    }
+
+    /** Whether this was the first call. */
+    private boolean finish() {
+        if (finished.getAndSet(true)) {
+            return false;
+        }
+        problem.ifPresent(first -> terminal.complain(first.getMessage()));
+        terminal.result(Json.object("jobs", jobs, "error", problem.map(QuorateException::getMessage)), List.of());
+        try {
+            MoreFiles.deleteRecursively(scratch, RecursiveDeleteOption.ALLOW_INSECURE);
+        } catch (IOException e) {
+            terminal.warn("cannot delete " + scratch + ": " + e);
+        }
+        return true;
+    }
+}

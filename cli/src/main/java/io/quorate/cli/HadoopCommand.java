@@ -1,0 +1,233 @@
+package io.quorate.cli;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import io.quorate.client.Accepted;
+import io.quorate.client.Client;
+import io.quorate.client.JobCode;
+import io.quorate.client.JobRequest;
+import io.quorate.client.JobState;
+import io.quorate.client.JobStatus;
+import io.quorate.client.Outcome;
+import io.quorate.client.QuorateException;
+import io.quorate.hadoop.launch.Step;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.SortedMap;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.IModelTransformer;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
+
+@Command(
+        name = "hadoop",
+        description = {
+            "Runs an unchanged Hadoop driver, and the jobs that it submits at the sites. Safe to repeat.",
+            "Inputs are local files or datasets; outputs are local folders, or quorate:/NAME for a new dataset.",
+            "Options go before the ID."
+        },
+        footer = {
+            "%nExamples:",
+            "  quorate hadoop count-1 app.jar com.example.WordCount books counts",
+            "  quorate hadoop --timeout 1h grep-1 app.jar com.example.Grep -D mapreduce.job.reduces=8 logs found"
+        },
+        modelTransformer = HadoopCommand.LeaveTheRest.class,
+        sortOptions = false)
+final class HadoopCommand implements Callable<Integer> {
+    /** Long enough for sites to restart. */
+    private static final Duration BINDING_PATIENCE = Duration.ofSeconds(30);
+
+    private static final Duration UPLOAD_PATIENCE = Duration.ofDays(1);
+
+    /** A site adds up its counters when it has confirmed its last task, which may be just after the commit. */
+    private static final int LOOKS_FOR_COUNTERS = 10;
+
+    private static final long BETWEEN_LOOKS_MILLIS = 200;
+
+    /** Whatever follows the first positional word belongs to the driver, even if it looks like an option. */
+    static final class LeaveTheRest implements IModelTransformer {
+        @Override
+        public CommandSpec transform(CommandSpec command) {
+            command.parser().stopAtPositional(true);
+            return command;
+        }
+    }
+
+    @Spec
+    CommandSpec command;
+
+    @Parameters(
+            index = "0",
+            paramLabel = "ID",
+            description = "Of the driver's first job. Later ones get ID.2, ID.3 and so on.")
+    String id;
+
+    @Parameters(index = "1", paramLabel = "JAR")
+    Path jar;
+
+    @Parameters(index = "2..*", paramLabel = "WORD", description = "The driver's class, and its arguments.")
+    List<String> words = new ArrayList<>();
+
+    @Option(
+            names = "--split-size",
+            paramLabel = "SIZE",
+            converter = Converters.Size.class,
+            description = "Input for each map.")
+    Optional<Long> splitBytes = Optional.empty();
+
+    @Option(names = "--prefer", split = ",", paramLabel = "SITE", description = "The sites to make active.")
+    List<String> preferred = new ArrayList<>();
+
+    @Option(names = "--replicas", paramLabel = "N", description = "Sites that run it from the start. Default: f+1.")
+    Optional<Integer> replicas = Optional.empty();
+
+    @Option(
+            names = "--timeout",
+            paramLabel = "TIME",
+            converter = Converters.Time.class,
+            description = "Stops waiting for any one job, and so the driver; not the job. Default: never.")
+    Duration timeout = Client.FOREVER;
+
+    @Override
+    public Integer call() {
+        Main main = (Main) command.root().userObject();
+        // Hadoop takes as long to start as the connections do.
+        CompletableFuture<Client> connecting = CompletableFuture.supplyAsync(main::connect);
+        Client.readFederation(main.home());
+        try {
+            return new AtSites(main.terminal(), connecting).launch(jar, words, splitBytes);
+        } finally {
+            connecting
+                    .thenAccept(Client::close)
+                    .exceptionally(neverOpened -> null)
+                    .join();
+        }
+    }
+
+    private final class AtSites extends DriverRun {
+        private final CompletableFuture<Client> connecting;
+
+        AtSites(Terminal terminal, CompletableFuture<Client> connecting) {
+            super(terminal);
+            this.connecting = connecting;
+        }
+
+        private Client client() {
+            try {
+                return connecting.join();
+            } catch (CompletionException e) {
+                throw e.getCause() instanceof QuorateException known ? known : e;
+            }
+        }
+
+        @Override
+        SortedMap<String, Long> list(String dataset) {
+            return client().filesOf(dataset);
+        }
+
+        @Override
+        Result runStep(Step step) throws IOException {
+            String jobId = step.number() == 1 ? id : id + "." + step.number();
+            if (step.output().orElse(null) instanceof Step.Folder folder
+                    && isOccupied(folder.path())
+                    && !isBound(jobId)) {
+                throw refusal("the output folder " + folder.path() + " already exists");
+            }
+            Accepted accepted = client().submit(request(jobId, step), BINDING_PATIENCE);
+            accepted.warnings().forEach(terminal::warn);
+            terminal.note("job " + jobId + (accepted.repeated() ? " was submitted before" : " is accepted"));
+            Outcome outcome = await(jobId)
+                    .orElseThrow(() -> new QuorateException(
+                            QuorateException.Kind.NO_ANSWER,
+                            "job " + jobId + " has not ended yet; the same command waits on"));
+            if (outcome.state() != JobState.COMMITTED) {
+                JobStatus status = client().status(jobId);
+                jobs.add(StatusReport.document(status));
+                StatusReport.failureLines(status).forEach(terminal.err()::println);
+                return new Result(
+                        Optional.of("job " + jobId + " has no result: "
+                                + outcome.reason().orElseThrow()),
+                        status.counters());
+            }
+            CompletableFuture<JobStatus> counted = CompletableFuture.supplyAsync(() -> withCounters(jobId));
+            deliver(jobId, step);
+            JobStatus status = counted.join();
+            jobs.add(StatusReport.document(status));
+            terminal.note(
+                    "job " + jobId + " is committed: " + outcome.resultDigest().orElseThrow());
+            return new Result(Optional.empty(), status.counters());
+        }
+
+        private boolean isBound(String jobId) {
+            try {
+                return client().status(jobId).id().equals(jobId);
+            } catch (QuorateException e) {
+                if (e.kind() != QuorateException.Kind.REFUSED) {
+                    throw e;
+                }
+                return false;
+            }
+        }
+
+        private JobRequest request(String jobId, Step step) throws IOException {
+            String dataset = step.input() instanceof Step.LocalFiles local
+                    ? upload(jobId + ".input", local.files())
+                    : ((Step.Dataset) step.input()).name();
+            JobRequest request = JobRequest.of(jobId, dataset, new JobCode(step.jar(), step.className()))
+                    .splitBytes(step.splitBytes())
+                    .prefer(preferred);
+            step.parameters().forEach(request::parameter);
+            step.files().forEach(request::file);
+            replicas.ifPresent(request::replicas);
+            return request;
+        }
+
+        private String upload(String dataset, Map<String, Path> files) throws IOException {
+            Path folder = newFolder();
+            for (Map.Entry<String, Path> file : files.entrySet()) {
+                Path link = folder.resolve(file.getKey());
+                Files.createDirectories(link.getParent());
+                Files.createSymbolicLink(link, file.getValue());
+            }
+            client().put(dataset, folder, UPLOAD_PATIENCE);
+            return dataset;
+        }
+
+        private Optional<Outcome> await(String jobId) {
+            if (terminal.json()) {
+                return client().await(jobId, timeout);
+            }
+            try (ProgressDisplay display = new ProgressDisplay(terminal.err(), ProgressDisplay.isErrorATerminal())) {
+                return client().await(jobId, timeout, display::show);
+            }
+        }
+
+        private void deliver(String jobId, Step step) {
+            Step.Output output = step.output().orElse(null);
+            if (output instanceof Step.Folder folder) {
+                client().get(jobId, folder.path());
+            } else if (output instanceof Step.Dataset dataset) {
+                client().datasetFromJob(dataset.name(), jobId, UPLOAD_PATIENCE);
+            }
+        }
+
+        private JobStatus withCounters(String jobId) {
+            JobStatus status = client().status(jobId);
+            for (int look = 1; look < LOOKS_FOR_COUNTERS && status.counters().isEmpty(); look++) {
+                Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(BETWEEN_LOOKS_MILLIS));
+                status = client().status(jobId);
+            }
+            return status;
+        }
+    }
+}

@@ -1,0 +1,166 @@
+package io.quorate.cli;
+
+import com.google.gson.JsonObject;
+import io.quorate.api.InvalidJobException;
+import io.quorate.client.JobCode;
+import io.quorate.client.QuorateException;
+import io.quorate.client.Untrusted;
+import io.quorate.hadoop.launch.Step;
+import io.quorate.trial.Trial;
+import io.quorate.trial.Verdict;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
+
+@Command(
+        name = "try",
+        description = {
+            "Runs a job here on a sample, several times, with other memory, order, clock and locale, and shows the first"
+                    + " record that differs. Needs no sites. Exits with 1 if one does, or if the job fails."
+        },
+        footer = {
+            "%nExamples:",
+            "  quorate try --input books/ --jar mine.jar --class com.example.Mine",
+            "  quorate try --input books/ --mapper map.py --reducer sum.py --file map.py --file sum.py --output sample",
+            "  quorate try --hadoop app.jar com.example.WordCount books/ sample"
+        },
+        modelTransformer = HadoopCommand.LeaveTheRest.class,
+        sortOptions = false)
+final class TryCommand implements Callable<Integer> {
+    @Spec
+    CommandSpec command;
+
+    @Option(names = "--input", paramLabel = "PATH", description = "A local file or folder.")
+    Optional<Path> input = Optional.empty();
+
+    @Mixin
+    JobOptions job;
+
+    @Option(
+            names = "--sample",
+            paramLabel = "SIZE",
+            converter = Converters.Size.class,
+            description = "How much of the input to read. Default: 4M.")
+    long sampleBytes = Trial.DEFAULT_SAMPLE_BYTES;
+
+    @Option(names = "--output", paramLabel = "DIR", description = "A new folder for what the sample gave.")
+    Optional<Path> output = Optional.empty();
+
+    @Option(names = "--hadoop", description = "Tries each job of a Hadoop driver, whose paths must be local.")
+    boolean hadoop;
+
+    @Parameters(paramLabel = "WORD", description = "With --hadoop: the jar, the driver's class, and its arguments.")
+    List<String> words = new ArrayList<>();
+
+    @Override
+    public Integer call() {
+        Terminal terminal = ((Main) command.root().userObject()).terminal();
+        if (hadoop && !words.isEmpty() && job.namesNoCode() && input.isEmpty() && output.isEmpty()) {
+            return new Here(terminal).launch(Path.of(words.get(0)), words.subList(1, words.size()), job.splitBytes);
+        }
+        if (hadoop || !words.isEmpty() || input.isEmpty()) {
+            throw DriverRun.refusal(
+                    "give --input PATH and a job as for submit, or else --hadoop JAR CLASS ARGUMENTS...");
+        }
+        JobCode code = job.code();
+        Verdict verdict = judge(code.jar(), code.className(), output, trial -> {
+            job.parameters().forEach(trial::parameter);
+            for (Path file : job.files) {
+                trial.file(String.valueOf(file.getFileName()), existing(file));
+            }
+            job.partitions.ifPresent(trial::partitions);
+            trial.input(existing(input.get()));
+        });
+        terminal.result(
+                document(verdict), Untrusted.block(verdict.describe()).lines().toList());
+        return verdict instanceof Verdict.Repeats ? Subcommand.DONE : QuorateException.Kind.NO_RESULT.exitCode();
+    }
+
+    private interface Preparation {
+        void apply(Trial trial) throws IOException;
+    }
+
+    private Verdict judge(Path jar, String className, Optional<Path> folder, Preparation preparation) {
+        if (folder.filter(DriverRun::isOccupied).isPresent()) {
+            throw DriverRun.refusal("the output folder " + folder.get() + " already exists");
+        }
+        try {
+            Trial trial = Trial.of(existing(jar), className).sampleBytes(sampleBytes);
+            job.splitBytes.ifPresent(trial::splitBytes);
+            folder.ifPresent(trial::output);
+            preparation.apply(trial);
+            return trial.run();
+        } catch (InvalidJobException | IllegalArgumentException e) {
+            throw DriverRun.refusal(Untrusted.line(e.getMessage()));
+        } catch (IOException e) {
+            throw DriverRun.refusal("cannot try the job on this machine: " + e);
+        }
+    }
+
+    private static Path existing(Path path) {
+        if (!Files.exists(path)) {
+            throw DriverRun.refusal("there is no file or folder " + path);
+        }
+        return path;
+    }
+
+    private static JsonObject document(Verdict verdict) {
+        JsonObject document = Json.object(
+                "verdict",
+                verdict.getClass().getSimpleName().toLowerCase(Locale.ROOT),
+                "description",
+                verdict.describe());
+        if (verdict instanceof Verdict.Differs found) {
+            document.addProperty("variation", found.variation().name().toLowerCase(Locale.ROOT));
+            document.addProperty("task", found.task());
+            document.addProperty("first", found.first());
+            document.addProperty("second", found.second());
+        }
+        return document;
+    }
+
+    private final class Here extends DriverRun {
+        Here(Terminal terminal) {
+            super(terminal);
+        }
+
+        @Override
+        SortedMap<String, Long> list(String dataset) {
+            throw refusal("a trial has no datasets");
+        }
+
+        @Override
+        Result runStep(Step step) {
+            if (!(step.input() instanceof Step.LocalFiles local)
+                    || step.output().orElse(null) instanceof Step.Dataset) {
+                throw refusal("a trial has no datasets; give the driver local paths");
+            }
+            Optional<Path> folder = step.output().map(place -> ((Step.Folder) place).path());
+            Verdict verdict = judge(step.jar(), step.className(), folder, trial -> {
+                step.parameters().forEach(trial::parameter);
+                step.files().forEach(trial::file);
+                trial.input(local.files());
+            });
+            jobs.add(document(verdict));
+            String account = "job " + step.number() + ": " + Untrusted.block(verdict.describe());
+            if (verdict instanceof Verdict.Repeats repeats) {
+                terminal.note(account);
+                return new Result(Optional.empty(), repeats.counters());
+            }
+            return new Result(Optional.of(account), new TreeMap<>());
+        }
+    }
+}

@@ -1,0 +1,216 @@
+package io.quorate.hadoop.driver;
+
+import io.quorate.hadoop.launch.Step;
+import io.quorate.hadoop.task.Description;
+import io.quorate.hadoop.task.ReadOnlyFileSystem;
+import java.io.IOException;
+import java.lang.reflect.InvocationTargetException;
+import java.lang.reflect.Method;
+import java.nio.file.Files;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import org.apache.hadoop.fs.FileStatus;
+import org.apache.hadoop.fs.Path;
+import org.apache.hadoop.mapred.JobConf;
+import org.apache.hadoop.mapreduce.Job;
+import org.apache.hadoop.mapreduce.JobContext;
+import org.apache.hadoop.mapreduce.MRJobConfig;
+import org.apache.hadoop.mapreduce.Mapper;
+import org.apache.hadoop.mapreduce.lib.input.DelegatingInputFormat;
+import org.apache.hadoop.mapreduce.lib.input.FileInputFormat;
+import org.apache.hadoop.mapreduce.lib.input.MultipleInputs;
+import org.apache.hadoop.mapreduce.lib.input.TextInputFormat;
+import org.apache.hadoop.mapreduce.task.JobContextImpl;
+import org.apache.hadoop.util.ReflectionUtils;
+
+/** Finds a job's input files, with its own input formats, and the one dataset that holds them. */
+final class Inputs {
+    private static final java.nio.file.Path HERE = java.nio.file.Path.of("").toAbsolutePath();
+
+    private record Found(Path path, long lengthBytes, String format, String mapper, boolean splittable) {}
+
+    private final Session session;
+    private final JobConf job;
+    private final List<Found> found = new ArrayList<>();
+    private final List<Description.Source> sources = new ArrayList<>();
+    private final Step.Input input;
+
+    Inputs(Session session, JobConf job) throws IOException, Unsupported {
+        this.session = session;
+        this.job = job;
+        String format = job.get(MRJobConfig.INPUT_FORMAT_CLASS_ATTR, TextInputFormat.class.getName());
+        String mapper = job.get(MRJobConfig.MAP_CLASS_ATTR, Mapper.class.getName());
+        if (format.equals(DelegatingInputFormat.class.getName())) {
+            Map<String, String> mappers = byPath(MultipleInputs.DIR_MAPPERS);
+            for (Map.Entry<String, String> each :
+                    byPath(MultipleInputs.DIR_FORMATS).entrySet()) {
+                list(each.getValue(), mappers.getOrDefault(each.getKey(), mapper), new Path(each.getKey()));
+            }
+        } else {
+            list(format, mapper, FileInputFormat.getInputPaths(new JobContextImpl(job, null)));
+        }
+        List<String> places = found.stream()
+                .map(file -> placeOf(file.path()))
+                .distinct()
+                .sorted()
+                .toList();
+        if (places.size() != 1) {
+            throw new Unsupported(
+                    places.isEmpty()
+                            ? "a job without input files"
+                            : "reading " + String.join(" and ", places) + " in one job");
+        }
+        input = isInDataset(found.get(0).path()) ? fromDataset() : fromLocalFiles();
+        sources.sort(Comparator.comparing(Description.Source::path)
+                .thenComparing(Description.Source::mapper)
+                .thenComparing(Description.Source::format));
+    }
+
+    Step.Input input() {
+        return input;
+    }
+
+    List<Description.Source> sources() {
+        return sources;
+    }
+
+    List<Long> lengths() {
+        return found.stream().map(Found::lengthBytes).toList();
+    }
+
+    /** As in Hadoop, the last word on a path holds. */
+    private Map<String, String> byPath(String setting) {
+        Map<String, String> classes = new HashMap<>();
+        for (String entry : job.getStringCollection(setting)) {
+            String[] pathAndClass = entry.split(";", 2);
+            classes.put(pathAndClass[0], pathAndClass[1]);
+        }
+        return classes;
+    }
+
+    private void list(String formatName, String mapper, Path... paths) throws IOException, Unsupported {
+        Class<?> type = Translation.classNamed(job, formatName);
+        if (!FileInputFormat.class.isAssignableFrom(type) || cutsItsOwnSplits(type)) {
+            throw new Unsupported("the input format " + formatName + ", which makes splits of its own,");
+        }
+        if (paths.length == 0) {
+            throw new Unsupported("a job without input paths");
+        }
+        Job listing = Job.getInstance(job);
+        Path[] located = new Path[paths.length];
+        for (int index = 0; index < paths.length; index++) {
+            located[index] = locate(paths[index]);
+        }
+        FileInputFormat.setInputPaths(listing, located);
+        Object format = ReflectionUtils.newInstance(type, listing.getConfiguration());
+        for (Object each : (List<?>) call(format, "listStatus", new Class<?>[] {JobContext.class}, listing)) {
+            FileStatus file = (FileStatus) each;
+            if (file.isFile()) {
+                boolean splittable = (Boolean) call(
+                        format, "isSplitable", new Class<?>[] {JobContext.class, Path.class}, listing, file.getPath());
+                found.add(new Found(file.getPath(), file.getLen(), formatName, mapper, splittable));
+            } else if (!job.getBoolean(FileInputFormat.INPUT_DIR_NONRECURSIVE_IGNORE_SUBDIRS, false)) {
+                throw session.refuseInput(new IOException("the input holds the folder " + file.getPath() + "; set "
+                        + FileInputFormat.INPUT_DIR_RECURSIVE));
+            }
+        }
+    }
+
+    private static boolean cutsItsOwnSplits(Class<?> format) {
+        try {
+            return format.getMethod("getSplits", JobContext.class).getDeclaringClass() != FileInputFormat.class;
+        } catch (NoSuchMethodException e) {
+            throw new IllegalStateException("every input format has splits", e);
+        }
+    }
+
+    /** The format's answers about files are protected, and its splits would depend on the submitter's disk. */
+    private Object call(Object format, String name, Class<?>[] types, Object... arguments) throws IOException {
+        try {
+            Method method = FileInputFormat.class.getDeclaredMethod(name, types);
+            method.setAccessible(true);
+            return method.invoke(format, arguments);
+        } catch (InvocationTargetException e) {
+            throw e.getCause() instanceof IOException problem
+                    ? session.refuseInput(problem)
+                    : new IOException(e.getCause());
+        } catch (ReflectiveOperationException e) {
+            throw new IllegalStateException("this Hadoop is not the one that the adapter was written for", e);
+        }
+    }
+
+    /** A relative path that starts with nothing on this machine may start with a dataset's name. */
+    private Path locate(Path path) throws Unsupported {
+        String scheme = path.toUri().getScheme();
+        if (ReadOnlyFileSystem.SCHEME.equals(scheme)) {
+            return path;
+        }
+        java.nio.file.Path local = Translation.localPath(path.toUri(), "input");
+        if (local.startsWith(HERE) && !local.equals(HERE)) {
+            java.nio.file.Path relative = HERE.relativize(local);
+            if (!Files.exists(relative.getName(0))
+                    && session.filesOf(relative.getName(0).toString()).isPresent()) {
+                return new Path(ReadOnlyFileSystem.SCHEME, null, "/" + relative);
+            }
+        }
+        return new Path("file", null, local.toString());
+    }
+
+    private static boolean isInDataset(Path path) {
+        return ReadOnlyFileSystem.SCHEME.equals(path.toUri().getScheme());
+    }
+
+    private static String placeOf(Path path) {
+        return isInDataset(path) ? "dataset " + DatasetFileSystem.Place.of(path).dataset() : "local files";
+    }
+
+    private Step.Input fromDataset() {
+        for (Found file : found) {
+            add(
+                    file,
+                    DatasetFileSystem.Place.of(file.path()).path(),
+                    file.path().toUri().getPath().substring(1));
+        }
+        return new Step.Dataset(DatasetFileSystem.Place.of(found.get(0).path()).dataset());
+    }
+
+    private Step.Input fromLocalFiles() {
+        List<java.nio.file.Path> folders = found.stream()
+                .map(file -> localPath(file).getParent())
+                .distinct()
+                .toList();
+        // A driver often gives the folder between two jobs a random name.
+        Optional<Integer> writer = folders.size() == 1 ? session.stepThatWrote(folders.get(0)) : Optional.empty();
+        SortedMap<String, java.nio.file.Path> files = new TreeMap<>();
+        for (Found file : found) {
+            String name = file.path().getName();
+            String shown = writer.map(step -> "job-" + step + "/" + name).orElseGet(() -> asTyped(localPath(file)));
+            String inDataset = folders.size() == 1 ? name : shown;
+            files.put(inDataset, localPath(file));
+            add(file, inDataset, shown);
+        }
+        return new Step.LocalFiles(files);
+    }
+
+    /** Jobs tell their inputs apart by path, so that is kept; but not the working directory, which the command does not name. */
+    private String asTyped(java.nio.file.Path file) {
+        boolean absolute = !file.startsWith(HERE)
+                || session.program.arguments().stream()
+                        .anyMatch(word -> word.length() > 1 && word.startsWith("/") && file.startsWith(word));
+        return absolute ? file.toString().substring(1) : HERE.relativize(file).toString();
+    }
+
+    private static java.nio.file.Path localPath(Found file) {
+        return java.nio.file.Path.of(file.path().toUri().getPath());
+    }
+
+    private void add(Found file, String inDataset, String shown) {
+        sources.add(new Description.Source(inDataset, shown, file.format(), file.mapper(), file.splittable()));
+    }
+}

@@ -1,0 +1,60 @@
+package io.quorate.hadoop.driver;
+
+import java.io.IOException;
+import java.util.Map;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.regex.Pattern;
+import org.apache.hadoop.conf.Configuration;
+import org.apache.hadoop.io.DefaultStringifier;
+
+/** Picks the settings that say what a job computes. Any other would make a repeated command conflict with itself. */
+final class Settings {
+    /** Tasks read these from the same jars. */
+    private static final Set<String> DEFAULTS = Set.of(
+            "core-default.xml", "mapred-default.xml", "yarn-default.xml", "hdfs-default.xml", "hdfs-rbf-default.xml");
+
+    /** Places, accounts and clusters; what the description says in another way; and the name, which often holds a time. */
+    private static final Pattern INCIDENTAL = Pattern.compile(String.join(
+            "|",
+            "(fs|dfs|yarn|ipc|mapred\\.queue|hadoop\\.(security|http))\\..*",
+            "hadoop\\.tmp\\.dir|tmpfiles|tmpjars",
+            "mapreduce\\.(client|local|jobtracker|cluster|framework|input\\.multipleinputs)\\..*",
+            "mapreduce\\.job\\.(jar|name|id|dir|maps|working\\.dir|user\\.name|submithost.*|cache\\..*|classpath\\..*)",
+            "mapreduce\\.input\\.fileinputformat\\.inputdir|mapreduce\\.output\\.fileoutputformat\\.outputdir"));
+
+    /** Each link of a chain has a whole configuration in here, often a copy of the job's. */
+    private static final Pattern NESTED =
+            Pattern.compile("mapreduce\\.chain\\.(mapper|reducer)\\.(mapper|reducer)\\.config.*");
+
+    private Settings() {}
+
+    static SortedMap<String, String> of(Configuration configuration) throws IOException {
+        SortedMap<String, String> settings = new TreeMap<>();
+        for (Map.Entry<String, String> each : configuration) {
+            String name = each.getKey();
+            if (!INCIDENTAL.matcher(name).matches()
+                    && !Configuration.isDeprecated(name)
+                    && !isDefault(configuration, name)) {
+                settings.put(
+                        name,
+                        NESTED.matcher(name).matches() ? nested(configuration, each.getValue()) : each.getValue());
+            }
+        }
+        return settings;
+    }
+
+    private static boolean isDefault(Configuration configuration, String name) {
+        String[] sources = configuration.getPropertySources(name);
+        return sources != null && sources.length > 0 && DEFAULTS.contains(sources[sources.length - 1]);
+    }
+
+    private static String nested(Configuration outer, String text) throws IOException {
+        try (DefaultStringifier<Configuration> coder = new DefaultStringifier<>(outer, Configuration.class)) {
+            Configuration plain = new Configuration(false);
+            of(coder.fromString(text)).forEach(plain::set);
+            return coder.toString(plain);
+        }
+    }
+}

@@ -1,0 +1,217 @@
+package io.quorate.hadoop.driver;
+
+import io.quorate.hadoop.launch.Program;
+import io.quorate.hadoop.launch.Step;
+import io.quorate.hadoop.task.Description;
+import io.quorate.hadoop.task.HadoopJob;
+import io.quorate.hadoop.task.ReadOnlyFileSystem;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.apache.hadoop.mapred.JobConf;
+import org.apache.hadoop.mapreduce.MRJobConfig;
+import org.apache.hadoop.mapreduce.lib.input.FileInputFormat;
+import org.apache.hadoop.mapreduce.lib.output.FileOutputFormat;
+import org.apache.hadoop.mapreduce.lib.output.LazyOutputFormat;
+import org.apache.hadoop.mapreduce.lib.output.MultipleOutputs;
+import org.apache.hadoop.mapreduce.lib.output.NullOutputFormat;
+import org.apache.hadoop.mapreduce.lib.output.SequenceFileOutputFormat;
+import org.apache.hadoop.mapreduce.lib.output.TextOutputFormat;
+import org.apache.hadoop.mapreduce.lib.partition.TotalOrderPartitioner;
+
+/** Turns one Hadoop job into a step, or names what stands in the way. Nothing in the step depends on the time or the user. */
+final class Translation {
+    private static final String TEXT = TextOutputFormat.class.getName();
+    private static final String NO_OUTPUT = NullOutputFormat.class.getName();
+    private static final Set<String> OUTPUT_FORMATS = Set.of(TEXT, NO_OUTPUT, SequenceFileOutputFormat.class.getName());
+
+    /** The local runner's. Every task loads the user's classes anew, so smaller ones would mostly warm up. */
+    private static final long SMALLEST_SPLIT_BYTES = 32 << 20;
+
+    private static final long USUAL_SPLIT_BYTES = 128 << 20;
+    private static final long MAPS_TO_FILL_A_MACHINE = 32;
+
+    /** The largest job that the sites are sized for. */
+    private static final long MOST_MAPS = 90_000;
+
+    private static final long MOST_PARTS = 4_000;
+
+    private final Session session;
+    private final Program program;
+    private final JobConf job;
+    private final SortedMap<String, Path> files = new TreeMap<>();
+
+    Translation(Session session, JobConf job) {
+        this.session = session;
+        this.program = session.program;
+        this.job = job;
+    }
+
+    Step step(int number) throws IOException, Unsupported {
+        String outputFormat = outputFormat();
+        Optional<Step.Output> output = outputFormat.equals(NO_OUTPUT) ? Optional.empty() : Optional.of(output());
+        refuseFeatures();
+        Inputs inputs = new Inputs(session, job);
+        for (String mapper : inputs.sources().stream()
+                .map(Description.Source::mapper)
+                .distinct()
+                .toList()) {
+            refuseSideOutputs(classNamed(job, mapper));
+        }
+        program.libraries().forEach(jar -> files.put(jar.getFileName().toString(), jar));
+        SortedMap<String, String> settings = Settings.of(job);
+        settings.put(MRJobConfig.OUTPUT_FORMAT_CLASS_ATTR, outputFormat);
+        Description description = new Description(settings, inputs.sources(), shipCachedFiles(), shipJars());
+        files.put(Description.FILE, Files.write(program.scratch().resolve("job-" + number), description.toBytes()));
+
+        long splitBytes = program.splitBytes().orElseGet(() -> splitBytes(inputs.lengths()));
+        boolean mapOnly = job.getNumReduceTasks() == 0;
+        long maps = inputs.lengths().stream()
+                .mapToLong(length -> Math.max(0, length - 1) / splitBytes + 1)
+                .sum();
+        SortedMap<String, String> parameters = new TreeMap<>(Map.of(
+                HadoopJob.MAP_ONLY, String.valueOf(mapOnly),
+                HadoopJob.PARTITIONS, String.valueOf(mapOnly ? Math.min(maps, MOST_PARTS) : job.getNumReduceTasks())));
+        return new Step(
+                number,
+                program.adapter(),
+                HadoopJob.class.getName(),
+                parameters,
+                files,
+                splitBytes,
+                inputs.input(),
+                output);
+    }
+
+    static Class<?> classNamed(JobConf job, String name) throws IOException {
+        try {
+            return job.getClassByName(name);
+        } catch (ClassNotFoundException e) {
+            throw new IOException("the job names a class that its jars lack: " + name, e);
+        }
+    }
+
+    static Path localPath(URI place, String role) throws Unsupported {
+        if (place.getScheme() != null && !place.getScheme().equals("file")) {
+            throw new Unsupported("the file system of the " + role + " " + place);
+        }
+        return Path.of(place.getPath()).toAbsolutePath().normalize();
+    }
+
+    private String outputFormat() throws Unsupported {
+        String format = job.get(MRJobConfig.OUTPUT_FORMAT_CLASS_ATTR, TEXT);
+        if (format.equals(LazyOutputFormat.class.getName())) {
+            format = job.get(LazyOutputFormat.OUTPUT_FORMAT, TEXT);
+        }
+        if (!OUTPUT_FORMATS.contains(format)) {
+            throw new Unsupported("the output format " + format);
+        }
+        if (format.equals(TEXT) && job.getBoolean(FileOutputFormat.COMPRESS, false)) {
+            throw new Unsupported("compressed text output (" + FileOutputFormat.COMPRESS + ")");
+        }
+        return format;
+    }
+
+    private Step.Output output() throws Unsupported {
+        if (job.get(FileOutputFormat.OUTDIR) == null) {
+            throw new Unsupported("a job without an output path");
+        }
+        org.apache.hadoop.fs.Path path = new org.apache.hadoop.fs.Path(job.get(FileOutputFormat.OUTDIR));
+        if (!ReadOnlyFileSystem.SCHEME.equals(path.toUri().getScheme())) {
+            return new Step.Folder(localPath(path.toUri(), "output"));
+        }
+        DatasetFileSystem.Place place = DatasetFileSystem.Place.of(path);
+        if (!place.path().isEmpty()) {
+            throw new Unsupported("an output inside a dataset, " + path + ",");
+        }
+        return new Step.Dataset(place.dataset());
+    }
+
+    private void refuseFeatures() throws Unsupported {
+        if (!job.get("mapreduce.multipleoutputs", "").isBlank()) {
+            throw new Unsupported("MultipleOutputs");
+        }
+        refuseSideOutputs(job.getClass(MRJobConfig.REDUCE_CLASS_ATTR, Object.class));
+        if (job.get(MRJobConfig.CACHE_ARCHIVES) != null || job.get("tmparchives") != null) {
+            throw new Unsupported("a cached archive (Job.addCacheArchive, -archives)");
+        }
+        if (TotalOrderPartitioner.class.isAssignableFrom(
+                job.getClass(MRJobConfig.PARTITIONER_CLASS_ATTR, Object.class))) {
+            throw new Unsupported("TotalOrderPartitioner");
+        }
+    }
+
+    /** A job need not declare these in its configuration, but it nearly always keeps one in a field. */
+    private static void refuseSideOutputs(Class<?> code) throws Unsupported {
+        for (Class<?> type = code; type != null; type = type.getSuperclass()) {
+            if (Arrays.stream(type.getDeclaredFields()).anyMatch(field -> field.getType() == MultipleOutputs.class)) {
+                throw new Unsupported("MultipleOutputs, which " + code.getName() + " uses,");
+            }
+        }
+    }
+
+    private List<Description.CachedFile> shipCachedFiles() throws IOException, Unsupported {
+        List<Description.CachedFile> cached = new ArrayList<>();
+        for (URI place : places(MRJobConfig.CACHE_FILES, "tmpfiles")) {
+            Path file = plainFile(place, "cached file");
+            String name = file.getFileName().toString();
+            String link = place.getFragment() == null ? name : place.getFragment();
+            if (link.contains("/")
+                    || cached.stream().anyMatch(other -> other.link().equals(link))) {
+                throw new Unsupported("a cached file called " + link + ", which is no plain name or is another's too,");
+            }
+            files.put(Description.nameOfCached(cached.size()), file);
+            cached.add(new Description.CachedFile(name, link));
+        }
+        return cached;
+    }
+
+    private int shipJars() throws IOException, Unsupported {
+        List<Path> jars = new ArrayList<>(program.userJars());
+        for (URI place : places("tmpjars", MRJobConfig.CLASSPATH_FILES)) {
+            jars.add(plainFile(place, "library"));
+        }
+        for (int index = 0; index < jars.size(); index++) {
+            files.put(Description.nameOfJar(index), jars.get(index));
+        }
+        return jars.size();
+    }
+
+    private List<URI> places(String... settings) {
+        return Stream.of(settings)
+                .flatMap(name -> job.getTrimmedStringCollection(name).stream())
+                .distinct()
+                .map(URI::create)
+                .toList();
+    }
+
+    private Path plainFile(URI place, String role) throws IOException, Unsupported {
+        Path file = localPath(place, role);
+        if (Files.isDirectory(file)) {
+            throw new Unsupported("a folder as a " + role + ", " + file + ",");
+        }
+        if (!Files.exists(file)) {
+            throw session.refuseInput(new IOException("the " + role + " " + file + " does not exist"));
+        }
+        return file;
+    }
+
+    private long splitBytes(List<Long> lengths) {
+        long total = lengths.stream().mapToLong(Long::longValue).sum();
+        long usual = Math.max(SMALLEST_SPLIT_BYTES, Math.min(USUAL_SPLIT_BYTES, total / MAPS_TO_FILL_A_MACHINE));
+        long block = Math.max(usual, total / MOST_MAPS + 1);
+        return Math.max(
+                Math.max(1, job.getLong(FileInputFormat.SPLIT_MINSIZE, 1)),
+                Math.min(block, job.getLong(FileInputFormat.SPLIT_MAXSIZE, Long.MAX_VALUE)));
+    }
+}

@@ -1,0 +1,20 @@
+package io.quorate.hadoop.launch;
+
+import java.io.IOException;
+import java.util.Optional;
+import java.util.SortedMap;
+
+/** Where a driver's jobs run. What it throws unchecked comes out of the driver's call that submitted the job. */
+public interface Backend {
+    /** How a job ended. The counters are empty if they are not known. */
+    record Result(Optional<String> failure, SortedMap<String, Long> counters) {}
+
+    /** The lengths of a dataset's files, by their paths; or empty if there is no such dataset. */
+    Optional<SortedMap<String, Long>> filesOf(String dataset);
+
+    /** Returns when the job has ended, and its output is where the step wants it. */
+    Result run(Step step) throws IOException;
+
+    /** Throws, for a job that cannot be submitted. */
+    void refuse(String reason);
+}

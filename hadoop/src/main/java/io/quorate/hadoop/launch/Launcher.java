@@ -1,0 +1,152 @@
+package io.quorate.hadoop.launch;
+
+import io.quorate.api.Job;
+import java.io.IOException;
+import java.io.InputStream;
+import java.lang.reflect.InvocationTargetException;
+import java.lang.reflect.Method;
+import java.lang.reflect.Modifier;
+import java.net.URISyntaxException;
+import java.net.URLClassLoader;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.jar.Attributes;
+import java.util.jar.JarEntry;
+import java.util.jar.JarFile;
+import java.util.stream.Stream;
+
+/** Does what {@code hadoop jar} does, with a Hadoop that hands its jobs to a {@link Backend}. */
+public final class Launcher {
+    private static final String SESSION = "io.quorate.hadoop.driver.Session";
+
+    private Launcher() {}
+
+    /**
+     * Returns when the driver's main method does. The class loaders stay open for threads that it has left running.
+     *
+     * @param words the main class, which the jar's manifest may supply instead, and its arguments
+     * @throws IllegalArgumentException if there is no such driver
+     * @throws InvocationTargetException with what the driver threw
+     */
+    public static void run(Path jar, List<String> words, OptionalLong splitBytes, Path scratch, Backend backend)
+            throws IOException, InvocationTargetException {
+        List<String> arguments = new ArrayList<>(words);
+        List<Path> userJars = new ArrayList<>(List.of(jar.toAbsolutePath()));
+        String mainClass;
+        try (JarFile open = new JarFile(jar.toFile())) {
+            mainClass = takeMainClass(open, arguments);
+            userJars.addAll(unpackLibraries(open, scratch));
+        }
+        Path adapter = adapterJar();
+        Program program = new Program(adapter, libraries(adapter), userJars, arguments, splitBytes, scratch);
+        ClassLoader hadoop = new URLClassLoader(
+                UserClassLoader.urls(Stream.concat(Stream.of(adapter), program.libraries().stream())
+                        .toList()),
+                new SharedOnly());
+        ClassLoader user = new UserClassLoader(userJars, hadoop);
+        Method main = mainMethod(user, mainClass);
+        ClassLoader before = Thread.currentThread().getContextClassLoader();
+        Thread.currentThread().setContextClassLoader(user);
+        try {
+            hadoop.loadClass(SESSION)
+                    .getMethod("open", Program.class, Backend.class)
+                    .invoke(null, program, backend);
+            main.invoke(null, (Object) arguments.toArray(String[]::new));
+        } catch (ClassNotFoundException | NoSuchMethodException | IllegalAccessException e) {
+            throw new IllegalStateException("the adapter's jar is damaged", e);
+        } finally {
+            Thread.currentThread().setContextClassLoader(before);
+        }
+    }
+
+    private static String takeMainClass(JarFile jar, List<String> words) throws IOException {
+        Optional<String> declared = Optional.ofNullable(jar.getManifest())
+                .map(manifest -> manifest.getMainAttributes().getValue(Attributes.Name.MAIN_CLASS));
+        if (!words.isEmpty()
+                && (declared.isEmpty() || jar.getEntry(words.get(0).replace('.', '/') + ".class") != null)) {
+            return words.remove(0);
+        }
+        return declared.orElseThrow(
+                () -> new IllegalArgumentException("name the driver's class after " + jar.getName()));
+    }
+
+    private static Method mainMethod(ClassLoader loader, String className) {
+        try {
+            Method main = Class.forName(className, false, loader).getMethod("main", String[].class);
+            if (!Modifier.isStatic(main.getModifiers())) {
+                throw new NoSuchMethodException();
+            }
+            main.setAccessible(true);
+            return main;
+        } catch (ClassNotFoundException e) {
+            throw new IllegalArgumentException(
+                    "the jar has no class " + className + "; give its name with its package", e);
+        } catch (NoSuchMethodException e) {
+            throw new IllegalArgumentException(className + " has no public static main method", e);
+        } catch (LinkageError e) {
+            throw new IllegalArgumentException(className + " cannot be loaded: " + e, e);
+        }
+    }
+
+    private static List<Path> unpackLibraries(JarFile jar, Path scratch) throws IOException {
+        List<Path> unpacked = new ArrayList<>();
+        for (JarEntry entry : jar.stream()
+                .filter(each -> each.getName().matches("lib/[^/]+\\.jar"))
+                .sorted(Comparator.comparing(JarEntry::getName))
+                .toList()) {
+            Path copy = scratch.resolve("library-" + unpacked.size() + ".jar");
+            try (InputStream content = jar.getInputStream(entry)) {
+                Files.copy(content, copy);
+            }
+            unpacked.add(copy);
+        }
+        return unpacked;
+    }
+
+    private static Path adapterJar() {
+        try {
+            return Path.of(Launcher.class
+                    .getProtectionDomain()
+                    .getCodeSource()
+                    .getLocation()
+                    .toURI());
+        } catch (URISyntaxException e) {
+            throw new IllegalStateException("the adapter's jar has no path", e);
+        }
+    }
+
+    /** On the command's own classpath, these 50 MB would slow the start of every other command. */
+    private static List<Path> libraries(Path adapter) throws IOException {
+        Path folder = adapter.resolveSibling("hadoop");
+        if (!Files.isDirectory(folder)) {
+            throw new IllegalArgumentException(
+                    "Hadoop's jars are not in " + folder + "; build or install Quorate again");
+        }
+        try (Stream<Path> files = Files.list(folder)) {
+            return files.filter(file -> file.toString().endsWith(".jar"))
+                    .sorted()
+                    .toList();
+        }
+    }
+
+    /** Shows the JDK, the job API and this package, and none of the caller's libraries. */
+    private static final class SharedOnly extends ClassLoader {
+        SharedOnly() {
+            super(getPlatformClassLoader());
+        }
+
+        @Override
+        protected Class<?> findClass(String name) throws ClassNotFoundException {
+            if (name.startsWith(Launcher.class.getPackageName() + ".")
+                    || name.startsWith(Job.class.getPackageName() + ".")) {
+                return Launcher.class.getClassLoader().loadClass(name);
+            }
+            throw new ClassNotFoundException(name);
+        }
+    }
+}

@@ -1,0 +1,38 @@
+package io.quorate.hadoop.launch;
+
+import java.nio.file.Path;
+import java.util.Optional;
+import java.util.SortedMap;
+
+/**
+ * One of a driver's jobs, as a job of ours.
+ *
+ * @param number from 1, in the order of submission
+ * @param files to ship, by name
+ * @param output empty if the job writes nothing
+ */
+public record Step(
+        int number,
+        Path jar,
+        String className,
+        SortedMap<String, String> parameters,
+        SortedMap<String, Path> files,
+        long splitBytes,
+        Input input,
+        Optional<Output> output) {
+
+    /** What the job reads. */
+    public sealed interface Input {}
+
+    /** Where its parts go. */
+    public sealed interface Output {}
+
+    /** Files on the submitter's machine, by their paths in the dataset that is to be made of them. */
+    public record LocalFiles(SortedMap<String, Path> files) implements Input {}
+
+    /** A dataset at the sites. */
+    public record Dataset(String name) implements Input, Output {}
+
+    /** A folder on the submitter's machine. */
+    public record Folder(Path path) implements Output {}
+}

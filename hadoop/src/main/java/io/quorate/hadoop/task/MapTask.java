@@ -1,0 +1,173 @@
+package io.quorate.hadoop.task;
+
+import io.quorate.api.AdapterContext;
+import io.quorate.api.Bytes;
+import io.quorate.api.RawSplit;
+import io.quorate.api.SplitMapper;
+import io.quorate.hadoop.pairs.MapOnly;
+import io.quorate.hadoop.pairs.Pairs;
+import io.quorate.hadoop.pairs.Sorter;
+import java.io.IOException;
+import java.util.function.BiConsumer;
+import org.apache.hadoop.fs.Path;
+import org.apache.hadoop.mapred.JobConf;
+import org.apache.hadoop.mapreduce.Counter;
+import org.apache.hadoop.mapreduce.InputFormat;
+import org.apache.hadoop.mapreduce.MRJobConfig;
+import org.apache.hadoop.mapreduce.Mapper;
+import org.apache.hadoop.mapreduce.Partitioner;
+import org.apache.hadoop.mapreduce.RecordReader;
+import org.apache.hadoop.mapreduce.TaskCounter;
+import org.apache.hadoop.mapreduce.TaskType;
+import org.apache.hadoop.mapreduce.lib.input.FileSplit;
+import org.apache.hadoop.mapreduce.lib.map.WrappedMapper;
+import org.apache.hadoop.mapreduce.lib.partition.HashPartitioner;
+import org.apache.hadoop.mapreduce.task.MapContextImpl;
+import org.apache.hadoop.mapreduce.task.TaskAttemptContextImpl;
+
+/** Runs a Hadoop mapper on a split, and then the combiner, if any, once on all of its sorted output. */
+@SuppressWarnings("unchecked") // The classes come from the configuration, and as in Hadoop a wrong one shows in use.
+final class MapTask implements SplitMapper {
+    @Override
+    public void mapSplit(RawSplit split, AdapterContext context) throws Exception {
+        context.counter(Description.MAPS_COUNTER).increment();
+        for (Description.Source source : JobSetup.of(context).sourcesAt(split.path())) {
+            if (source.splittable() || split.offsetBytes() == 0) {
+                try (HadoopTask task = new HadoopTask(context, TaskType.MAP)) {
+                    run(task, source, split);
+                    task.reportCounters();
+                }
+            }
+        }
+    }
+
+    private static void run(HadoopTask task, Description.Source source, RawSplit split) throws Exception {
+        JobConf configuration = task.configuration;
+        if (configuration.getNumReduceTasks() == 0) {
+            PartFormat format = PartFormat.of(task);
+            MapOnly records = new MapOnly(task.context, configuration.getBoolean(MapOnly.KEEP_ORDER, false));
+            map(task, source, split, (key, value) -> records.emit(format.encode(key, value)));
+            return;
+        }
+        Shuffle shuffle = new Shuffle(task);
+        Class<?> combiner = configuration.getClass(MRJobConfig.COMBINE_CLASS_ATTR, null);
+        if (combiner == null) {
+            map(task, source, split, partitioning(task, shuffle, task.context::emit));
+            return;
+        }
+        try (Sorter sorter = new Sorter(task.context, shuffle.order())) {
+            map(task, source, split, partitioning(task, shuffle, sorter::add));
+            for (Partitions pairs = new Partitions(sorter.sorted(), task.context.partitions());
+                    pairs.nextPartition(); ) {
+                int partition = pairs.partition;
+                shuffle.reduce(
+                        combiner,
+                        pairs,
+                        configuration.getCombinerKeyGroupingComparator(),
+                        null,
+                        task.getCounter(TaskCounter.COMBINE_INPUT_RECORDS),
+                        new CountedWriter(
+                                task,
+                                TaskCounter.COMBINE_OUTPUT_RECORDS,
+                                (key, value) -> shuffle.write(partition, key, value, task.context::emit)));
+            }
+        }
+    }
+
+    private static CountedWriter.Sink partitioning(HadoopTask task, Shuffle shuffle, BiConsumer<Bytes, Bytes> sink) {
+        int partitions = task.context.partitions();
+        if (partitions == 1) {
+            return (key, value) -> shuffle.write(0, key, value, sink);
+        }
+        Partitioner<Object, Object> partitioner = task.instantiate(
+                Partitioner.class,
+                task.configuration.getClass(MRJobConfig.PARTITIONER_CLASS_ATTR, HashPartitioner.class));
+        return (key, value) -> {
+            int partition = partitioner.getPartition(key, value, partitions);
+            if (partition < 0 || partition >= partitions) {
+                throw new IOException(
+                        "the partitioner chose partition " + partition + " of " + partitions + " for " + key);
+            }
+            shuffle.write(partition, key, value, sink);
+        };
+    }
+
+    private static void map(HadoopTask task, Description.Source source, RawSplit split, CountedWriter.Sink sink)
+            throws Exception {
+        JobConf configuration = task.configuration;
+        Path path = new Path(ReadOnlyFileSystem.SCHEME, null, "/" + source.shownPath());
+        FileSplit stretch = new FileSplit(
+                path,
+                split.offsetBytes(),
+                source.splittable() ? split.lengthBytes() : split.fileLengthBytes(),
+                new String[0]);
+        task.show(path, split);
+        configuration.set(MRJobConfig.MAP_INPUT_FILE, path.toString());
+        InputFormat<Object, Object> format =
+                task.instantiate(InputFormat.class, configuration.getClassByName(source.format()));
+        Mapper<Object, Object, Object, Object> mapper =
+                task.instantiate(Mapper.class, configuration.getClassByName(source.mapper()));
+        Counter read = task.getCounter(TaskCounter.MAP_INPUT_RECORDS);
+        try (RecordReader<Object, Object> reader =
+                format.createRecordReader(stretch, new TaskAttemptContextImpl(configuration, task.id, task))) {
+            CountedWriter writer = new CountedWriter(task, TaskCounter.MAP_OUTPUT_RECORDS, sink);
+            Mapper<Object, Object, Object, Object>.Context context = new WrappedMapper<>()
+                    .getMapContext(new MapContextImpl<>(configuration, task.id, reader, writer, null, task, stretch) {
+                        @Override
+                        public boolean nextKeyValue() throws IOException, InterruptedException {
+                            task.context.progress();
+                            boolean found = super.nextKeyValue();
+                            read.increment(found ? 1 : 0);
+                            return found;
+                        }
+                    });
+            reader.initialize(stretch, context);
+            mapper.run(context);
+        }
+    }
+
+    /** Sorted pairs, one partition at a time. */
+    private static final class Partitions implements Pairs {
+        private final Pairs pairs;
+        private final int count;
+        private int partition = -1;
+
+        /** Whether the pairs stand at one that has not been given out. */
+        private boolean ahead;
+
+        private boolean ended;
+
+        Partitions(Pairs pairs, int count) {
+            this.pairs = pairs;
+            this.count = count;
+        }
+
+        boolean nextPartition() {
+            boolean more = true;
+            while (more) {
+                more = next();
+            }
+            if (!ended) {
+                partition = HadoopJob.partitionOf(pairs.key(), count);
+            }
+            return !ended;
+        }
+
+        @Override
+        public boolean next() {
+            ended = ended || (!ahead && !pairs.next());
+            ahead = !ended && HadoopJob.partitionOf(pairs.key(), count) != partition;
+            return !ended && !ahead;
+        }
+
+        @Override
+        public Bytes key() {
+            return pairs.key();
+        }
+
+        @Override
+        public Bytes value() {
+            return pairs.value();
+        }
+    }
+}

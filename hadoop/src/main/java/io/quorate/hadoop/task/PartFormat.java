@@ -1,0 +1,150 @@
+package io.quorate.hadoop.task;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.quorate.api.Bytes;
+import io.quorate.api.BytesBuilder;
+import java.io.IOException;
+import org.apache.hadoop.io.DataOutputBuffer;
+import org.apache.hadoop.io.NullWritable;
+import org.apache.hadoop.io.SequenceFile;
+import org.apache.hadoop.io.Text;
+import org.apache.hadoop.mapreduce.MRJobConfig;
+import org.apache.hadoop.mapreduce.lib.output.NullOutputFormat;
+import org.apache.hadoop.mapreduce.lib.output.SequenceFileOutputFormat;
+import org.apache.hadoop.mapreduce.lib.output.TextOutputFormat;
+
+/**
+ * The bytes of Hadoop's output formats. Making a record is apart from placing it in the part, since a job without
+ * reducers does the two in different tasks.
+ */
+abstract class PartFormat {
+    private static final Bytes NOTHING = new Bytes();
+
+    final HadoopTask task;
+    final BytesBuilder record = new BytesBuilder();
+
+    private PartFormat(HadoopTask task) {
+        this.task = task;
+    }
+
+    static PartFormat of(HadoopTask task) throws IOException {
+        String name = task.configuration.get(MRJobConfig.OUTPUT_FORMAT_CLASS_ATTR, "");
+        if (name.equals(SequenceFileOutputFormat.class.getName())) {
+            return new Sequence(task);
+        }
+        return name.equals(NullOutputFormat.class.getName()) ? new None(task) : new Lines(task);
+    }
+
+    /** Valid until the next call. */
+    abstract Bytes encode(Object key, Object value) throws IOException;
+
+    void startPart() throws IOException {}
+
+    void append(Bytes encoded) {
+        task.context.emit(encoded, NOTHING);
+    }
+
+    private static final class None extends PartFormat {
+        None(HadoopTask task) {
+            super(task);
+        }
+
+        @Override
+        Bytes encode(Object key, Object value) {
+            return record;
+        }
+    }
+
+    private static final class Lines extends PartFormat {
+        private final Bytes separator;
+
+        Lines(HadoopTask task) {
+            super(task);
+            separator = Bytes.of(task.configuration.get(TextOutputFormat.SEPARATOR, "\t"));
+        }
+
+        @Override
+        Bytes encode(Object key, Object value) {
+            record.clear();
+            if (isPresent(key)) {
+                appendText(key);
+                if (isPresent(value)) {
+                    record.append(separator);
+                }
+            }
+            if (isPresent(value)) {
+                appendText(value);
+            }
+            return isPresent(key) || isPresent(value) ? record.append('\n') : record;
+        }
+
+        private static boolean isPresent(Object object) {
+            return object != null && !(object instanceof NullWritable);
+        }
+
+        private void appendText(Object object) {
+            if (object instanceof Text text) {
+                record.append(text.getBytes(), 0, text.getLength());
+            } else {
+                record.append(object.toString().getBytes(UTF_8));
+            }
+        }
+    }
+
+    /** Hadoop's own writer draws its marker from the clock, and compressors differ between machines. */
+    private static final class Sequence extends PartFormat {
+        private static final byte[] MAGIC = {'S', 'E', 'Q', 6};
+        private static final int SYNC_ESCAPE = -1;
+
+        private final Encoder keys;
+        private final Encoder values;
+        private final BytesBuilder sync = new BytesBuilder();
+        private long bytesSinceSync;
+
+        Sequence(HadoopTask task) throws IOException {
+            super(task);
+            keys = new Encoder(task.configuration, task.configuration.getOutputKeyClass(), "output's key");
+            values = new Encoder(task.configuration, task.configuration.getOutputValueClass(), "output's value");
+            appendInt(sync, SYNC_ESCAPE);
+            sync.append(task.setup.syncMarker());
+        }
+
+        @Override
+        void startPart() throws IOException {
+            DataOutputBuffer header = new DataOutputBuffer();
+            header.write(MAGIC);
+            Text.writeString(header, task.configuration.getOutputKeyClass().getName());
+            Text.writeString(header, task.configuration.getOutputValueClass().getName());
+            // Compressed neither by record nor by block.
+            header.writeBoolean(false);
+            header.writeBoolean(false);
+            new SequenceFile.Metadata().write(header);
+            header.write(task.setup.syncMarker());
+            super.append(new Bytes().view(header.getData(), 0, header.getLength()));
+        }
+
+        @Override
+        Bytes encode(Object key, Object value) throws IOException {
+            Bytes keyBytes = keys.encode(key);
+            Bytes valueBytes = values.encode(value);
+            appendInt(record.clear(), keyBytes.length() + valueBytes.length());
+            appendInt(record, keyBytes.length());
+            return record.append(keyBytes).append(valueBytes);
+        }
+
+        @Override
+        void append(Bytes encoded) {
+            if (bytesSinceSync >= SequenceFile.SYNC_INTERVAL) {
+                super.append(sync);
+                bytesSinceSync = 0;
+            }
+            super.append(encoded);
+            bytesSinceSync += encoded.length();
+        }
+
+        private static void appendInt(BytesBuilder target, int value) {
+            target.append(value >> 24).append(value >> 16).append(value >> 8).append(value);
+        }
+    }
+}
