@@ -82,6 +82,7 @@ final class EngineSection {
         });
         engine.optionalNumber("cores", 1).ifPresent(cores -> properties.put("cores", cores.toString()));
         engine.optional("master", EngineSection::master).ifPresent(master -> properties.put("master", master));
+        engine.optionalNumber("rehearsal_scenes", 0).ifPresent(scenes -> properties.put("rehearsal.scenes", scenes.toString()));
         addSecret(engine, properties);
         engine.optional("machine", text -> text).ifPresent(machine -> properties.put("machine", machine));
         engine.optional("executor_heap", EngineSection::heap).ifPresent(heap -> properties.put("memory", heap));

@@ -2,6 +2,7 @@ package io.quorate.engine;
 
 import io.quorate.engine.ControlServer.Connection;
 import io.quorate.engine.plan.Planner;
+import io.quorate.engine.plan.Rehearsals;
 import io.quorate.engine.spark.SparkHost;
 import io.quorate.engine.work.Assignment;
 import io.quorate.engine.work.Machine;
@@ -44,7 +45,7 @@ final class Engine implements ControlServer.Listener, SparkHost.Listener {
     private final Markers markers;
     private final Locator locator;
     private final SparkHost spark;
-    private final Set<String> warmedUp = new HashSet<>();
+    private final Rehearsals rehearsals;
     private Optional<Connection> coordinator = Optional.empty();
     private volatile Orders orders = Orders.NONE;
 
@@ -52,6 +53,7 @@ final class Engine implements ControlServer.Listener, SparkHost.Listener {
         this.settings = settings;
         this.markers = new Markers(work.markers());
         this.locator = new Locator(settings.machineSettings());
+        this.rehearsals = new Rehearsals(settings.rehearsalScenes());
         this.spark = new SparkHost(settings, work.scratch(), this);
     }
 
@@ -81,7 +83,7 @@ final class Engine implements ControlServer.Listener, SparkHost.Listener {
                 tickAt = now + TICK_NANOS;
             }
             waveIsDue = now - waveAt < 0;
-            if (perform(planner.step(!waveIsDue))) {
+            if (perform(planner.step(!waveIsDue)) || (!waveIsDue && rehearseIfIdle())) {
                 waveAt = now
                         + Math.max(
                                 planner.usableCores() * WAVE_GAP_NANOS_PER_CORE,
@@ -110,6 +112,15 @@ final class Engine implements ControlServer.Listener, SparkHost.Listener {
             coordinator.ifPresent(connection -> connection.send(event));
         }
         return !step.assignments().isEmpty();
+    }
+
+    /** Returns whether a wave was launched. */
+    private boolean rehearseIfIdle() {
+        List<Assignment> scenes = planner.isIdle() ? rehearsals.takeDue() : List.of();
+        if (!scenes.isEmpty()) {
+            spark.launch(scenes);
+        }
+        return !scenes.isEmpty();
     }
 
     private static void log(EngineEvent event) {
@@ -189,17 +200,9 @@ final class Engine implements ControlServer.Listener, SparkHost.Listener {
     @Override
     public void heardFrom(Machine machine) {
         inbox.add(() -> {
-            if (warmedUp.add(machine.executor())) {
-                warmUp(machine);
-            }
+            rehearsals.heardFrom(machine);
             planner.heardFrom(machine);
         });
-    }
-
-    /** Loads Spark's task path and connects to the store. The planner's IDs are positive, so it ignores the report. */
-    private void warmUp(Machine machine) {
-        spark.launch(List.of(new Assignment(
-                -warmedUp.size(), machine, new SurveyStep.ListFiles("warm-up", /* onlyNewFiles= */ false))));
     }
 
     @Override
@@ -209,7 +212,10 @@ final class Engine implements ControlServer.Listener, SparkHost.Listener {
 
     @Override
     public void executorRemoved(String executor) {
-        inbox.add(() -> planner.executorRemoved(executor));
+        inbox.add(() -> {
+            planner.executorRemoved(executor);
+            rehearsals.executorRemoved(executor);
+        });
     }
 
     @Override
@@ -221,6 +227,7 @@ final class Engine implements ControlServer.Listener, SparkHost.Listener {
             spark.release(assignment.id());
             milestones.ended(assignment, report);
             planner.ended(assignment.id(), report);
+            rehearsals.ended(assignment, report);
         });
     }
 

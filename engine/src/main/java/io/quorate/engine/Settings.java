@@ -21,6 +21,7 @@ import java.util.TreeMap;
  * @param cores the embedded engine's, or the most that is used of each machine's
  * @param memory each executor's heap, in Spark's notation
  * @param machine the name of the embedded engine's one machine
+ * @param rehearsalScenes how many made-up jobs each new executor runs while the site is idle
  * @param spark the {@code spark.*} properties, by their whole names
  */
 public record Settings(
@@ -31,12 +32,15 @@ public record Settings(
         Optional<String> machine,
         String executorClasspath,
         String executorJavaOptions,
+        int rehearsalScenes,
         Map<String, String> spark,
         MachineSettings machineSettings) {
 
     private static final String SPARK = "spark.";
     private static final String HADOOP = "hadoop.";
     private static final int DEFAULT_TASK_LIMIT_SECONDS = 600;
+    // About ten million records, by when the compiler has finished with the kernel.
+    private static final int DEFAULT_REHEARSAL_SCENES = 90;
     private static final Set<String> KEYS = Set.of(
             "store",
             "work",
@@ -45,6 +49,7 @@ public record Settings(
             "memory",
             "machine",
             "task.limit.seconds",
+            "rehearsal.scenes",
             "executor.classpath",
             "executor.java.options");
 
@@ -78,6 +83,7 @@ public record Settings(
                 optional(properties, "machine"),
                 properties.getProperty("executor.classpath", ""),
                 properties.getProperty("executor.java.options", ""),
+                atLeast(0, properties, "rehearsal.scenes", DEFAULT_REHEARSAL_SCENES),
                 spark,
                 new MachineSettings(
                         absolute(required(properties, "store")),
@@ -105,9 +111,13 @@ public record Settings(
     }
 
     private static int positive(Properties properties, String key, int otherwise) {
+        return atLeast(1, properties, key, otherwise);
+    }
+
+    private static int atLeast(int least, Properties properties, String key, int otherwise) {
         String text = optional(properties, key).orElse(Integer.toString(otherwise));
         Integer number = Ints.tryParse(text);
-        checkArgument(number != null && number > 0, "'%s' must be a whole number above zero, not '%s'", key, text);
+        checkArgument(number != null && number >= least, "'%s' must be a whole number, %s or more, not '%s'", key, least, text);
         return number;
     }
 }

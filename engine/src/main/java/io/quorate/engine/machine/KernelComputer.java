@@ -40,18 +40,24 @@ import java.util.ServiceLoader;
  * and the site's.
  */
 final class KernelComputer implements Computer, Closeable {
-    private static final Optional<TaskHook> HOOK =
+    private static final Optional<TaskHook> INSTALLED_HOOK =
             ServiceLoader.load(TaskHook.class, TaskHook.class.getClassLoader()).findFirst();
 
     private final Store store;
     private final LocalJobs jobs;
+    private final Optional<TaskHook> hook;
 
     /** Null until the first map. It stays open: the next split is likely in the same file, and opening costs round trips. */
     private CheckedDataset dataset;
 
     KernelComputer(Store store, LocalJobs jobs) {
+        this(store, jobs, INSTALLED_HOOK);
+    }
+
+    KernelComputer(Store store, LocalJobs jobs, Optional<TaskHook> hook) {
         this.store = store;
         this.jobs = jobs;
+        this.hook = hook;
     }
 
     @Override
@@ -98,12 +104,12 @@ final class KernelComputer implements Computer, Closeable {
     }
 
     private Session begin(TaskOrder order) throws IOException {
-        if (HOOK.isEmpty()) {
+        if (hook.isEmpty()) {
             return Session.NONE;
         }
         int round = order.round();
         int size = order.job().layout().size(round);
-        return HOOK.get()
+        return hook.get()
                 .begin(
                         order.machine(),
                         order.job().id(),
@@ -209,7 +215,7 @@ final class KernelComputer implements Computer, Closeable {
                 @Override
                 public void write(byte[] bytes, int offset, int length) throws IOException {
                     progress.waitForSite();
-                    if (HOOK.isPresent()) {
+                    if (hook.isPresent()) {
                         byte[] copy = Arrays.copyOfRange(bytes, offset, offset + length);
                         session.partBytes(copy, 0, length);
                         part.write(copy, 0, length);

@@ -8,6 +8,7 @@ import io.quorate.engine.work.Machine;
 import io.quorate.engine.work.Orders;
 import io.quorate.engine.work.Outcome;
 import io.quorate.engine.work.Report;
+import io.quorate.engine.work.Scene;
 import io.quorate.engine.work.SurveyStep;
 import io.quorate.protocol.wire.Attempt;
 import io.quorate.protocol.wire.FailureKind;
@@ -56,6 +57,7 @@ public final class Workshop {
     private final LocalJobs jobs;
     private final Store store;
     private final Surveyor surveyor;
+    private final Rehearsal rehearsal;
     private final ExecutorService threads = Executors.newCachedThreadPool(new TaskThreads());
     /** The serial of the job, by bundle, for every bundle that has ended here and may have a file. */
     private final Map<Long, Integer> shuffleFiles = new ConcurrentHashMap<>();
@@ -76,6 +78,7 @@ public final class Workshop {
         this.jobs = new LocalJobs(store, scratch);
 
         this.surveyor = new Surveyor(store);
+        this.rehearsal = new Rehearsal(blocks, scratch.resolve("rehearsal"));
     }
 
     /**
@@ -90,6 +93,9 @@ public final class Workshop {
         }
         if (assignment.work() instanceof Audit audit) {
             return Auditor.audit(blocks, audit);
+        }
+        if (assignment.work() instanceof Scene scene) {
+            return rehearsal.play(scene, assignment.machine());
         }
         Bundle bundle = (Bundle) assignment.work();
         BooleanSupplier isCancelled =

@@ -285,6 +285,11 @@ public final class Planner {
         return fleet.isDeserted();
     }
 
+    /** Whether no machine has any work. */
+    public boolean isIdle() {
+        return flights.isEmpty();
+    }
+
     public int usableCores() {
         return fleet.usableCores();
     }

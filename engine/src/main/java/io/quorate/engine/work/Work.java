@@ -2,4 +2,4 @@ package io.quorate.engine.work;
 
 import java.io.Serializable;
 
-public sealed interface Work extends Serializable permits Bundle, Audit, SurveyStep {}
+public sealed interface Work extends Serializable permits Bundle, Audit, SurveyStep, Scene {}
