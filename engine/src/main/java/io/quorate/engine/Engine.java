@@ -9,13 +9,11 @@ import io.quorate.engine.work.Machine;
 import io.quorate.engine.work.OpenedJob;
 import io.quorate.engine.work.Orders;
 import io.quorate.engine.work.Report;
-import io.quorate.engine.work.SurveyStep;
 import io.quorate.protocol.wire.EngineCommand;
 import io.quorate.protocol.wire.EngineEvent;
 import io.quorate.protocol.wire.RunTasks;
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -31,13 +29,6 @@ final class Engine implements ControlServer.Listener, SparkHost.Listener {
     private static final Logger LOG = LoggerFactory.getLogger(Engine.class);
 
     private static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(Orders.PULSE_MILLIS);
-    // Spark's scheduler looks at every live wave for every free core, so a large site needs few and full
-    // waves: 100 ms apart at 4,000 cores. The work queued behind busy cores bridges the gap.
-    private static final long WAVE_GAP_NANOS_PER_CORE = 25_000;
-
-    // Spark also tells every machine when it drops a wave's broadcast: 100 ms apart at 250 machines, however small.
-    private static final long WAVE_GAP_NANOS_PER_MACHINE = 400_000;
-
     private final Settings settings;
     private final Milestones milestones = new Milestones();
     private final Planner planner = new Planner();
@@ -60,12 +51,9 @@ final class Engine implements ControlServer.Listener, SparkHost.Listener {
     /** Returns only when a new engine would do better, with the reason. */
     String run() throws InterruptedException {
         long tickAt = System.nanoTime();
-        long waveAt = tickAt;
-        boolean waveIsDue = false;
         List<Runnable> batch = new ArrayList<>();
         while (true) {
-            long wakeAt = waveIsDue && waveAt - tickAt < 0 ? waveAt : tickAt;
-            Optional.ofNullable(inbox.poll(wakeAt - System.nanoTime(), TimeUnit.NANOSECONDS))
+            Optional.ofNullable(inbox.poll(tickAt - System.nanoTime(), TimeUnit.NANOSECONDS))
                     .ifPresent(batch::add);
             inbox.drainTo(batch);
             // What a stopping Spark reports is not worth passing on, and the markers must stay as they are.
@@ -82,45 +70,29 @@ final class Engine implements ControlServer.Listener, SparkHost.Listener {
                 planner.tick();
                 tickAt = now + TICK_NANOS;
             }
-            waveIsDue = now - waveAt < 0;
-            if (perform(planner.step(!waveIsDue)) || (!waveIsDue && rehearseIfIdle())) {
-                waveAt = now
-                        + Math.max(
-                                planner.usableCores() * WAVE_GAP_NANOS_PER_CORE,
-                                planner.usableMachines() * WAVE_GAP_NANOS_PER_MACHINE);
+            perform(planner.step(true));
+            if (planner.isIdle()) {
+                rehearsals.takeDue().forEach(spark::launch);
             }
         }
     }
 
-    /** Returns whether a wave was launched. */
-    private boolean perform(Planner.Step step) {
+    private void perform(Planner.Step step) {
         Orders latest = planner.orders();
         if (!latest.equals(orders)) {
             orders = latest;
             spark.forgetClosedJobs(latest);
             milestones.forgetClosedJobs(latest);
         }
-        step.abandoned().forEach(spark::release);
-        if (!step.assignments().isEmpty()) {
-            if (settings.isEmbedded()) {
-                step.assignments().forEach(markers::mark);
-            }
-            spark.launch(step.assignments());
+        step.abandoned().forEach(spark::cancel);
+        if (settings.isEmbedded()) {
+            step.assignments().forEach(markers::mark);
         }
+        step.assignments().forEach(spark::launch);
         for (EngineEvent event : step.events()) {
             log(event);
             coordinator.ifPresent(connection -> connection.send(event));
         }
-        return !step.assignments().isEmpty();
-    }
-
-    /** Returns whether a wave was launched. */
-    private boolean rehearseIfIdle() {
-        List<Assignment> scenes = planner.isIdle() ? rehearsals.takeDue() : List.of();
-        if (!scenes.isEmpty()) {
-            spark.launch(scenes);
-        }
-        return !scenes.isEmpty();
     }
 
     private static void log(EngineEvent event) {
@@ -224,7 +196,6 @@ final class Engine implements ControlServer.Listener, SparkHost.Listener {
             if (!(report instanceof Report.Lost)) {
                 markers.clear(assignment);
             }
-            spark.release(assignment.id());
             milestones.ended(assignment, report);
             planner.ended(assignment.id(), report);
             rehearsals.ended(assignment, report);

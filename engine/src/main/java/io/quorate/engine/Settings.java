@@ -117,7 +117,12 @@ public record Settings(
     private static int atLeast(int least, Properties properties, String key, int otherwise) {
         String text = optional(properties, key).orElse(Integer.toString(otherwise));
         Integer number = Ints.tryParse(text);
-        checkArgument(number != null && number >= least, "'%s' must be a whole number, %s or more, not '%s'", key, least, text);
+        checkArgument(
+                number != null && number >= least,
+                "'%s' must be a whole number, %s or more, not '%s'",
+                key,
+                least,
+                text);
         return number;
     }
 }

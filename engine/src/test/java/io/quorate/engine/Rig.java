@@ -51,8 +51,9 @@ final class Rig implements Closeable {
         Files.createDirectories(folder.resolve("faults"));
         Files.writeString(
                 folder.resolve("engine.properties"),
-                "store=" + folder.resolve("store") + "\nwork=" + folder.resolve("work") + "\nexecutor.java.options="
-                        + faultsOption() + "\n" + String.join("\n", properties));
+                "store=" + folder.resolve("store") + "\nwork=" + folder.resolve("work")
+                        + "\nrehearsal.scenes=0\nexecutor.java.options=" + faultsOption() + "\n"
+                        + String.join("\n", properties));
     }
 
     private String faultsOption() {

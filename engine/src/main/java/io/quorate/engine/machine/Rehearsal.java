@@ -131,8 +131,8 @@ final class Rehearsal {
     private void prepare() throws IOException {
         store = Store.open(folder.resolve("store").toString(), Map.of());
         jobs = new LocalJobs(store, folder);
-        Path input = Files.createDirectories(folder.resolve("store").resolve(ROOT))
-                .resolve(FILE);
+        Path input =
+                Files.createDirectories(folder.resolve("store").resolve(ROOT)).resolve(FILE);
         writeLines(input);
         long lengthBytes = Files.size(input);
         ChunkSums sums = store.inputs().hash(ROOT, FILE, 0, lengthBytes);

@@ -24,15 +24,14 @@ public final class RehearsalJob implements Job {
     @Override
     public Plan plan(Parameters parameters) {
         Round sums = Round.of(RehearsalJob::sumsBySet);
-        Plan first =
-                switch ((int) parameters.getLong(SHAPE, 0)) {
-                    case 0 ->
-                        Plan.map(RehearsalJob::records)
-                                .reduce(sums.combinedBy(() -> RehearsalJob::combine)
-                                        .partitionedBy((key, count) -> Math.floorMod(key.longAt(0), count)));
-                    case 1 -> Plan.map(RehearsalJob::words).reduce(sums.combinedBy(() -> RehearsalJob::combine));
-                    default -> Plan.map(RehearsalJob::lines).reduce(sums.partitionedByRange());
-                };
+        Plan first = switch ((int) parameters.getLong(SHAPE, 0)) {
+            case 0 ->
+                Plan.map(RehearsalJob::records)
+                        .reduce(sums.combinedBy(() -> RehearsalJob::combine)
+                                .partitionedBy((key, count) -> Math.floorMod(key.longAt(0), count)));
+            case 1 -> Plan.map(RehearsalJob::words).reduce(sums.combinedBy(() -> RehearsalJob::combine));
+            default -> Plan.map(RehearsalJob::lines).reduce(sums.partitionedByRange());
+        };
         return first.reduce(Round.of(RehearsalJob::sumsBySet));
     }
 
@@ -43,7 +42,11 @@ public final class RehearsalJob implements Job {
         Bytes start = new Bytes();
         return (line, context) -> {
             long hash = start.viewPart(line, 0, Long.BYTES).hash();
-            key.clear().appendLong(hash).appendLong(~hash).appendLong(hash % SETS).appendLong(0);
+            key.clear()
+                    .appendLong(hash)
+                    .appendLong(~hash)
+                    .appendLong(hash % SETS)
+                    .appendLong(0);
             context.emit(key, value.clear().appendLong(line.length() % 4));
         };
     }
@@ -76,7 +79,9 @@ public final class RehearsalJob implements Job {
             long hash = key.hash();
             // As in most jobs, far less comes out of a round than went in.
             if (hash >>> 60 == 0) {
-                context.emit(set.clear().appendLong(0).appendLong(hash % SETS), total.clear().appendVarint(sum));
+                context.emit(
+                        set.clear().appendLong(0).appendLong(hash % SETS),
+                        total.clear().appendVarint(sum));
             }
         };
     }

@@ -35,7 +35,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * All that one executor does with its assignments. A job's code runs on a thread of its own while
- * Spark's thread watches, so a task that never returns still gets an answer and gives its core back.
+ * the caller's thread watches, so a task that never returns still gets an answer and gives its core back.
  * Thread-safe.
  */
 public final class Workshop {

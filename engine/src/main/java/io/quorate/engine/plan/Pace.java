@@ -2,7 +2,7 @@ package io.quorate.engine.plan;
 
 /** Sizes the bundles of one round from how long its tasks have taken. */
 final class Pace {
-    // Starting a Spark task takes some milliseconds, which is a few per cent of this.
+    // An assignment and its shuffle file take some milliseconds, which is a few per cent of this.
     private static final long SHORTEST_BUNDLE_MILLIS = 200;
     // A task's vote waits for the end of its bundle.
     private static final long LONGEST_BUNDLE_MILLIS = 2_000;

@@ -38,7 +38,7 @@ public final class Planner {
      *
      * @param abandoned assignments whose reports are no longer wanted
      */
-    public record Step(List<Assignment> assignments, List<Long> abandoned, List<EngineEvent> events) {}
+    public record Step(List<Assignment> assignments, List<Assignment> abandoned, List<EngineEvent> events) {}
 
     private record Flight(Assignment assignment, Backlog owner) {}
 
@@ -51,7 +51,7 @@ public final class Planner {
     private final Map<Backlog, Integer> flightsByOwner = new LinkedHashMap<>();
 
     private final List<Assignment> assignments = new ArrayList<>();
-    private final List<Long> abandoned = new ArrayList<>();
+    private final List<Assignment> abandoned = new ArrayList<>();
     private final List<EngineEvent> events = new ArrayList<>();
     private List<String> announcedMachines = List.of();
     private int lastSerial;
@@ -158,7 +158,7 @@ public final class Planner {
     private void abandonFlightsOfTheDead() {
         for (Flight flight : List.copyOf(flights.values())) {
             if (!fleet.isAlive(flight.assignment().machine())) {
-                abandoned.add(flight.assignment().id());
+                abandoned.add(flight.assignment());
                 ended(flight.assignment().id(), new Report.Lost());
             }
         }
@@ -288,14 +288,6 @@ public final class Planner {
     /** Whether no machine has any work. */
     public boolean isIdle() {
         return flights.isEmpty();
-    }
-
-    public int usableCores() {
-        return fleet.usableCores();
-    }
-
-    public int usableMachines() {
-        return fleet.usable().size();
     }
 
     public Orders orders() {

@@ -7,9 +7,9 @@ import java.io.Serializable;
 import java.nio.file.Path;
 import java.util.Map;
 import java.util.Optional;
-import java.util.concurrent.CompletableFuture;
 import org.apache.spark.api.plugin.ExecutorPlugin;
 import org.apache.spark.api.plugin.PluginContext;
+import org.apache.spark.rpc.RpcEndpointRef;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -23,11 +23,11 @@ final class MachineAgent implements ExecutorPlugin {
     private static final long STARTING_POLL_MILLIS = 20;
     private static final int EXIT_CODE = 70;
 
-    // Spark offers a task no way to reach its executor's plugin, and runs one executor in a JVM.
-    private static final CompletableFuture<Workshop> WORKSHOP = new CompletableFuture<>();
-
     /** Answered with the {@link MachineSettings}. */
     record Hello() implements Serializable {}
+
+    /** Comes before the first pulse. The answer says nothing. */
+    record Ready(String executor, RpcEndpointRef desk) implements Serializable {}
 
     /** Answered with {@link Orders}. */
     record Pulse(String executor, String name, String host, int blockPort, Map<Long, Integer> overrunningTasks)
@@ -35,10 +35,6 @@ final class MachineAgent implements ExecutorPlugin {
 
     private final ExecutorFolders folders = new ExecutorFolders();
     private volatile boolean stopped;
-
-    static Workshop workshop() {
-        return WORKSHOP.join();
-    }
 
     @Override
     public void init(PluginContext context, Map<String, String> extraConfiguration) {
@@ -57,7 +53,7 @@ final class MachineAgent implements ExecutorPlugin {
             }
             Path scratch = blocks.folders().get(0).resolve("quorate");
             Workshop workshop = new Workshop((MachineSettings) context.ask(new Hello()), blocks, scratch);
-            WORKSHOP.complete(workshop);
+            context.ask(new Ready(context.executorID(), Desk.open(workshop)));
             String name = Optional.ofNullable(System.getenv(NAME_VARIABLE)).orElse(blocks.host());
             while (!stopped && !workshop.needsRestart()) {
                 beat(context, name, blocks, workshop);

@@ -9,25 +9,25 @@ import io.quorate.engine.work.Machine;
 import io.quorate.engine.work.Orders;
 import io.quorate.engine.work.Report;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
-import java.util.List;
 import java.util.Map;
-import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.stream.IntStream;
-import org.apache.spark.SimpleFutureAction;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 import org.apache.spark.SparkContext;
 import org.apache.spark.api.plugin.DriverPlugin;
 import org.apache.spark.api.plugin.PluginContext;
 import org.apache.spark.broadcast.Broadcast;
+import org.apache.spark.rpc.RpcEndpointRef;
+import org.apache.spark.rpc.RpcTimeout;
 import org.apache.spark.scheduler.SparkListener;
 import org.apache.spark.scheduler.SparkListenerExecutorAdded;
 import org.apache.spark.scheduler.SparkListenerExecutorRemoved;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import scala.concurrent.ExecutionContext;
+import scala.concurrent.duration.FiniteDuration;
 import scala.reflect.ClassTag;
 import scala.runtime.BoxedUnit;
 
@@ -38,6 +38,15 @@ public final class SparkHost {
     // About 10 KB. A larger edition goes to each machine once, not with each task.
     private static final int MOST_TASKS_IN_A_PARCEL = 1024;
 
+    // A task may take any time. Hangs are the machine's to find, and silence the planner's.
+    private static final RpcTimeout NEVER = new RpcTimeout(new FiniteDuration(3_650, TimeUnit.DAYS), "none");
+
+    // A call fails when its executor dies. The planner should hear of that first, or it would send more work there.
+    private static final Executor AFTER_THE_NEWS =
+            CompletableFuture.delayedExecutor(1, TimeUnit.SECONDS, Runnable::run);
+
+    private static final ExecutionContext ON_THE_SPOT = ExecutionContext.fromExecutor(Runnable::run);
+
     public interface Listener {
         void heardFrom(Machine machine);
 
@@ -45,13 +54,11 @@ public final class SparkHost {
 
         void executorRemoved(String executor);
 
-        /** Called once at least for every assignment, unless it was released first. */
+        /** Called once for every assignment, when its machine answers or is gone. */
         void ended(Assignment assignment, Report report);
 
         Orders orders();
     }
-
-    private record Launched(SimpleFutureAction<?> job, Set<Long> unreleased, Set<Long> unreported) {}
 
     private record Shared(Edition edition, Broadcast<Edition> broadcast) {}
 
@@ -60,7 +67,7 @@ public final class SparkHost {
     private final Settings settings;
     private final Listener listener;
     private final SparkContext context;
-    private final Map<Long, Launched> launched = new HashMap<>();
+    private final Map<String, RpcEndpointRef> desks = new ConcurrentHashMap<>();
     private final Map<Round, Shared> editions = new HashMap<>();
 
     public SparkHost(Settings settings, Path scratch, Listener listener) {
@@ -68,54 +75,41 @@ public final class SparkHost {
         this.listener = listener;
         EnginePlugin.setDriver(new Switchboard());
         this.context = new SparkContext(SparkSettings.of(settings, scratch));
-        // Or Spark would walk the stack to name every wave.
-        context.setCallSite("wave");
-        context.setLocalProperty("callSite.long", "wave");
     }
 
     public boolean isStopped() {
         return context.isStopped();
     }
 
-    public void launch(List<Assignment> assignments) {
-        List<Wave.Parcel> parcels = new ArrayList<>();
-        Set<Long> unreported = ConcurrentHashMap.newKeySet();
-        for (Assignment assignment : assignments) {
-            parcels.add(pack(parcels.size(), assignment));
-            unreported.add(assignment.id());
+    public void launch(Assignment assignment) {
+        RpcEndpointRef desk = desks.get(assignment.machine().executor());
+        if (desk == null) {
+            lose(assignment);
+            return;
         }
-        Set<Long> ids = new HashSet<>(unreported);
-        SimpleFutureAction<BoxedUnit> job = context.submitJob(
-                new Wave(context, parcels),
-                new Wave.OnlyElement(),
-                Wave.sequenceOf(IntStream.range(0, parcels.size())
-                        .<Object>mapToObj(index -> index)
-                        .toList()),
-                (index, report) -> ended(assignments.get((Integer) index), report, unreported),
-                () -> BoxedUnit.UNIT);
-        // However Spark gives a wave up, its assignments go back to the planner.
-        job.onComplete(
-                result -> {
-                    assignments.forEach(assignment -> ended(assignment, new Report.Lost(), unreported));
-                    return BoxedUnit.UNIT;
-                },
-                ExecutionContext.fromExecutor(Runnable::run));
-        Launched wave = new Launched(job, ids, unreported);
-        ids.forEach(id -> launched.put(id, wave));
+        desk.<Report>ask(pack(assignment), NEVER, ClassTag.apply(Report.class))
+                .onComplete(
+                        answer -> {
+                            if (answer.isSuccess()) {
+                                listener.ended(assignment, answer.get());
+                            } else {
+                                LOG.debug("Assignment {} got no answer: {}", assignment.id(), answer);
+                                lose(assignment);
+                            }
+                            return BoxedUnit.UNIT;
+                        },
+                        ON_THE_SPOT);
     }
 
-    private BoxedUnit ended(Assignment assignment, Report report, Set<Long> unreported) {
-        if (unreported.remove(assignment.id())) {
-            listener.ended(assignment, report);
-        }
-        return BoxedUnit.UNIT;
+    private void lose(Assignment assignment) {
+        AFTER_THE_NEWS.execute(() -> listener.ended(assignment, new Report.Lost()));
     }
 
-    private Wave.Parcel pack(int index, Assignment assignment) {
+    private Parcel pack(Assignment assignment) {
         if (!(assignment.work() instanceof Bundle bundle)
                 || bundle.round() == 0
                 || bundle.job().layout().size(bundle.round() - 1) <= MOST_TASKS_IN_A_PARCEL) {
-            return new Wave.Parcel(index, assignment, null);
+            return new Parcel(assignment, null);
         }
         Edition edition = bundle.upstream();
         // Spark frees a broadcast once nothing refers to it.
@@ -125,17 +119,14 @@ public final class SparkHost {
                         ? last
                         : new Shared(edition, context.broadcast(edition, ClassTag.apply(Edition.class))));
         Assignment bare = new Assignment(assignment.id(), assignment.machine(), bundle.withUpstream(Edition.EMPTY));
-        return new Wave.Parcel(index, bare, shared.broadcast());
+        return new Parcel(bare, shared.broadcast());
     }
 
-    /** Nobody waits for this assignment any more. A wave that is left with only such is cancelled. */
-    public void release(long assignmentId) {
-        Launched wave = launched.remove(assignmentId);
-        if (wave != null
-                && wave.unreleased().remove(assignmentId)
-                && wave.unreleased().isEmpty()
-                && !wave.unreported().isEmpty()) {
-            wave.job().cancel();
+    /** Nobody waits for this assignment any more, so its machine should drop it if it ever wakes. */
+    public void cancel(Assignment assignment) {
+        RpcEndpointRef desk = desks.get(assignment.machine().executor());
+        if (desk != null) {
+            desk.send(new Desk.Cancel(assignment.id()));
         }
     }
 
@@ -156,6 +147,10 @@ public final class SparkHost {
 
         @Override
         public Object receive(Object message) {
+            if (message instanceof MachineAgent.Ready ready) {
+                desks.put(ready.executor(), ready.desk());
+                return true;
+            }
             if (!(message instanceof Pulse pulse)) {
                 return settings.machineSettings();
             }
@@ -183,6 +178,7 @@ public final class SparkHost {
         public void onExecutorRemoved(SparkListenerExecutorRemoved removed) {
             LOG.info("Executor {} is gone: {}", removed.executorId(), removed.reason());
             cores.remove(removed.executorId());
+            desks.remove(removed.executorId());
             machines.remove(removed.executorId());
             listener.executorRemoved(removed.executorId());
         }

@@ -13,23 +13,16 @@ import org.apache.spark.SparkConf;
 
 /** Spark's configuration: our defaults, then the operator's, then what the engine cannot work without. */
 final class SparkSettings {
-    // A retry only reports that the first try was lost, and may itself meet a dying executor.
-    private static final int TRIES = 8;
-
     private SparkSettings() {}
 
     static SparkConf of(Settings settings, Path scratch) {
         SparkConf conf = new SparkConf(false).setAppName("quorate");
         setDefaults(conf, settings, scratch);
         settings.spark().forEach(conf::set);
-        conf.setMaster(settings.master().orElse("local[" + settings.cores() + "," + TRIES + "]"));
-        conf.set("spark.task.maxFailures", Integer.toString(TRIES));
+        conf.setMaster(settings.master().orElse("local[" + settings.cores() + "]"));
         conf.set("spark.serializer", "org.apache.spark.serializer.JavaSerializer");
         conf.set("spark.shuffle.manager", SheafShuffleManager.class.getName());
-        conf.set("spark.speculation", "false");
         conf.set("spark.dynamicAllocation.enabled", "false");
-        // The planner has chosen the executor, knowing that it has a core free or nearly so.
-        conf.set("spark.locality.wait", settings.isEmbedded() ? "0" : "365d");
         prepend(conf, "spark.plugins", EnginePlugin.class.getName(), ",");
         prepend(conf, "spark.executor.extraClassPath", classpath(settings), File.pathSeparator);
         prepend(conf, "spark.executor.extraJavaOptions", executorOptions(settings), " ");
@@ -65,16 +58,8 @@ final class SparkSettings {
         conf.set("spark.shuffle.io.connectionCreationTimeout", "30s");
         // Those connections lie idle between shuffles, and whatever is on their path should not forget them.
         conf.set("spark.shuffle.io.enableTcpKeepAlive", "true");
-        // Every wave broadcasts a kilobyte, for which Spark would allocate and compress a whole block.
-        conf.set("spark.broadcast.blockSize", "128k");
-        conf.set("spark.broadcast.compress", "false");
-        // The limit is on all the reports of a wave together, though each is consumed at once.
-        conf.set("spark.driver.maxResultSize", "0");
         conf.set("spark.ui.enabled", "false");
         conf.set("spark.ui.showConsoleProgress", "false");
-        conf.set("spark.ui.retainedJobs", "100");
-        conf.set("spark.ui.retainedStages", "100");
-        conf.set("spark.ui.retainedTasks", "1000");
         conf.set("spark.executor.metrics.fileSystemSchemes", "");
     }
 

@@ -3,7 +3,7 @@ package io.quorate.engine.work;
 import java.io.Serializable;
 
 /**
- * Work for one core of one machine, run as one Spark task.
+ * Work for one core of one machine.
  *
  * @param id never used twice. A bundle's shuffle file is named after it, and so is never overwritten
  */

@@ -10,7 +10,7 @@ import java.util.Map;
 
 /** How an assignment ended. */
 public sealed interface Report extends Serializable {
-    /** Nothing was run, because Spark put the task on another machine or the job is closed. */
+    /** Nothing was run, because it is no longer wanted. */
     record Skipped() implements Report {}
 
     /** The machine died or fell silent, perhaps because of this work. */

@@ -50,7 +50,7 @@ final class FakeSite {
     void step() {
         Planner.Step step = planner.step(true);
         flying.addAll(step.assignments());
-        flying.removeIf(assignment -> step.abandoned().contains(assignment.id()));
+        flying.removeAll(step.abandoned());
         events.addAll(step.events());
     }
 

@@ -24,7 +24,7 @@ final class PlannerCosts {
     private static final int CORES = 16;
     private static final int MAPS = 90_000;
     private static final int PARTITIONS = 4_000;
-    // What ends between two waves when 4,000 cores take 15 s for a map.
+    // What ends in a tenth of a second when 4,000 cores take 15 s for a map.
     private static final int REPORTS_PER_STEP = 27;
 
     private PlannerCosts() {}
