@@ -64,6 +64,8 @@ final class EngineSection {
         if (options.stream().noneMatch(option -> option.matches("-XX:\\+Use\\w+GC"))) {
             arguments.add("-XX:+UseParallelGC");
         }
+        // Sorting jumps all over the heap. The operator's options come later, and so can take this back.
+        arguments.add("-XX:+UseTransparentHugePages");
         OPENED.forEach(name -> arguments.add("--add-opens=java.base/" + name + "=ALL-UNNAMED"));
         engine.optional("heap", EngineSection::heap).ifPresent(heap -> arguments.add("-Xmx" + heap));
         return Stream.of(arguments, options, List.of("-cp", classpath, MAIN_CLASS))
@@ -82,7 +84,8 @@ final class EngineSection {
         });
         engine.optionalNumber("cores", 1).ifPresent(cores -> properties.put("cores", cores.toString()));
         engine.optional("master", EngineSection::master).ifPresent(master -> properties.put("master", master));
-        engine.optionalNumber("rehearsal_scenes", 0).ifPresent(scenes -> properties.put("rehearsal.scenes", scenes.toString()));
+        engine.optionalNumber("rehearsal_scenes", 0)
+                .ifPresent(scenes -> properties.put("rehearsal.scenes", scenes.toString()));
         addSecret(engine, properties);
         engine.optional("machine", text -> text).ifPresent(machine -> properties.put("machine", machine));
         engine.optional("executor_heap", EngineSection::heap).ifPresent(heap -> properties.put("memory", heap));

@@ -39,8 +39,8 @@ public record Settings(
     private static final String SPARK = "spark.";
     private static final String HADOOP = "hadoop.";
     private static final int DEFAULT_TASK_LIMIT_SECONDS = 600;
-    // About ten million records, by when the compiler has finished with the kernel.
-    private static final int DEFAULT_REHEARSAL_SCENES = 90;
+    // Some seconds of one core, by when the compiler has nearly finished with the kernel.
+    private static final int DEFAULT_REHEARSAL_SCENES = 48;
     private static final Set<String> KEYS = Set.of(
             "store",
             "work",

@@ -34,8 +34,14 @@ class EmbeddedEngineTest {
     @BeforeAll
     static void start(@TempDir Path folder) throws Exception {
         List<String> foreign = List.of("-Xmx512m", "-Duser.language=tr", "-Duser.timezone=Asia/Tokyo");
-        rig = new Rig(folder, foreign, "cores=2", "machine=a1").start();
+        rig = new Rig(folder, foreign, "cores=2", "machine=a1", "rehearsal.scenes=12").start();
         rig.awaitMachines("a1");
+        // Tests look for their shuffle files among all that there are.
+        Rig.eventually(() -> log().contains("The rehearsal "));
+    }
+
+    private static String log() throws IOException {
+        return Files.readString(rig.folder.resolve("engine.log"));
     }
 
     @AfterAll
@@ -52,6 +58,13 @@ class EmbeddedEngineTest {
         assertThat(job.computed()).containsExactlyInAnyOrderElementsOf(job.all());
         assertThat(job.latest.get(0).getMachine()).isEqualTo("a1");
         assertThat(job.latest.get(0).getCounters(0).getValue()).isEqualTo(200);
+    }
+
+    @Test
+    void rehearsesEveryShapeUnheardAndLeavesNothingBehind() throws Exception {
+        assertThat(log()).contains("The rehearsal is over");
+        assertThat(rig.files("rehearsal")).isEmpty();
+        assertThat(rig.events).noneMatch(event -> event.getAttempt().getJobId().equals("rehearsal"));
     }
 
     @Test

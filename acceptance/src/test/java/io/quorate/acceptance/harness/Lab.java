@@ -55,7 +55,8 @@ public final class Lab {
 
     public static synchronized Lab fresh(String options) {
         Lab lab = unstarted(options);
-        lab.run("lab up " + options).expect(0);
+        // No test is timed, so rehearsing would only take cores from the others.
+        lab.run("lab up --set engine.rehearsal_scenes=0 " + options).expect(0);
         return lab;
     }
 

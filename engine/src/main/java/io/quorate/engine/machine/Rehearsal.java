@@ -43,6 +43,9 @@ final class Rehearsal {
     /** Real jobs' serials start at one. */
     private static final int SERIAL = 0;
 
+    /** Shuffle files are known by their bundles' numbers, and no engine lives to count this far. */
+    private static final long FIRST_BUNDLE = 1L << 35;
+
     private static final String ROOT = "rehearsal";
     private static final String FILE = "lines";
     private static final int LINES = 120_000;
@@ -58,7 +61,7 @@ final class Rehearsal {
     private Store store;
     private LocalJobs jobs;
     private Specification common;
-    private long lastBundle;
+    private long lastBundle = FIRST_BUNDLE;
 
     Rehearsal(BlockStore blocks, Path folder) {
         this.blocks = blocks;

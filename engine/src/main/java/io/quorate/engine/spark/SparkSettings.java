@@ -80,6 +80,8 @@ final class SparkSettings {
         String own = settings.executorJavaOptions();
         // Throughput matters and pauses do not; but a JVM refuses to start with two collectors.
         String collector = own.matches(".*-XX:\\+Use\\w+GC.*") ? "" : " -XX:+UseParallelGC";
-        return String.join(" ", MachineSettings.PINNED_JVM_OPTIONS) + collector + " " + own;
+        // Sorting jumps all over the heap. The operator's options come later, and so can take this back.
+        String hugePages = " -XX:+UseTransparentHugePages ";
+        return String.join(" ", MachineSettings.PINNED_JVM_OPTIONS) + collector + hugePages + own;
     }
 }

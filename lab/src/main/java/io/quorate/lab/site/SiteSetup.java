@@ -103,6 +103,10 @@ public record SiteSetup(LabHome home, LabPlan plan, SitePlan site, Checkout chec
         String siteHost = addresses().siteHost(name());
         file.put("engine.classpath", checkout.classpath("engine", labJars()));
         file.put("engine.jvm_options", List.of(processors));
+        if (plan.sites().stream().mapToInt(SitePlan::cores).sum() > host.cores()) {
+            // Where sites share cores, an idle one's rehearsal would hold up another's start or work.
+            file.put("engine.rehearsal_scenes", 0);
+        }
         if (site.isEmbedded()) {
             String machine = site.machines().get(0);
             file.put("engine.heap", taskHeap());
