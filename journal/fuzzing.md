@@ -40,4 +40,4 @@ Fifteen minutes each at `f308d2a`, on one core of a busy host, with nothing foun
 
 - The first run of peer messages "hung" on its first input. It was Jazzer rewriting 900 classes on an overloaded host.
 - We expected the fuzzer to find long inputs by itself. At 46 a second it had reached 38 bytes after fifteen minutes, which is a few
-  edits, so that corpus was then given long random inputs to start from.
+  edits, so that corpus was then given long random inputs to start from. Eight more minutes reached 5,209 edges, and found nothing.
