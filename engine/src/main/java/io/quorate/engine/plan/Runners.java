@@ -37,6 +37,9 @@ final class Runners {
 
     private final SetMultimap<Integer, Long> awaited = HashMultimap.create();
     private final Set<Long> backups = new HashSet<>();
+    /** Each gets one backup only, lest a task that kills its JVM go through the machines without probation. */
+    private final Set<Long> backedUp = new HashSet<>();
+
     private final Set<Long> overrun = new HashSet<>();
     /** As of the last tick, since every idle machine asks at every step. */
     private final List<Runner> late = new ArrayList<>();
@@ -68,7 +71,9 @@ final class Runners {
     }
 
     private boolean isLate(Runner runner) {
-        if (measuredTasks == 0 || runner.bundle().probation()) {
+        if (measuredTasks == 0
+                || runner.bundle().probation()
+                || backedUp.contains(runner.assignment().id())) {
             return false;
         }
         long usualMillis = measuredMillis * runner.bundle().tasks().size() / measuredTasks;
@@ -86,6 +91,7 @@ final class Runners {
                     .filter(task -> awaited.get(task).equals(alone))
                     .toList();
             if (!tasks.isEmpty()) {
+                backedUp.add(runner.assignment().id());
                 return Optional.of(tasks);
             }
         }
@@ -114,6 +120,7 @@ final class Runners {
     void ended(Assignment assignment) {
         runners.remove(assignment.id());
         backups.remove(assignment.id());
+        backedUp.remove(assignment.id());
         overrun.remove(assignment.id());
     }
 }
