@@ -41,6 +41,7 @@ final class JobAdvice {
                         "The task failed alike at independent sites, so it would fail again."
                                 + " Mend the job or its input, and submit it under a new ID. To read the log in a terminal:",
                         "logs %s");
+            case REMOVED -> advice.add(new Advice("Nothing. Copies that were fetched before still verify."));
             case CANCELLED ->
                 advice.add(new Advice("Its ID stays taken. To run it after all, submit it under a new one."));
             case UNKNOWN ->

@@ -58,11 +58,13 @@ record JobSummary(
         QUEUED,
         FAILED,
         CANCELLED,
+        /** It was committed, and a client has since had its output deleted. */
+        REMOVED,
         COMMITTED_LATE,
         COMMITTED
     }
 
-    static JobSummary ended(Bound job, Bound outcome) {
+    static JobSummary ended(Bound job, Bound outcome, Optional<Bound> removal) {
         Optional<Instant> deadline = deadline(job, job.at());
         State state = outcome.result().isPresent()
                 ? State.COMMITTED
@@ -72,12 +74,13 @@ record JobSummary(
                 : Verdict.valueOf(state.name());
         Optional<String> reason = outcome.order()
                 .map(order -> "cancelled by " + order.client())
+                .or(() -> removal.flatMap(Bound::order).map(order -> "its output was removed by " + order.client()))
                 .or(() -> failure(outcome, layoutOf(job)));
         Specification specification = job.request().getSubmitJob().getSpecification();
         return new JobSummary(
                 job.subject(),
                 state,
-                verdict,
+                removal.isPresent() ? Verdict.REMOVED : verdict,
                 reason,
                 specification.getDataset(),
                 specification.getClassName(),

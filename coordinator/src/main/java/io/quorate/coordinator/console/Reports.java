@@ -52,7 +52,7 @@ record Reports(
                 .flatMap(outcome ->
                         chronicle
                                 .find(Names.JOB + outcome.subject())
-                                .map(job -> JobSummary.ended(job, outcome))
+                                .map(job -> summaryOf(job, outcome))
                                 .stream())
                 .toList();
     }
@@ -77,11 +77,15 @@ record Reports(
         for (Bound job : jobs) {
             Observer.Sighting seen = sightings.get(reports.size());
             Optional<Bound> outcome = outcomeOf(job);
-            JobSummary summary = outcome.map(end -> JobSummary.ended(job, end))
+            JobSummary summary = outcome.map(end -> summaryOf(job, end))
                     .orElseGet(() -> JobSummary.open(job, seen, federation, clock.instant()));
             reports.add(JobReport.of(summary, job, outcome, seen, site, federation));
         }
         return reports;
+    }
+
+    private JobSummary summaryOf(Bound job, Bound outcome) {
+        return JobSummary.ended(job, outcome, chronicle.find(Names.OUTPUT_REMOVAL + job.subject()));
     }
 
     private Optional<Bound> outcomeOf(Bound job) {

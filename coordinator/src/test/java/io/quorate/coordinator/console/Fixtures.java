@@ -1,5 +1,6 @@
 package io.quorate.coordinator.console;
 
+import io.quorate.protocol.wire.RemoveOutput;
 import com.google.common.collect.ImmutableSortedMap;
 import com.google.protobuf.ByteString;
 import io.quorate.protocol.model.Digests;
@@ -64,6 +65,11 @@ final class Fixtures {
                 .setRemoveDataset(RemoveDataset.newBuilder().setName(dataset))
                 .build();
         return decision(Proposal.newBuilder().setName(Names.REMOVAL + dataset).setRemoval(signed("operator", request)));
+    }
+
+    static Decision outputRemoval(String id) {
+        Request request = Request.newBuilder().setRemoveOutput(RemoveOutput.newBuilder().setJobId(id)).build();
+        return decision(Proposal.newBuilder().setName(Names.OUTPUT_REMOVAL + id).setOutputRemoval(signed("operator", request)));
     }
 
     /** As site a sees it. */

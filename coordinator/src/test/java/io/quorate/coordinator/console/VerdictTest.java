@@ -91,7 +91,9 @@ class VerdictTest {
     @CsvSource({"99, COMMITTED", "101, COMMITTED_LATE"})
     void aCommitIsHeldAgainstTheDeadline(int minute, Verdict verdict) {
         Bound outcome = Bound.of(Fixtures.commitment("night"), Optional.of(SUBMITTED.plusMillis(minute * MINUTE)));
-        assertThat(JobSummary.ended(JOB, outcome).verdict()).isEqualTo(verdict);
+        assertThat(JobSummary.ended(JOB, outcome, Optional.empty()).verdict()).isEqualTo(verdict);
+        Bound removal = Bound.of(Fixtures.outputRemoval("night"), Optional.empty());
+ assertThat(JobSummary.ended(JOB, outcome, Optional.of(removal)).verdict()).isEqualTo(Verdict.REMOVED);
     }
 
     private static JobSummary at(int minute, SiteChart.Builder... sites) {

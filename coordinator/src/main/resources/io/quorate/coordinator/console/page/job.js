@@ -17,6 +17,7 @@ const VERDICTS = {
   queued: ['idle', 'Queued', 'Queued behind other jobs'],
   failed: ['bad', 'Failed', 'Failed: there is no result'],
   cancelled: ['idle', 'Cancelled', 'Cancelled: there is no result'],
+  removed: ['idle', 'Output removed', 'Committed, but its output is gone'],
   committed_late: ['warn', 'Committed late', 'Committed, after its deadline'],
   committed: ['good', 'Committed', 'Committed: the result is certified'],
 };
