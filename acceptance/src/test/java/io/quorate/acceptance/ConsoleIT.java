@@ -50,9 +50,9 @@ class ConsoleIT {
 
             lab.run("lab corrupt a --at map").expect(0);
             drill.startAndHold(Drill.Moment.BEFORE_LAST_VOTE, "--deadline 4h");
-            browser.awaitText("#verdict", drill.id());
-            browser.awaitText("#verdict", "On course");
+            browser.awaitText("#jobs", drill.id());
             browser.click(drill.id());
+            browser.awaitText("#verdict", "On course");
             browser.awaitText("#timeline", "Site a voted otherwise, and is outvoted");
             browser.awaitText("#votes .row:nth-child(2)", "run again");
             assertThat(browser.text("#votes .row:nth-child(3)"))

@@ -51,8 +51,9 @@ public final class Browser implements AutoCloseable {
         driver.get(url);
     }
 
+    /** In one step, since the page may change between finding a link and following it. */
     public void click(String linkText) {
-        driver.findElement(By.linkText(linkText)).click();
+        script("[...document.links].find(link => link.innerText === arguments[0]).click()", linkText);
     }
 
     /** What a reader sees in the elements, joined. */

@@ -83,7 +83,7 @@ final class Gauges {
                     .findFirst()
                     .flatMap(JobSummary::endedAt)
                     .ifPresent(at -> family("last.end.timestamp.seconds", "When a job last ended in this state")
-                            .add(at.toEpochMilli() / 1e3, "state", Texts.label(state)));
+                            .add((double) at.getEpochSecond(), "state", Texts.label(state)));
         }
         open.forEach(this::ofOpenJob);
     }
@@ -98,10 +98,10 @@ final class Gauges {
                         .add(share, id));
         job.deadline()
                 .ifPresent(at -> family("job.deadline.timestamp.seconds", "When the job is due")
-                        .add(at.toEpochMilli() / 1e3, id));
+                        .add((double) at.getEpochSecond(), id));
         job.expectedAt()
                 .ifPresent(at -> family("job.expected.timestamp.seconds", "When the job is expected to commit")
-                        .add(at.toEpochMilli() / 1e3, id));
+                        .add((double) at.getEpochSecond(), id));
         report.votes()
                 .ifPresent(votes -> family("job.disputes", "The job's tasks that were disputed")
                         .add(Estimate.count(votes.disputed(), 0, Integer.MAX_VALUE), id));
