@@ -21,6 +21,9 @@ record Estimate(long remainingMillis, long runMillis) {
     /** Before this, starting up says more than the job does. */
     private static final double LEAST_PROGRESS = 0.05;
 
+    /** A standby starts cold, so its own pace counts for more the further it is, and fully from here on. */
+    private static final double WARM_PROGRESS = 0.5;
+
     /** Empty until some site has got far enough to show a pace. */
     static Optional<Estimate> of(JobChart chart, TaskLayout layout, int witnesses) {
         Optional<Double> fastest = chart.getSitesList().stream()
@@ -37,7 +40,7 @@ record Estimate(long remainingMillis, long runMillis) {
                         present.stream()
                                 .filter(SiteChart::hasRunningSinceMillis)
                                 .count()))
-                .map(site -> runMillisAt(site, chart, layout).orElse(fastestMillis) * (1 - progress(site, layout)))
+                .map(site -> remainingMillisAt(site, chart, layout, fastestMillis))
                 .sorted()
                 .skip(witnesses - 1)
                 .findFirst()
@@ -48,6 +51,13 @@ record Estimate(long remainingMillis, long runMillis) {
     static double shareOf(List<Integer> edges, TaskLayout layout) {
         return MAP_SHARE * count(edges, 0, layout.maps()) / layout.maps()
                 + (1 - MAP_SHARE) * count(edges, layout.maps(), layout.tasks()) / layout.reduces();
+    }
+
+    private static double remainingMillisAt(SiteChart site, JobChart chart, TaskLayout layout, double fastestMillis) {
+        double progress = progress(site, layout);
+        double weight = site.getRunningSinceMillis() == 0 ? 1 : Math.min(1, progress / WARM_PROGRESS);
+        double ownMillis = runMillisAt(site, chart, layout).orElse(fastestMillis);
+        return (weight * ownMillis + (1 - weight) * fastestMillis) * (1 - progress);
     }
 
     private static Optional<Double> runMillisAt(SiteChart site, JobChart chart, TaskLayout layout) {

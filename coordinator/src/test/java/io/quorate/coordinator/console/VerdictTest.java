@@ -53,6 +53,13 @@ class VerdictTest {
     }
 
     @Test
+    void aStandbysColdStartRaisesNoAlarm() {
+        SiteChart.Builder dark = running("b", 0, 500).setAbsence("is silent");
+        // Its first 7% took seven minutes, where site a needed two.
+        assertThat(at(21, running("a", 0, 1_000), dark, running("c", 14, 100)).verdict()).isEqualTo(Verdict.ON_TIME);
+    }
+
+    @Test
     void votesThatLostAreNoProgress() {
         SiteChart.Builder wrong = running("b", 0, 1_000).addOutvoted(0).addOutvoted(500);
         assertThat(minuteOf(at(14, running("a", 0, 1_000), wrong, standby("c")).expectedAt()))

@@ -5,9 +5,9 @@ import { card, h, icon, note } from './dom.js';
 import { count, number } from './format.js';
 
 // In the order in which they win a cell.
-const [AGREED, VOTED, PENDING, RERUN, OUTVOTED, DISPUTED] = [0, 1, 2, 3, 4, 5];
-const NAMES = ['agreed', 'voted, no match yet', 'no vote', 'run again, then agreed', 'outvoted', 'in dispute'];
-const SHORT_NAMES = ['agreed', 'unmatched', 'no vote', 'run again', 'outvoted', 'in dispute'];
+const [AGREED, VOTED, NO_VOTE, RERUN, OUTVOTED, DISPUTED] = [0, 1, 2, 3, 4, 5];
+const NAMES = ['agreed', 'voted, pending a second site', 'no vote', 'run again, then agreed', 'outvoted', 'in dispute'];
+const SHORT_NAMES = ['agreed', 'pending', 'no vote', 'run again', 'outvoted', 'in dispute'];
 const SMALL_CELL = 13;
 const LARGE_CELL = 24;
 const LINES = 4;
@@ -24,7 +24,7 @@ function statesOf(site, votes, tasks) {
   });
   const byFlags = Uint8Array.from({ length: 32 }, (_, bits) => {
     const [voted, agreed, disputed, outvoted, rerun] = [1, 2, 4, 8, 16].map((mask) => bits & mask);
-    if (!voted) return PENDING;
+    if (!voted) return NO_VOTE;
     if (!agreed) return disputed ? DISPUTED : VOTED;
     if (rerun) return RERUN;
     return outvoted ? OUTVOTED : AGREED;
@@ -73,7 +73,7 @@ function drawCell(pen, colours, state, left, top, size) {
   pen.beginPath();
   if (state === AGREED) pen.roundRect(x, y, side, side, 2);
   if (state === VOTED) pen.roundRect(x + 0.75, y + 0.75, side - 1.5, side - 1.5, 2);
-  if (state === PENDING) pen.arc(x + side / 2, y + side / 2, 1.4, 0, 2 * Math.PI);
+  if (state === NO_VOTE) pen.arc(x + side / 2, y + side / 2, 1.4, 0, 2 * Math.PI);
   if (state === RERUN) path([0.5, -0.1], [1.1, 0.5], [0.5, 1.1], [-0.1, 0.5]);
   if (state === OUTVOTED) path([-0.05, 0], [1.05, 0], [0.5, 1.05]);
   if (state === DISPUTED) {
@@ -170,7 +170,7 @@ function siteRow(site, index, ended, self) {
       'aria-label': `${nameOf(round, firstTask, firstTask + tasks)}: ${inWords(tally(shown.states[index], firstTask, firstTask + tasks))}`,
     })),
     h('ul.counts', counts.map((tasks, state) =>
-      tasks > 0 && state !== PENDING && h('li', key(state), `${number(tasks)} ${SHORT_NAMES[state]}`))));
+      tasks > 0 && state !== NO_VOTE && h('li', key(state), `${number(tasks)} ${ended && state === VOTED ? 'never agreed' : SHORT_NAMES[state]}`))));
 }
 
 export function votesCard({ job, rounds, votes }, self) {
@@ -183,7 +183,7 @@ export function votesCard({ job, rounds, votes }, self) {
     zooms: shown.id === job.id ? shown.zooms : new Map(),
   };
   // By the logarithm, or 90,000 maps would leave no room for the one last reduce.
-  const columns = rounds.map((round) => `minmax(7.5rem, ${(1 + Math.log2(round.tasks)) ** 2}fr)`).join(' ');
+  const columns = rounds.map((round) => `minmax(8rem, ${(1 + Math.log2(round.tasks)) ** 2}fr)`).join(' ');
   const ended = !['running', 'stalled'].includes(job.state);
   return card('votes', 'Votes by site',
     h('div.scrolls', h('div.votes', { style: `grid-template-columns: 9.5rem ${columns} 9.5rem` },
