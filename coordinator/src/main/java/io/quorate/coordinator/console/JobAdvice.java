@@ -103,7 +103,8 @@ final class JobAdvice {
                 .map(SiteChart::getName)
                 .toList();
         return working.size() >= federation.witnesses()
-                ? "The job goes on without it, at " + String.join(" and ", working) + ". The agreed share stands still until they have caught up with it."
+                ? "The job goes on without it, at " + String.join(" and ", working)
+                        + ". The agreed share stands still until they have caught up with it."
                 : "A standby takes its place by itself.";
     }
 

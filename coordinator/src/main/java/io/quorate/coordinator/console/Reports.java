@@ -50,10 +50,7 @@ record Reports(
     List<JobSummary> ended() {
         return chronicle.startingWith(Names.OUTCOME).stream()
                 .flatMap(outcome ->
-                        chronicle
-                                .find(Names.JOB + outcome.subject())
-                                .map(job -> summaryOf(job, outcome))
-                                .stream())
+                        chronicle.find(Names.JOB + outcome.subject()).map(job -> summaryOf(job, outcome)).stream())
                 .toList();
     }
 

@@ -32,7 +32,7 @@ class ChronicleTest {
         for (Chronicle each : List.of(chronicle, restart())) {
             assertThat(each.startingWith("").stream().flatMap(bound -> AuditEntry.of(bound).stream()))
                     .containsExactly(
-new AuditEntry(second(5), "operator", "remove_output", "job", "first"),
+                            new AuditEntry(second(5), "operator", "remove_output", "job", "first"),
                             new AuditEntry(second(4), "operator", "remove_dataset", "dataset", "night"),
                             new AuditEntry(second(3), "operator", "cancel_job", "job", "second"),
                             new AuditEntry(second(2), "cron", "submit_job", "job", "second"),

@@ -1,6 +1,5 @@
 package io.quorate.coordinator.console;
 
-import io.quorate.protocol.wire.RemoveOutput;
 import com.google.common.collect.ImmutableSortedMap;
 import com.google.protobuf.ByteString;
 import io.quorate.protocol.model.Digests;
@@ -13,6 +12,7 @@ import io.quorate.protocol.wire.JobBinding;
 import io.quorate.protocol.wire.PeerView;
 import io.quorate.protocol.wire.Proposal;
 import io.quorate.protocol.wire.RemoveDataset;
+import io.quorate.protocol.wire.RemoveOutput;
 import io.quorate.protocol.wire.Request;
 import io.quorate.protocol.wire.Signed;
 import io.quorate.protocol.wire.SiteView;
@@ -68,8 +68,11 @@ final class Fixtures {
     }
 
     static Decision outputRemoval(String id) {
-        Request request = Request.newBuilder().setRemoveOutput(RemoveOutput.newBuilder().setJobId(id)).build();
-        return decision(Proposal.newBuilder().setName(Names.OUTPUT_REMOVAL + id).setOutputRemoval(signed("operator", request)));
+        Request request = Request.newBuilder()
+                .setRemoveOutput(RemoveOutput.newBuilder().setJobId(id))
+                .build();
+        return decision(
+                Proposal.newBuilder().setName(Names.OUTPUT_REMOVAL + id).setOutputRemoval(signed("operator", request)));
     }
 
     /** As site a sees it. */

@@ -56,7 +56,8 @@ class VerdictTest {
     void aStandbysColdStartRaisesNoAlarm() {
         SiteChart.Builder dark = running("b", 0, 500).setAbsence("is silent");
         // Its first 7% took seven minutes, where site a needed two.
-        assertThat(at(21, running("a", 0, 1_000), dark, running("c", 14, 100)).verdict()).isEqualTo(Verdict.ON_TIME);
+        assertThat(at(21, running("a", 0, 1_000), dark, running("c", 14, 100)).verdict())
+                .isEqualTo(Verdict.ON_TIME);
     }
 
     @Test
@@ -100,7 +101,8 @@ class VerdictTest {
         Bound outcome = Bound.of(Fixtures.commitment("night"), Optional.of(SUBMITTED.plusMillis(minute * MINUTE)));
         assertThat(JobSummary.ended(JOB, outcome, Optional.empty()).verdict()).isEqualTo(verdict);
         Bound removal = Bound.of(Fixtures.outputRemoval("night"), Optional.empty());
- assertThat(JobSummary.ended(JOB, outcome, Optional.of(removal)).verdict()).isEqualTo(Verdict.REMOVED);
+        assertThat(JobSummary.ended(JOB, outcome, Optional.of(removal)).verdict())
+                .isEqualTo(Verdict.REMOVED);
     }
 
     private static JobSummary at(int minute, SiteChart.Builder... sites) {

@@ -1,0 +1,49 @@
+package io.quorate.acceptance;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.quorate.acceptance.harness.Checkout;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.regex.Pattern;
+import javax.tools.ToolProvider;
+import org.junit.jupiter.api.Order;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What a stranger tries first must not have rotted. */
+@Order(0)
+class DocumentsIT {
+    private static final Pattern LOCAL_LINK = Pattern.compile("\\]\\((?![a-z]+:)([^)#\\s]+)[^)]*\\)");
+
+    @Test
+    void theReadmesJobIsTheExampleAndCompilesAgainstTheApiAlone(@TempDir Path classes) throws IOException {
+        Path source = Checkout.ROOT.resolve("examples/first-job/FirstWords.java");
+        assertThat(Files.readString(Checkout.ROOT.resolve("README.md"))).contains(Files.readString(source));
+        String api = Checkout.ROOT.resolve("api/target/quorate-api.jar").toString();
+        assertThat(ToolProvider.getSystemJavaCompiler()
+                        .run(null, null, null, "-cp", api, "-d", classes.toString(), source.toString()))
+                .isZero();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {".", "docs", "journal"})
+    void everyLinkLeadsToAFile(String folder) throws IOException {
+        List<String> broken = new ArrayList<>();
+        try (var documents = Files.newDirectoryStream(Checkout.ROOT.resolve(folder), "*.md")) {
+            for (Path document : documents) {
+                LOCAL_LINK
+                        .matcher(Files.readString(document))
+                        .results()
+                        .filter(link -> !Files.exists(document.resolveSibling(link.group(1))))
+                        .forEach(link -> broken.add(document.getFileName() + " links to " + link.group(1)));
+            }
+        }
+        assertThat(broken).isEmpty();
+    }
+}
