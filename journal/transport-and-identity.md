@@ -12,7 +12,7 @@ A quorum counts distinct sites, so the transport has one job that safety rests o
 | Each member's self-signed certificate in an ordinary trust store | A trust store treats its entries as authorities. Safety would rest on extensions that each member writes into its own certificate |
 | Compare the presented certificate with the listed one, byte for byte | **Chosen.** One comparison, and the name comes from the federation's file, never from the certificate's subject |
 
-These were argued, not built. The price: changing a key means handing out a new file, and certificates do not expire.
+These were argued, not built. The price: changing a key means handing out a new file ([replacing-keys.md](replacing-keys.md)), and certificates do not expire.
 The file refuses two members with one key or certificate. A channel trusts only the one site it was opened to, so
 a site that captures another's address cannot answer for it.
 

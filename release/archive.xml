@@ -14,6 +14,9 @@
       <directory>conf</directory>
     </fileSet>
     <fileSet>
+      <directory>add-ons</directory>
+    </fileSet>
+    <fileSet>
       <directory>${project.basedir}/..</directory>
       <outputDirectory>.</outputDirectory>
       <includes>

@@ -1,5 +1,6 @@
 package io.quorate.release;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.quorate.generator.Night;
@@ -74,14 +75,13 @@ class OperatingIT {
     }
 
     @Test
-    void aReceiptNeedsTheRetiredKeyAndANewOneNeedsTheNewFile() {
+    void aReceiptNeedsTheRetiredKeyAndANewOneNeedsTheNewFile() throws IOException {
         Desk auditor = DESKS.get("auditor");
         auditor.expect(0, "quorate verify ../trial/result");
-        auditor.expect(
-                5,
+        auditor.expect(withoutNorthsKey("trial"),
                 "mkdir bare; sed '/^.history/,$d' federation.toml > bare/federation.toml; quorate verify --home bare ../trial/result");
         // The revoked client was never handed the new file.
-        DESKS.get("trial").expect(5, "quorate verify ../office/result");
+        DESKS.get("trial").expect(withoutNorthsKey("office"), "quorate verify ../office/result");
     }
 
     @Test
@@ -131,6 +131,13 @@ class OperatingIT {
         DESKS.get("east").expect(0, "rm store/drafts");
         west.expect(0, "rm -r state; quorate site run site.toml >> site.log 2>&1 &");
         office.expect(0, "quorate doctor --wait 5m");
+    }
+
+    /** The exit code of verify. On a very slow machine the others may have finished a job without north. */
+    private static int withoutNorthsKey(String client) throws IOException {
+        String receipt = Files.readString(root.resolve(client).resolve("result/_RECEIPT"), ISO_8859_1);
+        // How protobuf writes a Signed's first field.
+        return receipt.contains("\n\u0005north") ? 5 : 0;
     }
 
     private static List<String> partiesOf(String who) {
