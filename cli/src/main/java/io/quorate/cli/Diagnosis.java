@@ -1,6 +1,5 @@
 package io.quorate.cli;
 
-import com.google.common.collect.Maps;
 import io.quorate.client.SitesReport;
 import io.quorate.client.Untrusted;
 import io.quorate.client.Upkeep;
@@ -40,10 +39,9 @@ final class Diagnosis {
             diagnosis.peers(site, checkup.view(), checkups.bySite()::containsKey);
             diagnosis.engine(site, checkup.view());
         });
-        new SitesReport(
-                        federation.federation(),
-                        new TreeMap<>(Maps.transformValues(checkups.bySite(), Upkeep.Checkup::view)),
-                        checkups.unreachable())
+        TreeMap<String, SiteView> views = new TreeMap<>();
+        checkups.bySite().forEach((site, checkup) -> views.put(site, checkup.view()));
+        new SitesReport(federation.federation(), views, checkups.unreachable())
                 .javaWarning()
                 .ifPresent(
                         warning -> diagnosis.add("versions", warning, "set JAVA_HOME to one major version everywhere"));
@@ -141,12 +139,12 @@ final class Diagnosis {
             add(
                     "engine",
                     "site " + site + " cannot compute: " + view.getImpediment(),
-                    log + ", and run `quorate site check`");
+                    log + " (a SaslException means a wrong engine.secret_file), and run `quorate site check`");
         } else if (view.getCaughtUp() && view.getMachinesList().stream().noneMatch(MachineView::getAlive)) {
             add(
                     "engine",
                     "the engine of site " + site + " has no machine",
-                    log + "; the cluster must have a worker with engine.executor_heap free, and the same secret");
+                    log + "; the cluster must have a worker with engine.executor_heap free");
         }
         view.getMachinesList().stream()
                 .filter(machine -> !machine.getQuarantineReason().isEmpty())

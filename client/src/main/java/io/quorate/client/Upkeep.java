@@ -25,7 +25,7 @@ public final class Upkeep {
      */
     public record Checkup(SiteView view, Examination examination, long aheadMillis) {}
 
-    /** @param unreachable what is wrong with each site that has no checkup */
+    /** Each site has either a checkup, or words for what is wrong with it. */
     public record Checkups(SortedMap<String, Checkup> bySite, SortedMap<String, String> unreachable) {}
 
     private final Sites sites;

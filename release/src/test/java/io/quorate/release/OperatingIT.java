@@ -78,7 +78,8 @@ class OperatingIT {
     void aReceiptNeedsTheRetiredKeyAndANewOneNeedsTheNewFile() throws IOException {
         Desk auditor = DESKS.get("auditor");
         auditor.expect(0, "quorate verify ../trial/result");
-        auditor.expect(withoutNorthsKey("trial"),
+        auditor.expect(
+                withoutNorthsKey("trial"),
                 "mkdir bare; sed '/^.history/,$d' federation.toml > bare/federation.toml; quorate verify --home bare ../trial/result");
         // The revoked client was never handed the new file.
         DESKS.get("trial").expect(withoutNorthsKey("office"), "quorate verify ../office/result");
