@@ -11,4 +11,26 @@
 
   <artifactId>quorate-api</artifactId>
   <description>What a job's author imports.</description>
+
+  <profiles>
+    <!-- On unless -Dquick is given, like the release that holds these jars. -->
+    <profile>
+      <id>release</id>
+      <activation>
+        <property>
+          <name>!quick</name>
+        </property>
+      </activation>
+      <build>
+        <plugins>
+          <plugin>
+            <artifactId>maven-source-plugin</artifactId>
+          </plugin>
+          <plugin>
+            <artifactId>maven-javadoc-plugin</artifactId>
+          </plugin>
+        </plugins>
+      </build>
+    </profile>
+  </profiles>
 </project>

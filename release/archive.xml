@@ -56,5 +56,22 @@
         <include>lib/**/*.jar</include>
       </includes>
     </fileSet>
+    <!-- For those who write jobs and clients. -->
+    <fileSet>
+      <directory>${project.basedir}/../api/target</directory>
+      <outputDirectory>lib/reference</outputDirectory>
+      <includes>
+        <include>*-sources.jar</include>
+        <include>*-javadoc.jar</include>
+      </includes>
+    </fileSet>
+    <fileSet>
+      <directory>${project.basedir}/../client/target</directory>
+      <outputDirectory>lib/reference</outputDirectory>
+      <includes>
+        <include>*-sources.jar</include>
+        <include>*-javadoc.jar</include>
+      </includes>
+    </fileSet>
   </fileSets>
 </assembly>

@@ -103,6 +103,9 @@ class OperatingIT {
                         .expect(0, "tar -tf $ARCHIVE | grep -v /examples/")
                         .lines())
                 .anyMatch(name -> name.endsWith("lib/engine/quorate-engine.jar"))
+                .anyMatch(name -> name.endsWith("lib/cli/lib/hadoop/hadoop-client-api.jar"))
+                .anyMatch(name -> name.endsWith("lib/reference/quorate-api-javadoc.jar"))
+                .anyMatch(name -> name.endsWith("lib/reference/quorate-client-sources.jar"))
                 .noneMatch(name -> name.matches(".*(quorate-(lab|faults|check|generator).*|\\.java|pom\\.xml)"));
     }
 

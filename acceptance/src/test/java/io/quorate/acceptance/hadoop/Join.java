@@ -7,6 +7,7 @@ import org.apache.hadoop.mapreduce.Mapper;
 import org.apache.hadoop.mapreduce.Reducer;
 
 /** A reduce-side join: each customer's name, with the number and the sum of their sales. */
+@SuppressWarnings("SameNameButDifferent") // Mapper and Reducer each have a Context.
 public final class Join extends Reducer<Text, Text, Text, Text> {
     public static final class Customers extends Mapper<Text, Text, Text, Text> {
         @Override

@@ -14,6 +14,7 @@ import org.apache.hadoop.mapreduce.Partitioner;
 import org.apache.hadoop.mapreduce.Reducer;
 
 /** Each customer's largest sales, and a hash of all of them that depends on their order. */
+@SuppressWarnings("SameNameButDifferent") // Mapper and Reducer each have a Context.
 public final class SecondarySort {
     private SecondarySort() {}
 

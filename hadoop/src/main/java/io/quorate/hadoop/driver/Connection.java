@@ -7,6 +7,8 @@ import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Method;
 import java.nio.file.Files;
 import java.util.List;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.mapred.JobConf;
@@ -48,6 +50,7 @@ final class Connection implements InvocationHandler {
     /** As the driver left it; or null if the driver did not come through {@code Job.submit} with the new API. */
     private final JobConf job;
 
+    private FutureTask<Backend.Result> running;
     private JobStatus status;
     private Backend.Result result;
 
@@ -68,12 +71,12 @@ final class Connection implements InvocationHandler {
 
     /** Of the thirty methods of Hadoop's protocol, these are the ones that the life of a job needs. */
     @Override
-    public Object invoke(Object proxy, Method method, Object[] arguments) throws IOException {
+    public Object invoke(Object proxy, Method method, Object[] arguments) throws IOException, InterruptedException {
         return switch (method.getName()) {
             case "getSystemDir", "getJobHistoryDir" ->
                 session.program.scratch().toUri().toString();
             case "getFilesystemName" -> "file:///";
-            case "getStagingAreaDir" -> stagingArea();
+            case "getStagingAreaDir" -> start();
             case "getNewJobID" -> new JobID("quorate", JOBS.incrementAndGet());
             case "getQueueAdmins" -> new AccessControlList("*");
             case "submitJob" -> submit((JobID) arguments[0]);
@@ -89,10 +92,13 @@ final class Connection implements InvocationHandler {
         };
     }
 
-    private String stagingArea() throws IOException {
+    /** Hadoop goes on to write keys and files that nobody reads, which takes as long as a small job. Returns where. */
+    private String start() throws IOException {
         if (job == null) {
             throw session.refuse("the old API, org.apache.hadoop.mapred (JobClient, JobConf.setMapperClass),");
         }
+        running = new FutureTask<>(() -> session.run(job));
+        new Thread(running, "job").start();
         return Files.createTempDirectory(session.program.scratch(), "staging")
                 .resolve("area")
                 .toUri()
@@ -100,14 +106,18 @@ final class Connection implements InvocationHandler {
     }
 
     /** Returns when the job has ended, which spares the driver Hadoop's polling. */
-    private JobStatus submit(JobID id) throws IOException {
+    private JobStatus submit(JobID id) throws IOException, InterruptedException {
         for (String name : HIDDEN) {
             live.unset(name);
             if (job.getRaw(name) != null) {
                 live.set(name, job.getRaw(name));
             }
         }
-        result = session.run(job);
+        try {
+            result = running.get();
+        } catch (ExecutionException e) {
+            throw new IOException(e.getCause().getMessage(), e.getCause());
+        }
         JobStatus.State state = result.failure().isPresent() ? JobStatus.State.FAILED : JobStatus.State.SUCCEEDED;
         status = new JobStatus(id, 1, 1, 1, 1, state, JobPriority.NORMAL, "", job.getJobName(), "", "") {
             {

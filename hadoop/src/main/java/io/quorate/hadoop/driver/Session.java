@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.mapred.JobConf;
 import org.apache.hadoop.mapreduce.util.ConfigUtil;
@@ -20,7 +21,7 @@ public final class Session {
 
     final Program program;
     private final Backend backend;
-    private final Map<String, NavigableMap<String, Long>> datasets = new HashMap<>();
+    private final Map<String, NavigableMap<String, Long>> datasets = new ConcurrentHashMap<>();
     private final Map<Path, Integer> stepsByOutput = new HashMap<>();
     private int steps;
 
@@ -40,7 +41,8 @@ public final class Session {
         return current;
     }
 
-    synchronized Optional<NavigableMap<String, Long>> filesOf(String dataset) {
+    /** Takes no lock, since Hadoop may list files on other threads while a job is translated. */
+    Optional<NavigableMap<String, Long>> filesOf(String dataset) {
         return Optional.ofNullable(datasets.computeIfAbsent(
                 dataset, name -> backend.filesOf(name).map(TreeMap::new).orElse(null)));
     }

@@ -55,7 +55,7 @@ final class HadoopTask extends StatusReporter implements AutoCloseable {
         configuration.set(MRJobConfig.TASK_ATTEMPT_ID, id.toString());
         configuration.setBoolean(MRJobConfig.TASK_ISMAP, type == TaskType.MAP);
         configuration.setInt(MRJobConfig.TASK_PARTITION, context.index());
-        configuration.set(MRConfig.LOCAL_DIR, folder.toString());
+        configuration.set(MRConfig.LOCAL_DIR, folder.resolve(".local").toString());
         Description description = setup.description;
         cachedFiles = new CachedFiles(description.cached(), context, folder, configuration);
         loader = new TaskClassLoader(

@@ -1,0 +1,127 @@
+package io.quorate.acceptance;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.parallel.ExecutionMode.CONCURRENT;
+
+import io.quorate.acceptance.harness.Checkout;
+import io.quorate.acceptance.harness.Finished;
+import io.quorate.acceptance.harness.Lab;
+import io.quorate.acceptance.harness.Tools;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Order;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Scripts as jobs, and the guide for a new author. */
+@Order(11)
+class OwnJobsIT {
+    private static final Pattern SHELL_BLOCK = Pattern.compile("(?s)```sh\n(.*?)```");
+    private static final Pattern JAVA_BLOCK = Pattern.compile("(?s)```java\n(.*?)```");
+
+    private static Lab lab;
+
+    @BeforeAll
+    static void putNumbers() {
+        lab = Lab.shared(Labs.EMBEDDED);
+        lab.put(
+                "own-numbers",
+                Map.of(
+                        "all",
+                        IntStream.range(0, 50_000).mapToObj(n -> n % 997 + "\n").collect(Collectors.joining())));
+    }
+
+    @Test
+    @Execution(CONCURRENT)
+    void theGuideWorksAsItIsWritten() throws IOException, InterruptedException {
+        Tools.require("the Python example", "python3");
+        Path top = Files.createDirectories(lab.file("guide"));
+        Tools.run(new ProcessBuilder("cp", "-r", "docs", "examples", top.toString()).directory(Checkout.ROOT.toFile()));
+        for (String name : List.of("quorate", "cli")) {
+            Files.createSymbolicLink(top.resolve(name), Checkout.ROOT.resolve(name));
+        }
+        String guide = Files.readString(top.resolve("docs/writing-jobs.md"));
+        String commands = SHELL_BLOCK
+                .matcher(guide)
+                .results()
+                .map(block -> block.group(1))
+                .collect(Collectors.joining());
+        ProcessBuilder shell = new ProcessBuilder("bash", "-ec", commands).directory(top.toFile());
+        shell.environment().putAll(Map.of("QUORATE_HOME", lab.home().toString(), "QUORATE_NO_BUILD", "1"));
+        assertThat(Tools.run(shell)).contains("gave the same records", "words::lines");
+
+        assertThat(Files.readString(top.resolve("examples/word-count/src/main/java/com/example/CountWords.java")))
+                .contains(JAVA_BLOCK
+                        .matcher(guide)
+                        .results()
+                        .findFirst()
+                        .orElseThrow()
+                        .group(1));
+        assertThat(top.resolve("examples/word-count/target/surefire-reports/com.example.CountWordsTest.txt"))
+                .content()
+                .contains("Tests run: 1, Failures: 0");
+        assertThat(Lab.joinParts(top.resolve("words-python")))
+                .containsPattern("\nreducer\t\\d+\n")
+                .isEqualTo(Lab.joinParts(top.resolve("words-java")));
+    }
+
+    @Test
+    @Execution(CONCURRENT)
+    void scriptsThatShuffleTheirOutputCauseNoDisputeAndTheirFilesArePartOfTheJob() throws IOException {
+        Path script = lab.write("own-script", Map.of("count", "#!/bin/sh\nuniq -c | shuf\n"))
+                .resolve("count");
+        String options = "--input own-numbers --mapper shuf --reducer count --file %s --split-size 32K --partitions 3";
+        Finished.Status first = lab.commit("own-shuffled", options, script);
+        assertThat(first.disputes()).isZero();
+        assertThat(lab.result("own-shuffled").lines()).hasSize(997).contains("     51 0\t", "     50 996\t");
+        assertThat(lab.commit("own-shuffled", options, script).resultDigest()).isEqualTo(first.resultDigest());
+
+        Files.writeString(script, "#!/bin/sh\nuniq\n");
+        assertThat(lab.run("submit own-shuffled " + options, script).expect(3).err())
+                .contains("shipped files");
+    }
+
+    @ParameterizedTest
+    @Execution(CONCURRENT)
+    @CsvSource(delimiter = '#', textBlock = """
+            1 # cat; exit 3        # exited with an error # last words
+            2 # yes flood >&2      # bytes to stderr      # flood
+            3 # wait               # hung                 # last words
+            4 # cat; kill -KILL $$ # signal 9             # last words
+            """)
+    void aBadScriptFailsTheJobByVoteAndLeavesNoProcess(int number, String ending, String reason, String stderr) {
+        String marker = lab.home() + "/left-behind-" + number;
+        String script = "(exec -a " + marker + " sleep 600) & echo last words >&2; " + ending;
+        Finished failed = lab.run(
+                        "submit own-bad-" + number
+                                + " --input own-numbers --reducer cat --timeout 4m --json --mapper %s -D %s",
+                        script,
+                        "mapreduce.task.timeout=" + (ending.equals("wait") ? 1_000 : 0))
+                .expect(1);
+        assertThat(failed.status().reason()).contains(reason);
+        assertThat(failed.err()).containsPattern("The end of its stderr:(?s).*" + stderr);
+        Lab.awaitUntil(
+                "the script's processes are gone",
+                () -> lab.processes().stream()
+                        .noneMatch(process -> Lab.commandLine(process).contains(marker)));
+    }
+
+    @Test
+    @Execution(CONCURRENT)
+    void aTrialShowsAScriptsFirstRecordThatDiffers() {
+        Finished tried = lab.run(
+                        "try --input %s --json --mapper %s", lab.file("own-numbers"), "sed s/^/$RANDOM$RANDOM-/")
+                .expect(1);
+        assertThat(tried.json().get("first").getAsString()).containsPattern("key \"\\d+-\\d+\"");
+        assertThat(tried.json().get("first")).isNotEqualTo(tried.json().get("second"));
+    }
+}
