@@ -66,6 +66,7 @@ final class Bars {
 
     private void withFaults() {
         time("Site dark, worst moment: 2 x + 10 s", "dark/at-.*", 2 * seconds("dark/none") + 10);
+        time("The same, if the standby never ran a job", "standby/never-ran/dark", 2 * seconds("standby/none") + 10);
         time("Garbage, worst moment: 2 x + 10 s", "garbage/(from|last)-.*", 2 * seconds("garbage/none") + 10);
         time("The same, 3 replicas: 1.15 x + 2 s", "standby/replicas-3/.*", 1.15 * seconds("standby/none") + 2);
         double faultFree = seconds("faults/none");

@@ -2,12 +2,29 @@ package io.quorate.bench.rig;
 
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
-import java.util.stream.LongStream;
 
 /** The user and system time that some processes have used so far, as the operating system counts it. */
 record Cpu(Map<Long, Duration> byProcess) {
-    static Cpu of(LongStream pids) {
+    /** Idle sites use a tenth of a core together, and a single machine that rehearses uses a whole one. */
+    private static final double QUIET_CORES = 0.6;
+
+    private static final int LONGEST_WAIT_SECONDS = 120;
+
+    /** Returns once the processes have finished starting, and their machines' rehearsals are over. */
+    static void awaitQuiet(List<Long> pids) throws InterruptedException {
+        for (int second = 0; second < LONGEST_WAIT_SECONDS; second++) {
+            Cpu before = of(pids);
+            Thread.sleep(1_000);
+            if (of(pids).secondsSince(before) < QUIET_CORES) {
+                return;
+            }
+        }
+        throw new IllegalStateException("the sites are still busy, with no job to run");
+    }
+
+    static Cpu of(List<Long> pids) {
         Map<Long, Duration> used = new HashMap<>();
         pids.forEach(pid -> ProcessHandle.of(pid)
                 .flatMap(process -> process.info().totalCpuDuration())

@@ -13,7 +13,6 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Collectors;
-import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
 /** A peer in a JVM of its own, on the first site's cores. It stays alive between jobs, and so gets warm. */
@@ -26,9 +25,6 @@ public final class PeerProcess implements AutoCloseable {
     private final Process process;
     private final Writer orders;
     private final BufferedReader replies;
-
-    /** What one job took. */
-    public record Cost(double seconds, double coreSecondsPerGigabyte) {}
 
     PeerProcess(String name, Setting setting, Path folder) throws IOException {
         this.name = name;
@@ -50,7 +46,8 @@ public final class PeerProcess implements AutoCloseable {
                         "sun.util.calendar")
                 .forEach(each -> command.add("--add-opens=java.base/" + each + "=ALL-UNNAMED"));
         int heap = HEAP_GIGABYTES_PER_CORE * setting.cores();
-        command.addAll(List.of("-XX:+UseParallelGC", "-Xms" + heap + "g", "-Xmx" + heap + "g"));
+        command.addAll(List.of(
+                "-XX:+UseParallelGC", "-XX:+UseTransparentHugePages", "-Xms" + heap + "g", "-Xmx" + heap + "g"));
         command.addAll(List.of("-cp", target.resolve("quorate-bench.jar") + ":" + target.resolve("lib/*")));
         command.addAll(List.of("io.quorate.bench.peers.PeerMain", name, folder.toString()));
         this.process = new ProcessBuilder(command)
@@ -64,13 +61,13 @@ public final class PeerProcess implements AutoCloseable {
 
     public Cost run(Workload workload, String keying) throws IOException {
         Path output = folder.resolve("output");
-        Cpu before = Cpu.of(LongStream.of(process.pid()));
+        Cpu before = Cpu.of(List.of(process.pid()));
         long startNanos = System.nanoTime();
         orders.write(String.join("\t", workload.job(), keying, workload.folder().toString(), output + "\n"));
         orders.flush();
         awaitReply();
         double seconds = (System.nanoTime() - startNanos) / 1e9;
-        double cpuSeconds = Cpu.of(LongStream.of(process.pid())).secondsSince(before);
+        double cpuSeconds = Cpu.of(List.of(process.pid())).secondsSince(before);
         if (!name.equals("floor")) {
             workload.check(output, name, true);
         }

@@ -25,7 +25,7 @@ public final class Setting {
     @Option(names = "--work", description = "Where a temporary folder is made, of about three times the size.")
     private Path work = Path.of(System.getProperty("java.io.tmpdir"));
 
-    @Option(names = "--against", description = "Another built checkout, which nights and jobs time alternately.")
+    @Option(names = "--against", description = "Another built checkout, for the scenario versions.")
     private List<Path> against = new ArrayList<>();
 
     @Option(names = "--peers", split = ",", description = "The peers to run; by default, all in both keyings.")
@@ -34,7 +34,10 @@ public final class Setting {
     @Option(names = "--nights", split = ",", description = "The kinds of night for nights and peers.")
     private List<String> nights = List.of("storm", "quarter-end", "ordinary");
 
-    @Option(names = "--versus", paramLabel = "NAME=OPTIONS", description = "Likewise, a lab with more lab up options.")
+    @Option(
+            names = "--versus",
+            paramLabel = "NAME=OPTIONS",
+            description = "A lab with more options of lab up, which takes turns with the usual one.")
     private Map<String, String> versus = new LinkedHashMap<>();
 
     @Option(names = "--workers", description = "Machines in each site; 0 is the embedded engine.")

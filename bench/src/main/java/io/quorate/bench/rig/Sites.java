@@ -9,9 +9,11 @@ import io.quorate.client.JobCode;
 import io.quorate.client.JobRequest;
 import io.quorate.client.JobState;
 import io.quorate.client.JobStatus;
+import io.quorate.faults.control.FaultFolder;
 import io.quorate.lab.command.Home;
 import io.quorate.lab.command.Root;
 import io.quorate.lab.site.LabStatus;
+import io.quorate.protocol.wire.SubmitJob;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -21,10 +23,11 @@ import java.util.List;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.UnaryOperator;
 
-/** A running lab of one checkout, and an open client of it. */
+/** A running lab, and an open client of it. */
 public final class Sites implements AutoCloseable {
     /** Far beyond any run, so that a stalled job ends the benchmark instead of hanging it. */
     private static final Duration PATIENCE = Duration.ofMinutes(3);
@@ -32,10 +35,14 @@ public final class Sites implements AutoCloseable {
     /** A lab starts in about 15 s, and would itself wait ten minutes. */
     private static final long START_SECONDS = 90;
 
+    /** The clean-up after a job, and the copying of its output, are part of its cost. */
+    static final long AFTERMATH_MILLIS = 500;
+
     private final Path checkout;
     private final Path home;
     private final Client client;
     private final AtomicInteger jobs = new AtomicInteger();
+    private volatile int lastRound;
     private final Thread downOnInterrupt = new Thread(this::down);
 
     /** What happens to the sites while a job runs. It starts when the job is submitted. */
@@ -51,18 +58,38 @@ public final class Sites implements AutoCloseable {
         Runtime.getRuntime().addShutdownHook(downOnInterrupt);
         launch("up " + options);
         this.client = Client.open(home);
+        awaitQuiet();
     }
 
     public Client client() {
         return client;
     }
 
-    /** Starts every process anew, with the same data, so that the next job meets cold JVMs. */
+    /** Starts every process anew, with the same data, so that the next job is their first. */
     public void restart() throws IOException, InterruptedException {
         launch("up");
         while (client.sites().ready().size() < status().sites().size()) {
             Thread.sleep(100);
         }
+        awaitQuiet();
+    }
+
+    /** Returns once no process is starting or rehearsing. */
+    public void awaitQuiet() throws IOException, InterruptedException {
+        Cpu.awaitQuiet(pids(status()));
+    }
+
+    /** How many times the site has told a lie of this kind so far. */
+    public long countLies(String site, String how) throws IOException {
+        return new FaultFolder(Home.labAt(home).home().site(site).faults())
+                .injections().stream()
+                        .filter(injection -> injection.kind().equals("lie-" + how))
+                        .count();
+    }
+
+    /** The number of reduce rounds of the latest job. */
+    public int lastRound() {
+        return lastRound;
     }
 
     /** Runs a lab command in this process, since starting a JVM would blur the moment of a fault. */
@@ -79,7 +106,7 @@ public final class Sites implements AutoCloseable {
 
     /** Makes the first sites active, so that a fault can be aimed. */
     public Sample run(Workload workload, UnaryOperator<JobRequest> options, Mishap mishap)
-            throws IOException, InterruptedException, ExecutionException {
+            throws IOException, InterruptedException, ExecutionException, TimeoutException {
         LabStatus before = status();
         List<String> order = before.sites().stream().map(LabStatus.Site::name).toList();
         JobRequest request = options.apply(request(workload).prefer(order));
@@ -92,9 +119,8 @@ public final class Sites implements AutoCloseable {
         long startNanos = System.nanoTime();
         String id = commit(request);
         double seconds = (System.nanoTime() - startNanos) / 1e9;
-        happening.get();
-        // The clean-up after a job, and the copying of its output, are part of its cost.
-        Thread.sleep(500);
+        happening.get(PATIENCE.toSeconds(), TimeUnit.SECONDS);
+        Thread.sleep(AFTERMATH_MILLIS);
         LabStatus after = status();
         double cpuSeconds = cpu(after).secondsSince(cpuBefore);
         JobStatus job = client.status(id);
@@ -104,13 +130,16 @@ public final class Sites implements AutoCloseable {
                 seconds, cpuSeconds / workload.gigabytes(), after.crossSiteBytes() - before.crossSiteBytes(), job);
     }
 
-    public Sample run(Workload workload) throws IOException, InterruptedException, ExecutionException {
+    public Sample run(Workload workload)
+            throws IOException, InterruptedException, ExecutionException, TimeoutException {
         return run(workload, UnaryOperator.identity(), Mishap.NONE);
     }
 
     /** Returns the job's ID once its receipt is verified. */
     public String commit(JobRequest request) {
-        String id = client.submit(request, PATIENCE).job().getId();
+        SubmitJob job = client.submit(request, PATIENCE).job();
+        String id = job.getId();
+        lastRound = job.getSpecification().getPartitionsCount();
         boolean committed = client.await(id, PATIENCE)
                 .filter(outcome -> outcome.state() == JobState.COMMITTED)
                 .isPresent();
@@ -201,16 +230,20 @@ public final class Sites implements AutoCloseable {
     }
 
     private static Cpu cpu(LabStatus status) {
-        return Cpu.of(status.sites().stream()
+        return Cpu.of(pids(status));
+    }
+
+    private static List<Long> pids(LabStatus status) {
+        return status.sites().stream()
                 .flatMap(site -> site.processes().stream())
-                .mapToLong(LabStatus.ProcessView::pid));
+                .map(LabStatus.ProcessView::pid)
+                .toList();
     }
 
     private void down() {
         lab("down");
     }
 
-    /** Through the checkout's own launcher, so that the sites run its code. */
     private void launch(String command) throws IOException, InterruptedException {
         List<String> line = new ArrayList<>(List.of(checkout.resolve("quorate").toString()));
         line.addAll(words(command));

@@ -9,7 +9,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.Set;
 
@@ -19,10 +18,11 @@ public final class Workbench implements AutoCloseable {
     private final Path resultsFile;
     private final Path folder;
     private final Results results = new Results();
-    private final Map<List<Object>, Sites> labs = new LinkedHashMap<>();
+    private final Map<String, Sites> labs = new LinkedHashMap<>();
     private final Map<String, PeerProcess> peers = new LinkedHashMap<>();
     private final Set<Sites> holders = new HashSet<>();
     private Workload workload;
+    private Workload warmed;
     private long workloadSizeBytes;
     private int serial;
     private boolean failed = true;
@@ -67,20 +67,33 @@ public final class Workbench implements AutoCloseable {
 
     /** The lab of the standard setting, holding the current input. */
     public Sites sites() throws IOException, InterruptedException {
-        return sites(setting.checkout(), "");
+        return sites("");
     }
 
-    public Sites sites(Path checkout, String options) throws IOException, InterruptedException {
-        List<Object> key = List.of(checkout, options);
-        if (!labs.containsKey(key)) {
+    public Sites sites(String options) throws IOException, InterruptedException {
+        if (!labs.containsKey(options)) {
             Path home = folder.resolve("lab-" + ++serial);
-            labs.put(key, new Sites(checkout, home, (setting.labOptions() + " " + options).strip()));
+            labs.put(options, new Sites(setting.checkout(), home, (setting.labOptions() + " " + options).strip()));
         }
-        Sites sites = labs.get(key);
+        Sites sites = labs.get(options);
         if (holders.add(sites)) {
             sites.deliver(workload);
         }
         return sites;
+    }
+
+    /** A new lab of that checkout, holding the current input. The caller closes it. */
+    public Version version(Path checkout) throws IOException, InterruptedException {
+        return new Version(checkout, folder.resolve("lab-" + ++serial), setting.labOptions(), workload);
+    }
+
+    /** Has every site run the current input twice, unless that was done. In service, sites take turns. */
+    public void warmAllSites() throws Exception {
+        Sites sites = sites();
+        for (int run = 0; !workload.equals(warmed) && run < 2; run++) {
+            sites.run(workload, request -> request.replicas(4), Sites.Mishap.NONE);
+        }
+        warmed = workload;
     }
 
     /** Even an idle lab uses a little of the cores that it shares with the others. */
@@ -108,6 +121,11 @@ public final class Workbench implements AutoCloseable {
         System.err.printf("%tT %s %s %.3f%n", System.currentTimeMillis(), series, measure, value);
         results.add(series, measure, value);
         results.write(resultsFile);
+    }
+
+    public void note(String series, Cost cost) throws IOException {
+        note(series, Results.SECONDS, cost.seconds());
+        note(series, Results.CPU, cost.coreSecondsPerGigabyte());
     }
 
     public void note(String series, Sample sample) throws IOException {

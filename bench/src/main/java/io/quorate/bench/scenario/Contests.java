@@ -2,8 +2,8 @@ package io.quorate.bench.scenario;
 
 import io.quorate.bench.data.Workload;
 import io.quorate.bench.report.Results;
-import io.quorate.bench.rig.PeerProcess;
 import io.quorate.bench.rig.Sites;
+import io.quorate.bench.rig.Version;
 import io.quorate.bench.rig.Workbench;
 import java.nio.file.Path;
 import java.util.HashSet;
@@ -27,17 +27,37 @@ final class Contests {
     static void nights(Workbench bench) throws Exception {
         for (String night : bench.setting().nights()) {
             Workload workload = bench.workload(night, bench.setting().sizeBytes());
-            hold(bench, workload, versions(bench, workload));
+            hold(bench, workload, contendingLabs(bench, workload));
         }
     }
 
     static void cold(Workbench bench) throws Exception {
         Workload night = bench.ordinaryNight();
         for (int run = 0; run < bench.setting().runs(); run++) {
-            for (Map.Entry<String, Sites> version : labs(bench).entrySet()) {
-                version.getValue().restart();
-                bench.note("cold/" + version.getKey(), version.getValue().run(night));
+            for (Map.Entry<String, Sites> lab : labs(bench).entrySet()) {
+                lab.getValue().restart();
+                bench.note("cold/" + lab.getKey(), lab.getValue().run(night));
             }
+        }
+    }
+
+    static void versions(Workbench bench) throws Exception {
+        bench.ordinaryNight();
+        Map<String, Version> versions = new LinkedHashMap<>();
+        try {
+            for (Path checkout : bench.setting().against()) {
+                versions.put(checkout.getFileName().toString(), bench.version(checkout.toAbsolutePath()));
+            }
+            versions.put("this", bench.version(bench.setting().checkout()));
+            for (int run = 0; run <= bench.setting().runs(); run++) {
+                for (Map.Entry<String, Version> each : versions.entrySet()) {
+                    bench.note(
+                            "command-line/" + each.getKey() + (run == 0 ? "/first" : ""),
+                            each.getValue().run());
+                }
+            }
+        } finally {
+            versions.values().forEach(Version::close);
         }
     }
 
@@ -58,7 +78,7 @@ final class Contests {
     }
 
     private static void againstPeers(Workbench bench, Workload workload, List<String> keyings) throws Exception {
-        Map<String, Contender> contenders = versions(bench, workload);
+        Map<String, Contender> contenders = contendingLabs(bench, workload);
         for (String peer : PEERS) {
             for (String keying : keyings) {
                 String name = keying.isEmpty() ? peer : peer + "-by-" + keying;
@@ -104,14 +124,10 @@ final class Contests {
     }
 
     private static Contender peer(Workbench bench, Workload workload, String name, String keying) {
-        return series -> {
-            PeerProcess.Cost cost = bench.peer(name).run(workload, keying);
-            bench.note(series, Results.SECONDS, cost.seconds());
-            bench.note(series, Results.CPU, cost.coreSecondsPerGigabyte());
-        };
+        return series -> bench.note(series, bench.peer(name).run(workload, keying));
     }
 
-    private static Map<String, Contender> versions(Workbench bench, Workload workload) throws Exception {
+    private static Map<String, Contender> contendingLabs(Workbench bench, Workload workload) throws Exception {
         Map<String, Contender> contenders = new LinkedHashMap<>();
         labs(bench)
                 .forEach(
@@ -121,11 +137,8 @@ final class Contests {
 
     private static Map<String, Sites> labs(Workbench bench) throws Exception {
         Map<String, Sites> labs = new LinkedHashMap<>();
-        for (Path checkout : bench.setting().against()) {
-            labs.put(checkout.getFileName().toString(), bench.sites(checkout.toAbsolutePath(), ""));
-        }
         for (Map.Entry<String, String> variant : bench.setting().versus().entrySet()) {
-            labs.put(variant.getKey(), bench.sites(bench.setting().checkout(), variant.getValue()));
+            labs.put(variant.getKey(), bench.sites(variant.getValue()));
         }
         labs.put("quorate", bench.sites());
         return labs;

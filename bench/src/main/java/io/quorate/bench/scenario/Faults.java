@@ -8,6 +8,7 @@ import io.quorate.bench.rig.Sites.Mishap;
 import io.quorate.bench.rig.Workbench;
 import io.quorate.client.JobRequest;
 import io.quorate.client.SitesReport;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.UnaryOperator;
@@ -17,8 +18,10 @@ import java.util.function.UnaryOperator;
  * Moments are percentages of the fault-free time, which is measured between the faulty runs.
  */
 final class Faults {
-    /** The last few percent are the register's round trips, when an active site is no longer needed. */
-    private static final List<Integer> DARK_MOMENTS = List.of(10, 50, 80, 90);
+    /** Later ones are marked by what the victim does, since runs differ by more than the time that is left. */
+    private static final List<Integer> DARK_MOMENTS = List.of(10, 50, 80);
+
+    private static final long POLL_MILLIS = 10;
 
     private static final int LATE_MOMENT = 80;
     /** The maps take a little over half of the time. */
@@ -45,7 +48,7 @@ final class Faults {
 
     void small() throws Exception {
         inRounds("faults", () -> {
-            ordered("faults/corrupt-last-map", PLAIN, "corrupt " + victim + " --at map --round 0 --task last");
+            timed("faults/corrupt-last-map", PLAIN, corruptMapVotedLast());
             ordered("faults/damaged-input", PLAIN, "damage " + victim + " --input " + Sites.datasetOf(night));
             sites.deliver(night);
             ordered("faults/slower-site", PLAIN, "slow " + victim + " --speed 0.8");
@@ -53,6 +56,7 @@ final class Faults {
             timed("faults/machine-paused", PLAIN, at(MID_SHUFFLE_MOMENT, "pause " + victim + "1"));
             timed("faults/machine-killed", PLAIN, at(MID_SHUFFLE_MOMENT, "kill " + victim + "1"));
             // Its successor is cold.
+            sites.awaitQuiet();
             sites.run(night);
         });
     }
@@ -68,6 +72,8 @@ final class Faults {
                     }
                 });
             }
+            timed("dark/at-last-vote", PLAIN, darkAtLastVote());
+            timed("dark/at-statement", PLAIN, onLie("withhold", "--what statements", 1, "cut " + victim));
         });
     }
 
@@ -88,20 +94,15 @@ final class Faults {
             Duration deadline = Duration.ofMillis((long) (2000 * faultFreeSeconds));
             timed("standby/deadline", request -> request.deadline(deadline), Mishap.NONE);
             timed("standby/deadline/dark", request -> request.deadline(deadline), at(LATE_MOMENT, "cut " + victim));
+            sites.lab("kill c");
+            sites.mend();
+            sites.awaitQuiet();
+            timed("standby/never-ran/dark", PLAIN, darkAtLastVote());
         });
-        for (int run = 0; run < bench.setting().runs(); run++) {
-            sites.restart();
-            sites.run(night);
-            faultFreeSeconds = sites.run(night).seconds();
-            timed("standby/cold-jvm/dark", PLAIN, at(LATE_MOMENT, "cut " + victim));
-        }
     }
 
     private void inRounds(String scenario, Round round) throws Exception {
-        // Sites take turns at being active, so in service a standby has run earlier jobs.
-        for (int run = 0; run < 2; run++) {
-            sites.run(night, request -> request.replicas(4), Mishap.NONE);
-        }
+        bench.warmAllSites();
         for (int run = 0; run < bench.setting().runs(); run++) {
             victim = victim.equals("a") ? "b" : "a";
             Sample faultFree = sites.run(night);
@@ -129,12 +130,36 @@ final class Faults {
         };
     }
 
+    /** The victim computes its last task, and goes dark in place of voting on it. */
+    private Mishap darkAtLastVote() throws IOException {
+        return onLie("stall", "--round " + sites.lastRound(), 1, "cut " + victim);
+    }
+
+    /** The victim's vote on its corrupt last map is held back until all of its reduces have finished. */
+    private Mishap corruptMapVotedLast() throws IOException {
+        sites.lab("corrupt " + victim + " --at map --round 0 --task last");
+        sites.lab("lie " + victim + " --how stall --round 0 --task last");
+        return onLie("stall", "--round " + sites.lastRound(), 2, "heal");
+    }
+
+    /** Orders a lie now. The mishap gives the command once the victim has told so many of that kind. */
+    private Mishap onLie(String how, String options, int lies, String command) throws IOException {
+        long before = sites.countLies(victim, how);
+        sites.lab("lie " + victim + " --how " + how + " " + options);
+        return () -> {
+            while (sites.countLies(victim, how) < before + lies) {
+                Thread.sleep(POLL_MILLIS);
+            }
+            sites.lab(command);
+        };
+    }
+
     private Mishap garbageFrom(int moment) {
         return at(moment, "corrupt " + victim + " --at map --rate 1", "corrupt " + victim + " --at reduce --rate 1");
     }
 
     private String garbageInLastTask() {
-        return "corrupt " + victim + " --at reduce --round 2 --rate 1";
+        return "corrupt " + victim + " --at reduce --rate 1 --round " + sites.lastRound();
     }
 
     /** An upper bound, since each look itself waits a little for the dark site. */

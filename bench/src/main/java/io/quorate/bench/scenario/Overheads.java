@@ -31,7 +31,7 @@ final class Overheads {
     static void memory(Workbench bench) throws Exception {
         Workload workload = bench.ordinaryNight();
         long heap = Math.max(LEAST_HEAP_MEBIBYTES, (workload.sizeBytes() / 10 / MACHINES) >> 20);
-        Sites other = bench.sites(bench.setting().checkout(), "--heap " + heap + "M");
+        Sites other = bench.sites("--heap " + heap + "M");
         alternate(bench, workload, other, "memory/", List.of("tenth", "ample"), UnaryOperator.identity());
         bench.discard(other);
     }
@@ -39,7 +39,7 @@ final class Overheads {
     private static void byMaps(
             Workbench bench, Workload workload, String options, List<String> names, List<Integer> mapCounts)
             throws Exception {
-        Sites other = bench.sites(bench.setting().checkout(), options);
+        Sites other = bench.sites(options);
         for (int maps : mapCounts) {
             // Splits end with their files, so there are somewhat more maps than this.
             long splitBytes = workload.sizeBytes() / maps;

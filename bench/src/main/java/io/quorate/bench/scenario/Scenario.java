@@ -6,8 +6,10 @@ import io.quorate.bench.rig.Workbench;
 public enum Scenario {
     /** Each kind of night without faults. */
     NIGHTS(Contests::nights),
-    /** An ordinary night on sites that have just started. */
+    /** An ordinary night on sites that have never run a job. */
     COLD(Contests::cold),
+    /** An ordinary night through the command line, against other checkouts if there are any. */
+    VERSIONS(Contests::versions),
     /** An ordinary and a quarter-end night, against the peers. */
     PEERS(Contests::peers),
     /** Word count and sort, against the peers. */
@@ -24,7 +26,7 @@ public enum Scenario {
     DARK(bench -> new Faults(bench).dark()),
     /** The main number: an active site returns garbage, from each of several moments on. */
     GARBAGE(bench -> new Faults(bench).garbage()),
-    /** A cold standby, a deadline and a third replica, in time and in cost. */
+    /** A standby, warm or new, a deadline and a third replica, in time and in cost. */
     STANDBY(bench -> new Faults(bench).standbys()),
     /** The latency of very small jobs. */
     TINY(TinyJobs::run);
