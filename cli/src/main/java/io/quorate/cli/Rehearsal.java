@@ -33,7 +33,8 @@ public final class Rehearsal {
         }
         ClassLoader loader = Rehearsal.class.getClassLoader();
         for (ClassPath.ClassInfo each : ClassPath.from(loader).getAllClasses()) {
-            if (each.getName().startsWith("io.quorate.")) {
+            // The adapter's classes need Hadoop's, which are not on this classpath.
+            if (each.getName().startsWith("io.quorate.") && !each.getName().startsWith("io.quorate.hadoop.")) {
                 Class.forName(each.getName(), false, loader);
             }
         }
