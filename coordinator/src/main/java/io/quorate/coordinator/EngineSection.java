@@ -89,12 +89,20 @@ final class EngineSection {
         addSecret(engine, properties);
         engine.optional("machine", text -> text).ifPresent(machine -> properties.put("machine", machine));
         engine.optional("executor_heap", EngineSection::heap).ifPresent(heap -> properties.put("memory", heap));
+        engine.optional("compression", EngineSection::compression).ifPresent(name -> properties.put("compression", name));
         engine.optional("task_limit", Units::positiveMillis)
                 .ifPresent(millis -> properties.put("task.limit.seconds", String.valueOf((millis + 999) / 1_000)));
         properties.put("executor.classpath", classpath(engine, "executor_classpath"));
         properties.put("executor.java.options", String.join(" ", engine.texts("executor_jvm_options")));
         properties.values().removeIf(String::isEmpty);
         return properties;
+    }
+
+    private static String compression(String name) {
+        if (!name.equals("none") && !name.equals("lz4")) {
+            throw new IllegalArgumentException("write none or lz4, not '" + name + "'");
+        }
+        return name;
     }
 
     /** In the form that both the JVM and Spark read. */

@@ -50,6 +50,7 @@ public record Settings(
             "machine",
             "task.limit.seconds",
             "rehearsal.scenes",
+            "compression",
             "executor.classpath",
             "executor.java.options");
 
@@ -88,11 +89,17 @@ public record Settings(
                 new MachineSettings(
                         absolute(required(properties, "store")),
                         hadoop,
-                        positive(properties, "task.limit.seconds", DEFAULT_TASK_LIMIT_SECONDS)));
+                        positive(properties, "task.limit.seconds", DEFAULT_TASK_LIMIT_SECONDS), compresses(properties)));
     }
 
     public boolean isEmbedded() {
         return master.isEmpty();
+    }
+
+    private static boolean compresses(Properties properties) {
+        String name = optional(properties, "compression").orElse("none");
+        checkArgument(name.equals("none") || name.equals("lz4"), "'compression' must be none or lz4, not '%s'", name);
+        return name.equals("lz4");
     }
 
     /** Executors have working directories of their own. */

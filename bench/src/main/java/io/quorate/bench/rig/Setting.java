@@ -1,11 +1,13 @@
 package io.quorate.bench.rig;
 
+import io.quorate.client.JobRequest;
 import io.quorate.transport.Units;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import picocli.CommandLine.Option;
 
 /** What the figures depend on. The defaults are the setting in which the bars are judged, and need 32 cores. */
@@ -42,6 +44,13 @@ public final class Setting {
 
     @Option(names = "--workers", description = "Machines in each site; 0 is the embedded engine.")
     private int workers = 2;
+
+    @Option(names = "--split", description = "The split size for nights, peers and jobs; by default the client's.")
+    private Optional<String> split = Optional.empty();
+
+    public JobRequest shape(JobRequest request) {
+        return split.map(text -> request.splitBytes(Units.bytes(text))).orElse(request);
+    }
 
     public long sizeBytes() {
         return Units.bytes(size);

@@ -131,7 +131,7 @@ final class Contests {
         Map<String, Contender> contenders = new LinkedHashMap<>();
         labs(bench)
                 .forEach(
-                        (name, sites) -> contenders.put(name, series -> bench.noteInFull(series, sites.run(workload))));
+                        (name, sites) -> contenders.put(name, series -> bench.noteInFull(series, sites.run(workload, bench.setting()::shape, Sites.Mishap.NONE))));
         return contenders;
     }
 

@@ -48,7 +48,7 @@ final class ChildMain {
     private void serve() throws IOException {
         MachineSettings settings = (MachineSettings) pipe.receive();
         Store store = Store.open(settings.store(), settings.hadoop());
-        Computer computer = new KernelComputer(store, new LocalJobs(store, scratch));
+        Computer computer = new KernelComputer(store, new LocalJobs(store, scratch), settings.compress());
         pipe.send(ChildPipe.Signal.READY);
         Thread reporter = new Thread(this::reportProgress, "progress");
         reporter.setDaemon(true);

@@ -45,16 +45,18 @@ final class KernelComputer implements Computer, Closeable {
 
     private final Store store;
     private final LocalJobs jobs;
+    private final boolean compress;
     private final Optional<TaskHook> hook;
 
     /** Null until the first map. It stays open: the next split is likely in the same file, and opening costs round trips. */
     private CheckedDataset dataset;
 
-    KernelComputer(Store store, LocalJobs jobs) {
-        this(store, jobs, INSTALLED_HOOK);
+    KernelComputer(Store store, LocalJobs jobs, boolean compress) {
+        this(store, jobs, compress, INSTALLED_HOOK);
     }
 
-    KernelComputer(Store store, LocalJobs jobs, Optional<TaskHook> hook) {
+    KernelComputer(Store store, LocalJobs jobs, boolean compress, Optional<TaskHook> hook) {
+        this.compress = compress;
         this.store = store;
         this.jobs = jobs;
         this.hook = hook;
@@ -147,7 +149,7 @@ final class KernelComputer implements Computer, Closeable {
             Thread.currentThread().setContextClassLoader(local.loader());
             progress.returnToJob();
             LoadedJob job = local.load(progress);
-            Resources resources = new Resources(order.memoryBytes(), local.spills(), false, session, progress);
+            Resources resources = new Resources(order.memoryBytes(), local.spills(), compress, session, progress);
             if (order.round() == 0) {
                 return map(job, resources, output);
             }

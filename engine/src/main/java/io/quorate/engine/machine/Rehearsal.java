@@ -123,7 +123,7 @@ final class Rehearsal {
     private void runBundle(Assignment assignment) throws IOException {
         shuffleFiles.add(assignment.id());
         Report report;
-        try (KernelComputer computer = new KernelComputer(store, jobs, Optional.empty())) {
+        try (KernelComputer computer = new KernelComputer(store, jobs, false, Optional.empty())) {
             report = new BundleRun(assignment, blocks, computer, new Progress(), holder -> false).run();
         }
         if (!(report instanceof Report.Ran ran && ran.outcomes().get(0) instanceof Outcome.Computed)) {

@@ -159,7 +159,7 @@ public final class Workshop {
         private final Progress progress = new Progress();
         private final long startNanos = System.nanoTime();
         private final ChildComputer child;
-        private final KernelComputer inThisJvm = new KernelComputer(store, jobs);
+        private final KernelComputer inThisJvm = new KernelComputer(store, jobs, settings.compress());
         private final BundleRun tasks;
         private final AtomicReference<Thread> worker = new AtomicReference<>();
 
