@@ -38,13 +38,6 @@ public final class Settlement implements Job {
 
     @Override
     public Plan plan(Parameters parameters) {
-        if (parameters.find("spread").orElse("payments").equals("heavy-sets")) {
-            return Plan.map(Parse::new)
-                    .longestLine(LONGEST_LINE_BYTES)
-                    .reduce(Round.of(Match::new).partitionedBy(new HeavySets()).combinedBy(() -> Settlement::mergeReports))
-                    .reduce(Round.of(Net::new).inPartitions(1))
-                    .writtenAs(Format.KEY_LINES);
-        }
         return Plan.map(Parse::new)
                 .longestLine(LONGEST_LINE_BYTES)
                 .reduce(Round.of(Match::new)

@@ -10,32 +10,15 @@ final class Compression {
     private Compression() {}
 
     static int maxLength(int length) {
-        return LZ4.fastCompressor().maxCompressedLength(length) + 1;
+        return LZ4.fastCompressor().maxCompressedLength(length);
     }
 
     /** Returns the compressed length. */
     static int compress(byte[] source, int length, byte[] target) {
-        if (Columns.USED) {
-            byte[] columns = new byte[length];
-            target[0] = (byte) Columns.widthOf(source);
-            Columns.fromRows(source, length, target[0], columns);
-            return 1 + LZ4.fastCompressor().compress(columns, 0, length, target, 1);
-        }
         return LZ4.fastCompressor().compress(source, 0, length, target, 0);
     }
 
     static void expand(byte[] source, int sourceOffset, int sourceLength, byte[] target, int offset, int length)
-            throws Trailer.Damage {
-        if (Columns.USED) {
-            byte[] columns = new byte[length];
-            expandRows(source, sourceOffset + 1, sourceLength - 1, columns, 0, length);
-            Columns.toRows(columns, length, source[sourceOffset], target, offset);
-        } else {
-            expandRows(source, sourceOffset, sourceLength, target, offset, length);
-        }
-    }
-
-    private static void expandRows(byte[] source, int sourceOffset, int sourceLength, byte[] target, int offset, int length)
             throws Trailer.Damage {
         int expanded;
         try {

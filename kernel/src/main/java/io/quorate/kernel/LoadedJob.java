@@ -3,7 +3,6 @@ package io.quorate.kernel;
 import static java.util.Objects.checkIndex;
 import static java.util.Objects.requireNonNull;
 
-import io.quorate.api.Bytes;
 import io.quorate.api.Combiner;
 import io.quorate.api.InvalidJobException;
 import io.quorate.api.Jobs;
@@ -11,7 +10,6 @@ import io.quorate.api.Parameters;
 import io.quorate.api.Partitioner;
 import io.quorate.api.Plan;
 import io.quorate.api.Round;
-import io.quorate.api.SampledPartitioner;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Path;
@@ -159,7 +157,7 @@ public final class LoadedJob {
 
     private Partitioner firstPartitioner(Dataset dataset, Resources resources) throws IOException, JobFailure {
         Round first = plan.rounds().get(0);
-        if (!first.sorted() && !(first.partitioner() instanceof SampledPartitioner)) {
+        if (!first.sorted()) {
             return first.partitioner();
         }
         if (partitions.get(0) == 1) {
@@ -169,10 +167,8 @@ public final class LoadedJob {
         synchronized (ranges) {
             if (ranges.get() == null) {
                 try (Task task = new Task(resources, files)) {
-                    List<byte[]> sample = KeySample.take(task, plan, dataset, partitions.get(0));
-                    ranges.set(first.partitioner() instanceof SampledPartitioner sampled
-                            ? task.blame().call(() -> sampled.fit(sample.stream().map(Bytes::of).toList(), partitions.get(0)))
-                            : new RangePartitioner(sample, partitions.get(0)));
+                    ranges.set(new RangePartitioner(
+                            KeySample.take(task, plan, dataset, partitions.get(0)), partitions.get(0)));
                 }
             }
             return ranges.get();

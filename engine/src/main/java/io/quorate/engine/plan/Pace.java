@@ -9,7 +9,7 @@ final class Pace {
     // Each partition costs a block to write and to fetch, about 50 microseconds: a tenth of this.
     private static final double MILLIS_PER_PARTITION = 0.5;
     // Bounds what one damaged file or dead machine's bundle makes the engine do again.
-    private static final int MOST_TASKS = Integer.parseInt(System.getenv().getOrDefault("TRIAL_MOST_TASKS", "256"));
+    private static final int MOST_TASKS = 256;
 
     private final long targetMillis;
     /** One at first, so that slow tasks start in the same order at sites of any size. */

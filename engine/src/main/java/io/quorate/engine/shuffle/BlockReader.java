@@ -32,7 +32,6 @@ public final class BlockReader implements PieceSource, Closeable {
         this.buffers = buffers;
         this.chain = new FrameChain(name);
         this.remainingBytes = block.lengthBytes();
-        ModelledDisk.use(remainingBytes, 1);
     }
 
     public static Block openLocal(BlockStore store, BlockName name) throws UnreadableBlockException {

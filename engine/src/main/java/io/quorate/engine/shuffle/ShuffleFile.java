@@ -116,7 +116,6 @@ public final class ShuffleFile implements PieceSink, Closeable {
 
     private void write(Piece piece) throws IOException {
         header.clear().putInt(piece.task()).putInt(piece.length()).putInt(chain.add(piece.task(), piece.length()));
-        ModelledDisk.use(FrameChain.HEADER_BYTES + piece.length(), 0);
         out.write(header.array());
         out.write(piece.bytes(), piece.offset(), piece.length());
         lengths[block] += FrameChain.HEADER_BYTES + piece.length();
