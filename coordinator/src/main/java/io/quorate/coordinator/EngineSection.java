@@ -89,7 +89,8 @@ final class EngineSection {
         addSecret(engine, properties);
         engine.optional("machine", text -> text).ifPresent(machine -> properties.put("machine", machine));
         engine.optional("executor_heap", EngineSection::heap).ifPresent(heap -> properties.put("memory", heap));
-        engine.optional("compression", EngineSection::compression).ifPresent(name -> properties.put("compression", name));
+        engine.optional("compression", EngineSection::compression)
+                .ifPresent(name -> properties.put("compression", name));
         engine.optional("task_limit", Units::positiveMillis)
                 .ifPresent(millis -> properties.put("task.limit.seconds", String.valueOf((millis + 999) / 1_000)));
         properties.put("executor.classpath", classpath(engine, "executor_classpath"));

@@ -89,7 +89,8 @@ public record Settings(
                 new MachineSettings(
                         absolute(required(properties, "store")),
                         hadoop,
-                        positive(properties, "task.limit.seconds", DEFAULT_TASK_LIMIT_SECONDS), compresses(properties)));
+                        positive(properties, "task.limit.seconds", DEFAULT_TASK_LIMIT_SECONDS),
+                        compresses(properties)));
     }
 
     public boolean isEmbedded() {

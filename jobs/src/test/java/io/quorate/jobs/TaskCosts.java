@@ -1,6 +1,7 @@
 package io.quorate.jobs;
 
 import io.quorate.api.Parameters;
+import io.quorate.api.Plan;
 import io.quorate.generator.Night;
 import io.quorate.generator.NightFile;
 import io.quorate.generator.NightKind;
@@ -13,11 +14,17 @@ import io.quorate.kernel.Resources;
 import io.quorate.kernel.Split;
 import io.quorate.kernel.Tamper;
 import io.quorate.kernel.TaskOutput;
+import java.io.BufferedInputStream;
 import java.io.BufferedOutputStream;
 import java.io.ByteArrayOutputStream;
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
+import java.io.EOFException;
+import java.io.FileInputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.RandomAccessFile;
+import java.io.UncheckedIOException;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -27,7 +34,9 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Measures one task of each round at the size that it has in a night of 60 TB. See docs/scale.md. */
 final class TaskCosts {
@@ -51,7 +60,7 @@ final class TaskCosts {
         TaskCosts costs = new TaskCosts(Path.of(arguments[0]));
         costs.measureMaps();
         costs.measureReduce(Integer.parseInt(arguments[1]));
-        costs.measureLastReduce();
+        costs.measureLaterRounds();
     }
 
     private void measureMaps() throws Exception {
@@ -90,37 +99,86 @@ final class TaskCosts {
     private void measureReduce(int segments) throws Exception {
         long bytesPerMap = NIGHT_BYTES / PARTITIONS / MAPS;
         LoadedJob job = settlement(1);
-        List<Piece> input = mapAll(job, Night.of(NightKind.ORDINARY, bytesPerMap * segments, 1, bytesPerMap));
+        Path input = scratch.resolve("partition");
+        try (DataOutputStream out = new DataOutputStream(new BufferedOutputStream(Files.newOutputStream(input)))) {
+            List<NightFile> files = Night.of(NightKind.ORDINARY, bytesPerMap * segments, 1, bytesPerMap)
+                    .files();
+            IntStream.range(0, files.size()).parallel().forEach(task -> save(map(job, task, files.get(task)), out));
+        }
         for (int run = 0; run < RUNS; run++) {
-            time("reduce", bytesOf(input), () -> bytesOf(drain(job.reduce(0, 1, 0, sourceOf(input), resources))));
+            dropScratchFromPageCache();
+            try (DataInputStream in =
+                    new DataInputStream(new BufferedInputStream(new FileInputStream(input.toFile()), 1 << 17))) {
+                time("reduce", Files.size(input), () -> bytesOf(drain(job.reduce(0, 1, 0, coldSource(in), resources))));
+            }
+        }
+        Files.delete(input);
+    }
+
+    private static synchronized void save(List<Piece> pieces, DataOutputStream out) {
+        try {
+            for (Piece piece : pieces) {
+                out.writeInt(piece.task());
+                out.writeInt(piece.length());
+                out.write(piece.bytes());
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
         }
     }
 
-    /** Its real input cannot be made without the whole night, so this gives a cost for each byte. */
-    private void measureLastReduce() throws Exception {
+    /** At its end the spills are synced and dropped too, so that the merge reads them from the disk. */
+    private PieceSource coldSource(DataInputStream in) {
+        byte[] buffer = new byte[1 << 20];
+        return () -> {
+            int task;
+            try {
+                task = in.readInt();
+            } catch (EOFException end) {
+                dropScratchFromPageCache();
+                return null;
+            }
+            int length = in.readInt();
+            in.readFully(buffer, 0, length);
+            return new Piece(task, 0, buffer, 0, length);
+        };
+    }
+
+    /** Their real input cannot be made without the whole night, so this gives a cost for each byte. */
+    private void measureLaterRounds() throws Exception {
         LoadedJob job = settlement(PARTITIONS);
-        List<List<Piece>> byPartition = IntStream.range(0, PARTITIONS)
-                .<List<Piece>>mapToObj(any -> new ArrayList<>())
-                .toList();
-        mapAll(job, Night.of(NightKind.ORDINARY, 4L << 30, 1))
-                .forEach(piece -> byPartition.get(piece.partition()).add(piece));
-        List<Piece> input = new ArrayList<>();
-        for (int partition = 0; partition < PARTITIONS; partition++) {
-            input.addAll(drain(job.reduce(partition, 1, partition, sourceOf(byPartition.get(partition)), resources)));
+        List<NightFile> files = Night.of(NightKind.ORDINARY, 4L << 30, 1).files();
+        List<Piece> mapped = new ArrayList<>();
+        for (int task = 0; task < files.size(); task++) {
+            mapped.addAll(map(job, task, files.get(task)));
         }
+        List<Piece> partials = reduceAll(job, 1, byPartition(mapped));
+        Map<Integer, List<Piece>> input = byPartition(partials);
+        List<Piece> subtotals = reduceAll(job, 2, input);
         for (int run = 0; run < RUNS; run++) {
+            time("all subtotals", bytesOf(partials), () -> bytesOf(reduceAll(job, 2, input)));
             time(
                     "last reduce",
-                    bytesOf(input),
-                    () -> job.reduceLast(0, sourceOf(input), OutputStream.nullOutputStream(), resources)
+                    bytesOf(subtotals),
+                    () -> job.reduceLast(0, sourceOf(subtotals), OutputStream.nullOutputStream(), resources)
                             .outputBytes());
         }
     }
 
-    private List<Piece> mapAll(LoadedJob job, Night night) throws IOException, JobFailure {
-        List<Piece> pieces = new ArrayList<>();
-        int task = 0;
-        for (NightFile file : night.files()) {
+    private static Map<Integer, List<Piece>> byPartition(List<Piece> pieces) {
+        return pieces.stream().collect(Collectors.groupingBy(Piece::partition));
+    }
+
+    private List<Piece> reduceAll(LoadedJob job, int round, Map<Integer, List<Piece>> input) throws Exception {
+        List<Piece> output = new ArrayList<>();
+        for (int partition : input.keySet()) {
+            output.addAll(drain(job.reduce(partition, round, partition, sourceOf(input.get(partition)), resources)));
+        }
+        return output;
+    }
+
+    private List<Piece> map(LoadedJob job, int task, NightFile file) {
+        try {
             ByteArrayOutputStream text = new ByteArrayOutputStream();
             long length = file.writeTo(text);
             byte[] bytes = text.toByteArray();
@@ -128,9 +186,10 @@ final class TaskCosts {
                     length,
                     (position, target, offset, count) ->
                             System.arraycopy(bytes, (int) position, target, offset, count));
-            pieces.addAll(drain(job.map(task++, dataset, new Split(0, 0, length), resources)));
+            return drain(job.map(task, dataset, new Split(0, 0, length), resources));
+        } catch (IOException | JobFailure e) {
+            throw new IllegalStateException("cannot map a generated file", e);
         }
-        return pieces;
     }
 
     private static void time(String task, long inputBytes, Callable<Long> work) throws Exception {
@@ -138,7 +197,7 @@ final class TaskCosts {
         long cpuNanos = ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
         long outputBytes = work.call();
         System.out.printf(
-                "%-11s %,13d bytes in, %,11d out, %6.2f s on its core, %6.2f s in all%n",
+                "%-13s %,13d bytes in, %,11d out, %6.2f s on its core, %6.2f s in all%n",
                 task,
                 inputBytes,
                 outputBytes,
@@ -146,15 +205,24 @@ final class TaskCosts {
                 (System.nanoTime() - wallNanos) / 1e9);
     }
 
-    private static void dropFromPageCache(Path file) throws IOException, InterruptedException {
+    private void dropScratchFromPageCache() throws IOException {
+        try (Stream<Path> files = Files.list(scratch)) {
+            for (Path file : files.toList()) {
+                dropFromPageCache(file);
+            }
+        }
+    }
+
+    private static void dropFromPageCache(Path file) throws IOException {
         String[] command = {"dd", "of=" + file, "oflag=nocache", "conv=notrunc,fdatasync", "count=0", "status=none"};
-        if (new ProcessBuilder(command).inheritIO().start().waitFor() != 0) {
+        if (new ProcessBuilder(command).inheritIO().start().onExit().join().exitValue() != 0) {
             throw new IOException("dd could not drop " + file + " from the page cache");
         }
     }
 
     private static LoadedJob settlement(int partitions) {
-        return new LoadedJob(new Settlement().plan(new Parameters(Map.of())), List.of(partitions, 1), Map.of());
+        Plan plan = new Settlement().plan(new Parameters(Map.of()));
+        return new LoadedJob(plan, plan.partitions(partitions), Map.of());
     }
 
     private static List<Piece> drain(TaskOutput output) throws IOException, JobFailure {

@@ -130,8 +130,10 @@ final class Contests {
     private static Map<String, Contender> contendingLabs(Workbench bench, Workload workload) throws Exception {
         Map<String, Contender> contenders = new LinkedHashMap<>();
         labs(bench)
-                .forEach(
-                        (name, sites) -> contenders.put(name, series -> bench.noteInFull(series, sites.run(workload, bench.setting()::shape, Sites.Mishap.NONE))));
+                .forEach((name, sites) -> contenders.put(
+                        name,
+                        series -> bench.noteInFull(
+                                series, sites.run(workload, bench.setting()::shape, Sites.Mishap.NONE))));
         return contenders;
     }
 

@@ -12,7 +12,8 @@ import java.util.TimeZone;
  * @param taskLimitSeconds how long a task may go without progress before it counts as hanging
  * @param compress whether segments and spills are stored with LZ4, which changes no digest
  */
-public record MachineSettings(String store, Map<String, String> hadoop, long taskLimitSeconds, boolean compress) implements Serializable {
+public record MachineSettings(String store, Map<String, String> hadoop, long taskLimitSeconds, boolean compress)
+        implements Serializable {
 
     /** What a JVM that runs tasks must be started with, so that a job behaves and fails alike everywhere. */
     public static final List<String> PINNED_JVM_OPTIONS =
