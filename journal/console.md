@@ -68,6 +68,9 @@ assumes 30%. Learning that share from the last job of the same class would mend 
 | "26,019 unmatched", as if they were mismatches; "waiting" on a job that had ended | "pending"; "never agreed" |
 | Trust "Full" beside a silent site; "2 alive, 1 in quarantine" for two machines | "Nothing against it"; "1 in use, and 1 in quarantine" |
 
+The worst showed in a test that holds a job in its last task: 1% of the work was left, so the page said "on course, nothing to do",
+and would have until the deadline was near. A long quiet now has its own verdict, and an alert.
+
 Three more were foreseen. A site that is cut off sees every job as stalled, so it says that it may be the one, and the alert rules
 ignore it. A page whose site has died would go on saying "on course", so it fades under a banner. And last night's green
 "committed" gives way after twelve hours to "no job is running".

@@ -36,6 +36,7 @@ tests:
       - {series: 'quorate_job_stalled{instance="a", job_id="night"}', values: 1x20}
       - {series: 'quorate_job_deadline_timestamp_seconds{instance="a", job_id="slow"}', values: 3600x20}
       - {series: 'quorate_job_expected_timestamp_seconds{instance="a", job_id="slow"}', values: 4200x20}
+      - {series: 'quorate_job_last_vote_timestamp_seconds{instance="a", job_id="night"}', values: 0x20}
       - {series: 'quorate_job_sent_bytes{instance="a", job_id="slow"}', values: 600x20}
       - {series: 'quorate_job_sent_bytes{instance="b", job_id="slow"}', values: 600x20}
       - {series: 'quorate_job_traffic_bound_bytes{instance="a", job_id="slow"}', values: 1000x20}
@@ -50,6 +51,7 @@ tests:
         exp_samples:
           - {labels: '{alertname="QuorateJobStalled"}', value: 1}
           - {labels: '{alertname="QuorateJobWillBeLate"}', value: 1}
+          - {labels: '{alertname="QuorateJobQuiet"}', value: 1}
           - {labels: '{alertname="QuorateJobFailed"}', value: 1}
           - {labels: '{alertname="QuorateNothingCommitted"}', value: 1}
           - {labels: '{alertname="QuorateTrafficOverBound"}', value: 1}

@@ -19,6 +19,13 @@ groups:
         annotations:
           summary: "Job {{ $labels.job_id }} will miss its deadline by {{ $value | humanizeDuration }} at this pace."
 
+      - alert: QuorateJobQuiet
+        # A job that hangs near its end is never expected late, and takes a long time to count as stalled.
+        expr: time() - max by (job_id) (quorate_job_last_vote_timestamp_seconds) > 15 * 60
+        labels: {severity: page}
+        annotations:
+          summary: "No site has voted on job {{ $labels.job_id }} for {{ $value | humanizeDuration }}."
+
       - alert: QuorateJobFailed
         expr: time() - max(quorate_last_end_timestamp_seconds{state="failed"}) < 15 * 60
         labels: {severity: page}

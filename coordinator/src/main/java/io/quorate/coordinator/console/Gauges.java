@@ -102,6 +102,9 @@ final class Gauges {
         job.expectedAt()
                 .ifPresent(at -> family("job.expected.timestamp.seconds", "When the job is expected to commit")
                         .add((double) at.getEpochSecond(), id));
+        job.lastVoteAt()
+                .ifPresent(at -> family("job.last.vote.timestamp.seconds", "When any site last voted on the job")
+                        .add((double) at.getEpochSecond(), id));
         report.votes()
                 .ifPresent(votes -> family("job.disputes", "The job's tasks that were disputed")
                         .add(Estimate.count(votes.disputed(), 0, Integer.MAX_VALUE), id));

@@ -56,6 +56,13 @@ final class JobAdvice {
                 onAbsences();
                 advise("To see whether a site is short of machines:", "sites");
             }
+            case QUIET -> {
+                advise(
+                        "A task is long, or hangs. One that hangs is stopped and tried again by itself, by default after"
+                                + " ten minutes. To see whether a site has noted anything:",
+                        "logs %s");
+                onAbsences();
+            }
             case TIGHT -> {
                 advice.add(new Advice("Restart nothing until it is committed."));
                 onAbsences();

@@ -27,8 +27,15 @@ record JobSummary(
         Optional<Instant> deadline,
         Optional<Instant> expectedAt,
         Optional<Instant> safeUntil,
+        Optional<Instant> lastVoteAt,
         Optional<Instant> endedAt,
         Optional<Double> progress) {
+
+    /** A wave of the largest maps takes about this long, so a shorter quiet is ordinary. */
+    private static final long LEAST_QUIET_MILLIS = 60_000;
+
+    /** And so is one of less than this share of the job's time, such as a large last reduce. */
+    private static final double QUIET_SHARE = 0.2;
 
     enum State {
         RUNNING,
@@ -45,6 +52,8 @@ record JobSummary(
         OVERDUE,
         /** It will, at this pace. */
         LATE,
+        /** No site has voted for a long while, so the pace so far means nothing. */
+        QUIET,
         /** In time, unless a site fails from now on. */
         TIGHT,
         /** This site is catching up, and knows nothing of the job's progress. */
@@ -89,6 +98,7 @@ record JobSummary(
                 deadline,
                 Optional.empty(),
                 Optional.empty(),
+                Optional.empty(),
                 outcome.at(),
                 Optional.empty());
     }
@@ -111,14 +121,16 @@ record JobSummary(
             verdict = Verdict.UNKNOWN;
         } else if (seen.chart().isEmpty()) {
             verdict = Verdict.QUEUED;
-        } else if (deadline.isEmpty()) {
-            verdict = Verdict.RUNNING;
-        } else if (now.isAfter(deadline.get())) {
+        } else if (isAfter(Optional.of(now), deadline)) {
             verdict = Verdict.OVERDUE;
-        } else if (estimate.isEmpty()) {
-            verdict = Verdict.STARTING;
         } else if (isAfter(expectedAt, deadline)) {
             verdict = Verdict.LATE;
+        } else if (isQuiet(seen.chart().get())) {
+            verdict = Verdict.QUIET;
+        } else if (deadline.isEmpty()) {
+            verdict = Verdict.RUNNING;
+        } else if (estimate.isEmpty()) {
+            verdict = Verdict.STARTING;
         } else {
             boolean covered = running(seen.chart().orElseThrow()) > federation.witnesses();
             verdict = !covered && now.isAfter(safeUntil.orElseThrow()) ? Verdict.TIGHT : Verdict.ON_TIME;
@@ -136,6 +148,7 @@ record JobSummary(
                 deadline,
                 expectedAt,
                 safeUntil,
+                seen.chart().map(chart -> now.minusMillis(chart.getQuietMillis())),
                 Optional.empty(),
                 seen.chart().map(chart -> Estimate.shareOf(chart.getAgreedList(), layout)));
     }
@@ -146,6 +159,10 @@ record JobSummary(
 
     static TaskLayout layoutOf(Bound job) {
         return new TaskLayout(job.request().getSubmitJob().getSpecification());
+    }
+
+    private static boolean isQuiet(JobChart chart) {
+        return chart.getQuietMillis() > Math.max(LEAST_QUIET_MILLIS, QUIET_SHARE * chart.getElapsedMillis());
     }
 
     private static long running(JobChart chart) {

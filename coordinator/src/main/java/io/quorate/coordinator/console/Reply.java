@@ -19,6 +19,7 @@ import java.util.Optional;
 record Reply(int status, String type, ByteString body) {
     private static final Gson JSON = new GsonBuilder()
             .serializeNulls()
+            .disableHtmlEscaping()
             .registerTypeAdapter(Optional.class, (JsonSerializer<Optional<?>>)
                     (value, type, context) -> context.serialize(value.orElse(null)))
             .registerTypeAdapter(

@@ -74,6 +74,22 @@ class VerdictTest {
                 .isEqualTo(Verdict.ON_TIME);
     }
 
+    @ParameterizedTest
+    @CsvSource({"1, ON_TIME", "10, QUIET"})
+    void aJobThatHangsInItsLastTaskIsNotOnCourse(int quietMinutes, Verdict verdict) {
+        int minute = 15 + quietMinutes;
+        JobChart chart = JobChart.newBuilder()
+                .setElapsedMillis(minute * MINUTE)
+                .setQuietMillis(quietMinutes * MINUTE)
+                .addSites(running("a", 0, 1_099))
+                .addSites(running("b", 0, 1_099))
+                .build();
+        var seen = new Observer.Sighting(Optional.of(JobView.getDefaultInstance()), Optional.of(chart));
+        assertThat(JobSummary.open(JOB, seen, FEDERATION, SUBMITTED.plusMillis(minute * MINUTE))
+                        .verdict())
+                .isEqualTo(verdict);
+    }
+
     @Test
     void aSiteThatIsCatchingUpClaimsNothing() {
         assertThat(JobSummary.open(

@@ -34,6 +34,7 @@ final class Chart {
     private final int tasks;
     private final Map<String, Row> rows = new LinkedHashMap<>();
     private final List<Incident> changes = new ArrayList<>();
+    private long votedAtMillis;
 
     Chart(String self, BoundJob job, JobClock clock, Tally tally, Lineup lineup, Findings findings) {
         this.self = self;
@@ -48,6 +49,7 @@ final class Chart {
 
     /** A site votes again only when it has run the task again, with another result. */
     void voted(String site, int task) {
+        votedAtMillis = clock.millis();
         Row row = rows.get(site);
         (row.voted.get(task) ? row.rerun : row.voted).set(task);
     }
@@ -85,8 +87,10 @@ final class Chart {
     }
 
     JobChart draw() {
-        JobChart.Builder chart =
-                JobChart.newBuilder().setElapsedMillis(clock.millis()).addAllChanges(changes);
+        JobChart.Builder chart = JobChart.newBuilder()
+                .setElapsedMillis(clock.millis())
+                .setQuietMillis(clock.millis() - votedAtMillis)
+                .addAllChanges(changes);
         BitSet agreed = tally.unagreed();
         agreed.flip(0, tasks);
         addEdges(agreed, chart::addAgreed);

@@ -9,6 +9,7 @@ const VERDICTS = {
   stalled: ['bad', 'Stalled', 'Stalled: it needs you'],
   overdue: ['bad', 'Overdue', 'Past its deadline, and still running'],
   late: ['bad', 'Will be late', 'It will miss its deadline at this pace'],
+  quiet: ['warn', 'No progress', 'Running, but nothing has moved for a while'],
   tight: ['warn', 'No slack', 'It will make it only if no other site fails'],
   unknown: ['idle', 'Unknown', 'This site does not know yet'],
   starting: ['busy', 'Starting', 'Running: too early for an estimate'],
@@ -54,6 +55,10 @@ function explanation(job, now) {
   }
   if (job.reason) return sentence(job.reason);
   if (!isOpen(job)) return job.endedAt ? `At ${clock(job.endedAt)} (${duration(Math.max(0, between(job.endedAt, now)))} ago)${margin(job, job.endedAt)}.` : '';
+  if (job.verdict === 'quiet') {
+    return ['No site has voted for ', h('strong', duration(between(job.lastVoteAt, now))), ', so its end cannot be estimated.',
+      job.deadline && ` It is due at ${clock(job.deadline)}.`];
+  }
   if (!job.expectedAt) return job.deadline ? `It is due at ${clock(job.deadline)}.` : 'It has no deadline.';
   return ['Expected at about ', h('strong', clock(job.expectedAt)), `${margin(job, job.expectedAt)}.`, !job.deadline && ' It has no deadline.'];
 }
@@ -74,7 +79,7 @@ function meters(job, now) {
     job.progress != null && meter('Work', `${percent(job.progress)} agreed`, segment('done', 0, job.progress)),
     job.deadline && meter('Time', `${duration(since(now))} of ${duration(since(job.deadline))} used`,
       segment('used', 0, share(now)),
-      job.expectedAt && segment('ahead', share(now), share(job.expectedAt)),
+      job.expectedAt && job.verdict !== 'quiet' && segment('ahead', share(now), share(job.expectedAt)),
       h('span.due', { style: `left: ${100 * share(job.deadline)}%` }, h('span', 'deadline'))));
 }
 
