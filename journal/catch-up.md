@@ -96,3 +96,21 @@ A site never votes on a name that it has decided. So if the mark is on a name th
 it was signed before that catch-up, and says nothing about this disk. While the name is open, the mark still stops the site. Decisions that
 arrive *during* a catch-up are noted in the journal and excuse nothing: otherwise a rolled-back site could fetch the decision, crash, and
 pass. With this change alone on commit d7483b5, the seed passes; three scenes in `CatchUpTest` hold it. The model has empty disks only, so it is unchanged.
+
+### What that rule hid
+
+A review found the rule right about the mark, and wrong about the disk. A peer keeps only a site's *highest* vote. After an unexposed rollback that is a vote from
+before it, so the site's next votes, with lower serials, never become marks; and peers take the high mark from each other whenever they start. If the disk is then
+rolled back again, the only mark that anyone has is the excused one. In a scripted scene the site caught up from two honest peers, both of which held its forgotten
+prevote, and signed a different one for the same round. The former rule had stopped it. No promise was broken, since an unexposed rollback counts among the f, but
+this one could have been exposed. No seed had found it: the oracle lets a site that was rolled back contradict itself.
+
+| Option | Verdict |
+|---|---|
+| Go back to the former rule | Seed 148025 fails again; its scene in `CatchUpTest` does fail on that rule |
+| Excuse a mark only if no name is open | Not built. A site that restarts during any job would still wait for a dark peer |
+| Peers keep a second mark | Not built. A third rollback hides that one too |
+| **With each open name, a peer shows the asker its own votes** | Chosen. Only forgotten votes on open names can do harm, and these are looked at one by one. So are the site's signatures in the polka and the round's proof, which outlast a peer's restart |
+
+What is left is a second rollback whose forgotten vote is in no polka or proof, at peers that have all restarted since. It counts among the f.
+The Spin model has no serials and no old disks. To it an unexposed rollback is the one Byzantine site, and an exposed one an empty disk.

@@ -73,7 +73,7 @@ final class CatchUp {
         List<OpenInstance> page = instances
                 .openAfter(survey.getAfter())
                 .limit(INSTANCES_PER_PAGE)
-                .map(Instance::describe)
+                .map(instance -> instance.describeTo(peer))
                 .toList();
         return OpenInstances.newBuilder()
                 .setNonce(survey.getNonce())
@@ -118,6 +118,7 @@ final class CatchUp {
         for (OpenInstance instance : page.getInstancesList()) {
             String name = instance.getStanding().getName();
             if (Vote.isName(name)) {
+                rollbacks.judgeOwnVotesIn(instance);
                 answer.rounds.put(name, Round.open(site.notary(), name, instance.getRoundProofList()));
                 instances.onStanding(peer, instance.getStanding(), nowMillis);
             }

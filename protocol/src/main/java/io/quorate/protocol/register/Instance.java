@@ -201,11 +201,14 @@ final class Instance {
         }
     }
 
-    OpenInstance describe() {
-        return OpenInstance.newBuilder()
+    OpenInstance describeTo(String peer) {
+        OpenInstance.Builder description = OpenInstance.newBuilder()
                 .setStanding(standing())
-                .addAllRoundProof(consensus.round().proof())
-                .build();
+                .addAllRoundProof(consensus.round().proof());
+        for (Vote.Step step : Vote.Step.values()) {
+            consensus.votes.latest(step, peer).map(Vote::signed).ifPresent(description::addAskersVotes);
+        }
+        return description.build();
     }
 
     void erase() {

@@ -2,8 +2,10 @@ package io.quorate.protocol.register;
 
 import com.google.protobuf.Empty;
 import io.quorate.protocol.core.Recovered;
+import io.quorate.protocol.wire.RegisterMessage.OpenInstance;
 import java.util.HashSet;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /**
  * Judges the marks that peers show during a catch-up: do they expose this disk, or an earlier one?
@@ -11,6 +13,9 @@ import java.util.Set;
  * <p>A site never votes on a name that it has decided. So a vote on a name that this disk held as
  * decided when the site was last caught up cannot have been signed since. It was forgotten before, and
  * the site has already come back from that. To wait for every peer now would undo nothing.
+ *
+ * <p>Such a mark does not clear the disk either. It may be higher than the votes signed since, which
+ * then never became marks. So the site also looks for those in each open instance that a peer shows.
  */
 final class Rollbacks {
     /** The names learned since the site was last caught up, which may have been after a rollback. */
@@ -42,6 +47,15 @@ final class Rollbacks {
         } else {
             site.disk().note(mark);
         }
+    }
+
+    void judgeOwnVotesIn(OpenInstance instance) {
+        Stream.of(instance.getAskersVotesList(), instance.getStanding().getPolkaList(), instance.getRoundProofList())
+                .flatMap(votes -> votes.stream()
+                        .filter(vote -> vote.getSigner().equals(site.self()))
+                        .limit(Vote.Step.values().length))
+                .flatMap(vote -> Vote.openEither(site.notary(), vote).stream())
+                .forEach(this::judge);
     }
 
     /** The serial moves only now, or it could hide a lower mark that does expose this disk. */

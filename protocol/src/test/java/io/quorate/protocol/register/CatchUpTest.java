@@ -11,6 +11,8 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** What the register promises when sites restart, and when their disks are empty or old. */
 class CatchUpTest {
@@ -105,6 +107,33 @@ class CatchUpTest {
         network.run(5_000);
 
         assertThat(a.register().catchUpStatus()).contains("hear from 3");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"true, false", "false, false", "false, true"})
+    void aPastMarkDoesNotHideAForgottenVoteOnAnOpenName(boolean onlyAVotes, boolean peersRestart) {
+        forgetAVoteThatOnlyDHas();
+        // From d they take a mark that is higher than the site's next two votes.
+        List.of(b, c).forEach(this::restart);
+        SortedMap<String, ByteString> backup = new TreeMap<>(a.journal);
+        network.hold(packet -> packet.message().getStanding().hasPrecommit()
+                || (onlyAVotes && packet.message().hasStanding() && !packet.from().equals(a)));
+        a.offer(network.nameProposedBy("a"), "v");
+        network.run(200);
+        c.crash();
+        network.takeHeld();
+        if (peersRestart) {
+            List.of(b, d).forEach(Node::start);
+        }
+        a.restartWith(backup);
+        network.run(5_000);
+
+        assertThat(a.register().catchUpStatus()).contains("hear from 3");
+    }
+
+    private void restart(Node node) {
+        node.start();
+        awaitCaughtUp(node);
     }
 
     @Test
