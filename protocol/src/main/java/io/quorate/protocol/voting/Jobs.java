@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import io.quorate.protocol.core.Context;
 import io.quorate.protocol.core.Recovered;
 import io.quorate.protocol.evidence.Requests;
+import io.quorate.protocol.model.Federation;
 import io.quorate.protocol.wire.Attempt;
 import io.quorate.protocol.wire.EngineCommand;
 import io.quorate.protocol.wire.Heartbeat;
@@ -186,26 +187,35 @@ public final class Jobs {
         open.values().forEach(job -> job.advance(nowMillis, engineAttached));
     }
 
-    /** A stalled job may stay so for ever, and gives up its place. Without a quorum all are, and another would not help. */
+    /** A stalled job may stay so for ever, and gives up its place, unless the next would stall for the same reason. */
     private long room() {
-        boolean countAll = !hasQuorum();
+        boolean countAll = obstacleToEveryJob().isPresent();
         return limits.running()
                 - open.values().stream()
                         .filter(job -> countAll || !job.isStalled())
                         .count();
     }
 
-    private boolean hasQuorum() {
-        return context.federation().size() - site.presence().silent().size()
-                >= context.federation().quorum();
+    private Optional<String> obstacleToEveryJob() {
+        Federation federation = context.federation();
+        List<String> silent = site.presence().silent();
+        if (federation.size() - silent.size() < federation.quorum()) {
+            return Optional.of("too many sites are silent for any job to end: " + Texts.list(silent));
+        }
+        List<String> absent = federation.sites().stream()
+                .filter(each -> site.presence().absence(each).isPresent())
+                .toList();
+        return federation.size() - absent.size() < federation.witnesses()
+                ? Optional.of("too few sites can compute; these cannot: " + Texts.list(absent))
+                : Optional.empty();
     }
 
     private Optional<JobView> queuedView(String jobId) {
-        String stall = hasQuorum()
-                ? ""
-                : "the job waits in the queue, and too many sites are silent for any job to end: "
-                        + Texts.list(site.presence().silent());
-        return queue.view(jobId).map(view -> view.setStallReason(stall).build());
+        return queue.view(jobId)
+                .map(view -> view.setStallReason(obstacleToEveryJob()
+                                .map(obstacle -> "the job waits in the queue, and " + obstacle)
+                                .orElse(""))
+                        .build());
     }
 
     boolean hasUrgentProgress() {

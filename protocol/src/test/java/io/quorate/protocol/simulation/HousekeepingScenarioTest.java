@@ -8,6 +8,7 @@ import io.quorate.protocol.model.Names;
 import io.quorate.protocol.site.SiteCore;
 import io.quorate.protocol.voting.QueueLimits;
 import io.quorate.protocol.wire.JobBinding;
+import io.quorate.protocol.wire.JobView;
 import io.quorate.protocol.wire.Proposal;
 import io.quorate.protocol.wire.RemoveOutput;
 import io.quorate.protocol.wire.Request;
@@ -75,6 +76,24 @@ class HousekeepingScenarioTest {
         scenario.pass(1_000);
         scenario.run(scenario.job("sound"));
         assertThat(scenario.hasEnded(stalled)).isFalse();
+    }
+
+    @Test
+    void enginesThatAreDownDoNotEmptyTheQueue() {
+        limit(scenario, 1, 8);
+        List<FakeJob> jobs = List.of(scenario.job("first"), scenario.job("second"), scenario.job("third"));
+        for (FakeJob job : jobs) {
+            scenario.submit(job);
+            scenario.pass(500);
+        }
+        scenario.world.nodes().forEach(Node::detachEngine);
+        scenario.pass(30_000);
+
+        JobView queued = scenario.view("a", jobs.get(2));
+        assertThat(queued.getWarningsList()).anyMatch(warning -> warning.contains("queue"));
+        assertThat(queued.getStallReason()).contains("can compute");
+        scenario.world.nodes().forEach(Node::attachEngine);
+        jobs.forEach(scenario::awaitCommit);
     }
 
     @Test
