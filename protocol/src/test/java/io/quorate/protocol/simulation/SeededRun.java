@@ -46,6 +46,12 @@ final class SeededRun {
         return this;
     }
 
+    /** Most inputs are then large enough for a standby's head start. */
+    SeededRun withLargeInput() {
+        world.sizeFactor = 250;
+        return this;
+    }
+
     World world() {
         return world;
     }

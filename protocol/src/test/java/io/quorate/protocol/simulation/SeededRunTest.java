@@ -19,8 +19,7 @@ class SeededRunTest {
     @Test
     void everyPromiseHoldsWithJobsLargeEnoughForAHeadStart() {
         LongStream.range(0, Long.getLong("quorate.largeSeeds", 300)).parallel().forEach(seed -> {
-            SeededRun run = new SeededRun(seed);
-            run.world().sizeFactor = 250;
+            SeededRun run = new SeededRun(seed).withLargeInput();
             assertThatCode(run::run).as("seed %d", seed).doesNotThrowAnyException();
         });
     }

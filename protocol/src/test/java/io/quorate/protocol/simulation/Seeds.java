@@ -1,17 +1,19 @@
 package io.quorate.protocol.simulation;
 
+import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.LongFunction;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
 /**
  * Runs seeds on all cores, each on one thread. {@code scripts/simulate FIRST COUNT} runs many, and {@code
- * scripts/simulate SEED} prints the trace of one.
+ * scripts/simulate SEED} prints the trace of one. Before either, {@code --full} adds what the plain seeds leave out.
  */
 public final class Seeds {
     static final int IN_EVERY_BUILD = 2_000;
@@ -30,9 +32,28 @@ public final class Seeds {
     private final LongAdder simulatedMillis = new LongAdder();
     private final LongAdder events = new LongAdder();
 
-    public static void main(String[] arguments) {
+    private final LongFunction<SeededRun> runs;
+
+    Seeds() {
+        this(SeededRun::new);
+    }
+
+    private Seeds(LongFunction<SeededRun> runs) {
+        this.runs = runs;
+    }
+
+    /** With a queue, a removal of output, and on every other seed an input large enough for a head start. */
+    private static SeededRun fullRun(long seed) {
+        SeededRun run = new SeededRun(seed).withHousekeeping();
+        return seed % 2 == 0 ? run : run.withLargeInput();
+    }
+
+    public static void main(String[] words) {
+        boolean isFull = words[0].equals("--full");
+        String[] arguments = Arrays.copyOfRange(words, isFull ? 1 : 0, words.length);
+        Seeds seeds = isFull ? new Seeds(Seeds::fullRun) : new Seeds();
         if (arguments.length == 1) {
-            new SeededRun(Long.parseLong(arguments[0]))
+            seeds.runs.apply(Long.parseLong(arguments[0]))
                     .tracedTo(System.out::println)
                     .run();
             return;
@@ -40,7 +61,6 @@ public final class Seeds {
         long first = Long.parseLong(arguments[0]);
         long count = Long.parseLong(arguments[1]);
         long startNanos = System.nanoTime();
-        Seeds seeds = new Seeds();
         long failed = 0;
         for (long done = 0; done < count; ) {
             long batch = Math.min(REPORT_EVERY_SEEDS, count - done);
@@ -90,7 +110,7 @@ public final class Seeds {
     }
 
     private Optional<Failure> run(long seed) {
-        SeededRun run = new SeededRun(seed);
+        SeededRun run = runs.apply(seed);
         try {
             run.run();
             return Optional.empty();
