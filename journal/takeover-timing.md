@@ -111,6 +111,19 @@ that trade because a liar that chooses its moment gets 2.4 runs under either rul
 
 A dispute used to earn a second allowance, so a liar that lagged and also cast one wrong vote could cost 2.8 runs. It now earns 8 s and 45%.
 
+That holds for a wrong vote on a map. A search over liars that vote wrongly on a share of the *reduces*, correct themselves, and then withhold the last task found worse
+(simulated, 50 s a task, four tasks at once):
+
+| Maps, reduces | No fault, s | Worst liar, s | Runs |
+|---|---|---|---|
+| 16, 4 and 2 | 300 | 743 | 2.48 |
+| 16, 8 and 1 | 350 | 980 | 2.8 |
+| 16, 32 and 1 | 650 | 2,120 | 3.3 |
+| 4, 32 and 1 | 500 | 1,760 | 3.5 |
+
+The honest site runs each disputed reduce again, and the allowance is a share of that longer run. We left it. Until its last task such a liar votes just as an honest site with
+a bad machine does, so the only cure is to start a standby for that site too. The documents now state the bound that holds.
+
 ## The fixed cost of a job
 
 Counted at 80 ms between all parties, not measured:

@@ -10,7 +10,10 @@ final class JobClock {
      */
     static final double ALLOWANCE_SHARE = 0.4;
 
-    /** With the least allowance on top, this keeps a site that lags and also votes wrongly under 2.5 runs and 10 s. */
+    /**
+     * With the least allowance on top, this keeps a site that lags and also votes wrongly under 2.5 runs and 10 s,
+     * where a run includes the reduces that its wrong votes make others repeat.
+     */
     private static final double DISPUTED_ALLOWANCE_SHARE = 0.45;
 
     /** The least that a core is planned to do: 17 MB/s. */

@@ -117,7 +117,9 @@ class CatchUpTest {
         List.of(b, c).forEach(this::restart);
         SortedMap<String, ByteString> backup = new TreeMap<>(a.journal);
         network.hold(packet -> packet.message().getStanding().hasPrecommit()
-                || (onlyAVotes && packet.message().hasStanding() && !packet.from().equals(a)));
+                || (onlyAVotes
+                        && packet.message().hasStanding()
+                        && !packet.from().equals(a)));
         a.offer(network.nameProposedBy("a"), "v");
         network.run(200);
         c.crash();

@@ -73,6 +73,39 @@ class CunningLiarScenarioTest {
         assertThat(scenario.explanation("b", job)).contains("is disputed");
     }
 
+    /** By its votes it is an honest site with a bad machine, until it withholds the last. */
+    @Test
+    void aSiteThatHasEveryReduceRunAgainAndThenWithholdsLengthensTheRunByThatRound() {
+        int millisPerTask = 50_000;
+        Scenario plain = new Scenario();
+        long faultFreeMillis = plain.run(withTwoWavesOfReduces(plain).taking(millisPerTask));
+        scenario.site("a").turnByzantine().boasts = true;
+        scenario.afflictAll("a", Defect.NEVER_FINISHES);
+        FakeJob job = scenario.submit(withTwoWavesOfReduces(scenario).taking(millisPerTask));
+        scenario.world.oracle().onSigning = (node, signed) -> {
+            if (node.site().equals("b") && signed instanceof VoteBatch batch && !job.isLast(batch.getTasks(0))) {
+                boolean reduces = batch.getTasks(0) >= FIRST_REDUCE;
+                if (reduces) {
+                    voteAfter(1, job, batch.getTasksList(), task -> job.output(task, 13));
+                }
+                voteAfter(reduces ? millisPerTask * 6 / 10 : 1, job, batch.getTasksList(), job::truth);
+            }
+        };
+
+        assertThat(scenario.awaitCommit(job)).isLessThanOrEqualTo((faultFreeMillis + 2 * millisPerTask) * 5 / 2);
+        assertThat(scenario.tasksRunAt("b")).hasSize(job.layout().tasks() + 8);
+    }
+
+    private static FakeJob withTwoWavesOfReduces(Scenario scenario) {
+        return new FakeJob("night", "night", scenario.dataset, List.of(8, 1))
+                .preferring(scenario.world.federation().sites());
+    }
+
+    private void voteAfter(long millis, FakeJob job, List<Integer> tasks, IntFunction<TaskResult> results) {
+        VotingMessage.Builder message = message(job).addBatches(votes("a", job, tasks, results));
+        scenario.world.timeline().after(millis, () -> sendToAll("a", message));
+    }
+
     @ParameterizedTest
     @CsvSource({"c, d, 1000", "d, c, 1000", "c, d, 20000", "d, c, 20000"})
     void aStandbyThatVotesAndDisputesUnaskedAddsNoWork(String liar, String otherStandby, int millisPerTask) {

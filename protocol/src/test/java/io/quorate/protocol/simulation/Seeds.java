@@ -53,7 +53,8 @@ public final class Seeds {
         String[] arguments = Arrays.copyOfRange(words, isFull ? 1 : 0, words.length);
         Seeds seeds = isFull ? new Seeds(Seeds::fullRun) : new Seeds();
         if (arguments.length == 1) {
-            seeds.runs.apply(Long.parseLong(arguments[0]))
+            seeds.runs
+                    .apply(Long.parseLong(arguments[0]))
                     .tracedTo(System.out::println)
                     .run();
             return;
