@@ -35,8 +35,17 @@ public final class Outputs {
         this.volume = volume;
     }
 
+    /** For bytes from elsewhere: wrong ones never get a name. */
     public PartWriter create(String jobId, int index) throws IOException {
-        return new PartWriter(StorePaths.outputs(jobId) + "/" + index);
+        return new PartWriter(jobId, index, Optional.of(Hasher.newSha256()));
+    }
+
+    /**
+     * For a task, which has only just hashed the bytes itself. They are not hashed a second time on their way out, since
+     * reading them back finds whatever that would.
+     */
+    public PartWriter createForTask(String jobId, int index) throws IOException {
+        return new PartWriter(jobId, index, Optional.empty());
     }
 
     /** In order of path. */
@@ -94,12 +103,13 @@ public final class Outputs {
     /** Closing it without {@link #finish} leaves nothing behind. */
     public final class PartWriter extends OutputStream {
         private final String prefix;
-        private final MessageDigest sha256 = Hasher.newSha256();
+        private final Optional<MessageDigest> sha256;
         private final Draft draft;
         private long lengthBytes;
 
-        private PartWriter(String prefix) throws IOException {
-            this.prefix = prefix;
+        private PartWriter(String jobId, int index, Optional<MessageDigest> sha256) throws IOException {
+            this.prefix = StorePaths.outputs(jobId) + "/" + index;
+            this.sha256 = sha256;
             this.draft = new Draft(volume, prefix);
         }
 
@@ -110,7 +120,7 @@ public final class Outputs {
 
         @Override
         public void write(byte[] bytes, int offset, int length) throws IOException {
-            sha256.update(bytes, offset, length);
+            sha256.ifPresent(hash -> hash.update(bytes, offset, length));
             draft.write(bytes, offset, length);
             lengthBytes += length;
         }
@@ -122,7 +132,8 @@ public final class Outputs {
          * @throws WrongBytesException if other bytes were written, or came back
          */
         public Part finish(ByteString expected) throws IOException {
-            if (!expected.equals(ByteString.copyFrom(sha256.digest()))) {
+            if (sha256.isPresent()
+                    && !expected.equals(ByteString.copyFrom(sha256.get().digest()))) {
                 throw new WrongBytesException("the bytes written for " + prefix + " have another digest");
             }
             String path = prefix + "-" + Digests.hex(expected) + "-" + draft.nonce();

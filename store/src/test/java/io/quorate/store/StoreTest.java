@@ -128,6 +128,15 @@ class StoreTest {
     }
 
     @Test
+    void soIsATasksOwnPartWhenItIsReadBack() throws IOException {
+        try (Outputs.PartWriter writer = store.outputs().createForTask("job", 7)) {
+            writer.write(randomBytes(10, 2));
+            assertThatThrownBy(() -> writer.finish(sha256(BYTES))).isInstanceOf(WrongBytesException.class);
+        }
+        assertThat(filesUnder(folder)).isEmpty();
+    }
+
+    @Test
     void anUploadMustMatchItsManifestAndReplacesADamagedFile() throws IOException {
         Files.write(Files.createDirectories(folder.resolve("in")).resolve("f"), BYTES);
         ManifestFile file = store.inputs()

@@ -195,7 +195,8 @@ final class KernelComputer implements Computer, Closeable {
         private Ending reduceLast(LoadedJob job, Resources resources, PieceSource input)
                 throws IOException, JobFailure {
             progress.waitForSite();
-            try (Outputs.PartWriter part = store.outputs().create(order.job().id(), order.partition())) {
+            try (Outputs.PartWriter part =
+                    store.outputs().createForTask(order.job().id(), order.partition())) {
                 progress.returnToJob();
                 TaskOutcome outcome = job.reduceLast(order.partition(), input, watched(part), resources);
                 progress.waitForSite();
