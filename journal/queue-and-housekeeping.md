@@ -54,7 +54,7 @@ deleted a copy that it had promised. It now looks only after a whole period in t
 
 ## What grows
 
-A thousand jobs in a row were expected to show leaking class loaders or scratch files, and showed none. The coordinator grows by
-8 KB a job. A histogram over 400 jobs has no single culprit: 2.8 KB are byte arrays, and the rest is spread over strings, maps, timers and
+A thousand jobs in a row were expected to show leaking class loaders or scratch files, and showed none. The coordinator grew by
+8 KB a job in one run, and by 10 KB in a later one, with the console. A histogram over 400 jobs (7.7 KB each) has no single culprit: 2.8 KB are byte arrays, and the rest is spread over strings, maps, timers and
 sets. Making it flat means keeping ended jobs on disk and reading them back for lookups, catch-up and scrubbing, in a core that reads no disk.
 At one job a minute 1 GB lasts about ten weeks, and at the nightly job's rate for ever. It was left, and the documents say so.

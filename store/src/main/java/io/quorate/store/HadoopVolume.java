@@ -32,11 +32,11 @@ final class HadoopVolume implements Volume {
 
     HadoopVolume(URI base, Map<String, String> settings) throws IOException {
         Configuration configuration = new Configuration();
-        // Closing a file on HDFS polls until the NameNode has heard of its last block, by default every 400 ms at first.
-// That takes a few milliseconds. Twelve doublings of 5 ms are as patient in all as the default's five.
-configuration.setInt("dfs.client.block.write.locateFollowingBlock.initial.delay.ms", 5);
-configuration.setInt("dfs.client.block.write.locateFollowingBlock.retries", 12);
-settings.forEach(configuration::set);
+        // Closing a file on HDFS waits until the NameNode has heard of its last block, which takes milliseconds.
+        // By default it sleeps 400 ms first. Twelve doublings of 5 ms are as patient in all as five of that.
+        configuration.setInt("dfs.client.block.write.locateFollowingBlock.initial.delay.ms", 5);
+        configuration.setInt("dfs.client.block.write.locateFollowingBlock.retries", 12);
+        settings.forEach(configuration::set);
         // An instance of its own: Hadoop's shared ones are closed by whoever closes first.
         this.fileSystem = FileSystem.newInstance(base, configuration);
         this.base = base;
