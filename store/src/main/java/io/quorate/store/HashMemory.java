@@ -21,8 +21,7 @@ import java.util.Map;
  * <pre>hashed/&lt;SHA-256 of the root&gt;:  | SHA-256 of the rest (32) | HashedFiles |</pre>
  */
 public final class HashMemory {
-    // A file that is written again within one tick of the file system's clock keeps its stamp. The coarsest tick is 2
-    // s.
+    // A second write within one tick of the file system's clock keeps the stamp. The coarsest tick is 2 s.
     private static final long SETTLED_AFTER_MILLIS = 2_000;
 
     private final Volume volume;

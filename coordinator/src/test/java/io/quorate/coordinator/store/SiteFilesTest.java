@@ -12,6 +12,7 @@ import io.grpc.Server;
 import io.grpc.Status;
 import io.grpc.StatusException;
 import io.grpc.netty.shaded.io.grpc.netty.NettyServerBuilder;
+import io.grpc.stub.StreamObserver;
 import io.quorate.protocol.model.Digests;
 import io.quorate.protocol.model.Ed25519;
 import io.quorate.protocol.model.Federation;
@@ -57,6 +58,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Future;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.AfterEach;
@@ -189,6 +191,39 @@ class SiteFilesTest implements SiteFiles.Host {
                         .setRoot(root)
                         .setManifestDigest(KEY)
                         .build());
+    }
+
+    @Test
+    void aSurveyThatBeganBeforeTheLastFileCameAnswersNoLaterCall() throws Exception {
+        SiteFiles files = new SiteFiles(worker, NOTARY.signer("a", KEY), this);
+        SurveyRequest request = SurveyRequest.newBuilder().setRoot("inbox").build();
+        BlockingQueue<Long> answers = new LinkedBlockingQueue<>();
+        StreamObserver<SurveyReply> caller = new StreamObserver<>() {
+            @Override
+            public void onNext(SurveyReply reply) {
+                answers.add(reply.getFiles());
+            }
+
+            @Override
+            public void onError(Throwable failure) {
+                answers.add(-1L);
+            }
+
+            @Override
+            public void onCompleted() {}
+        };
+        Files.createFile(Files.createDirectories(folder.resolve("inbox")).resolve("early"));
+        files.survey(request, caller);
+        CompletableFuture<Surveyed> first = surveys.take();
+        Files.createFile(folder.resolve("inbox/last"));
+        files.survey(request, caller);
+
+        first.complete(Surveyed.newBuilder().setManifestDigest(KEY).setFiles(1).build());
+        assertThat(answers.take()).isEqualTo(1);
+        CompletableFuture<Surveyed> second = surveys.poll(1, TimeUnit.MINUTES);
+        assertThat(second).isNotNull();
+        second.complete(Surveyed.newBuilder().setManifestDigest(KEY).setFiles(2).build());
+        assertThat(answers.take()).isEqualTo(2);
     }
 
     @Test

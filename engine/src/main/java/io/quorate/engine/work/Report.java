@@ -27,7 +27,7 @@ public sealed interface Report extends Serializable {
      */
     record Audited(List<Integer> damaged, boolean altered, String description) implements Report {}
 
-    /** @param known by path, the files that need not be read again */
+    /** The known files, by path, need not be read again. */
     record Listed(List<StoredFile> files, long epochMillis, Map<String, ManifestFile> known) implements Report {}
 
     record Hashed(List<ManifestFile> files, Map<SurveyStep.Range, ChunkSums> ranges) implements Report {}

@@ -15,7 +15,7 @@ public sealed interface SurveyStep extends Work {
 
     record Index(String path, long lengthBytes, List<ChunkSums> ranges) implements SurveyStep {}
 
-    /** @param stamps by path, of the files whose digests may be remembered */
+    /** The stamps are by path, of the files whose digests may be remembered. */
     record StoreManifest(String root, Manifest manifest, Map<String, String> stamps) implements SurveyStep {}
 
     record Range(String path, long fileBytes, long offsetBytes, long lengthBytes) implements Serializable {

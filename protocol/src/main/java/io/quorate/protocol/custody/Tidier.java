@@ -42,8 +42,7 @@ final class Tidier {
             tidying.after(site.allowances(1));
             return;
         }
-        // A site that is cut off may have signed for an upload, and not know that it was bound. A period in touch tells
-        // it.
+        // A site that is cut off may have signed for an upload and missed its binding. A period in touch mends that.
         boolean inTouch = site.federation().size()
                         - site.peers().stream().filter(site.host()::isSilent).count()
                 >= site.federation().quorum();
