@@ -20,7 +20,7 @@ So all users of one archive agree, on any Java. Source builds by different JDKs 
 ## The archive
 
 It has three classpaths, as the checkout has, so that Spark and jobs stay out of the process with the signing key. That repeats some jars, and the whole
-is 376 MB. It is a plain tar, since jars are compressed already. The site's file in it is the only list of keys, and a test
+was 376 MB, and 432 MB once it carried Hadoop's jars for the client. It is a plain tar, since jars are compressed already. The site's file in it is the only list of keys, and a test
 switches its optional lines on to see that they exist.
 
 The guide's commands are not copied into a test; the test reads them from the guide. Writing it that way showed two gaps before it first ran. There was no
