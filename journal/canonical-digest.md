@@ -43,7 +43,7 @@ A piece of a segment is checksummed (CRC-32C) and then hashed, from the same 64 
 hash, and the task loses its vote; a flip after it fails the reducer's check. In the other order, a flip between the two would pass both.
 The reducer checks each piece where it lands, and checks all of them before the job's reducer is even constructed, so damage cannot
 turn into an exception of the job's. Pieces are numbered and the last is marked, so a lost or doubled one shows. That a whole segment
-is missing only the engine can know; the kernel reports which ones it read.
+is missing only the engine can know, and its blocks have checks of their own for that.
 
 ## Failures
 

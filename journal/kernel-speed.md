@@ -97,7 +97,7 @@ sort to 1.46. The reduce is unchanged.
 | with subtotals | 1.2 MB | 0.02 s | 0.60 s | 0.19 s |
 
 The last task then reads one record for each set, whatever the night's size. At the target that should turn an estimated 40 to 50 s on one core into about a second on each of 64; that was not run.
-It is not the default. With 1.9 GB in 128 partitions the last task takes some 0.2 s, a round also costs a stage and its votes (not measured), and a plan is made without knowing the number of partitions.
+It was not the default at first ([now it is](heavy-sets-or-payments.md#the-last-task), and the parameter is gone). With 1.9 GB in 128 partitions the last task takes some 0.2 s, a round also costs a stage and its votes (not measured), and a plan is made without knowing the number of partitions.
 
 ## A cold JVM
 

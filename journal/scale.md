@@ -46,7 +46,7 @@ few waves for several runs; it was not built. Preferring local splits also reord
 ## 4. Left as they are
 
 - **The last reduce is serial**: 6.4 GB on one core, 76 of the simulated 850 s, and twice that after a takeover. A middle round removes most of it,
-  at the price of a round in every small job, so it is an option: `-D subtotal-partitions=64`. The simulated night does not use it.
+  and large nights [now get one by default](heavy-sets-or-payments.md#the-last-task). The simulated night does not use it.
 - **A second wave of reduces** starts a standby near the end, as long as partitions equal cores. The wave costs time; the standby, only work.
 - **Corruption that is spread evenly** puts a quarter of a site in quarantine, 62 machines, for no gain: 1,254 s instead of 850.
 - **A site that answers but never finishes** costs 2.4 runs, which is 34 minutes when a run takes 14.

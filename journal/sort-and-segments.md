@@ -58,11 +58,10 @@ which a flip before the checksum can make untrue; a property test shows that the
 
 A record is two varint lengths, the key and the value. The prototype stored each key once with its values, which suited keying by set; keyed by
 payment, a map has almost no key twice, so we kept the simpler form. A segment is a series of pieces of about 64 KiB, each with whole records
-and a 17-byte trailer, and the last with the segment's digest. Spills use the same pieces.
+and a 17-byte trailer. (The last one also had the segment's digest at first, as in the figures here.) Spills use the same pieces.
 
 - A piece is sorted and checked on its own, so a reducer takes segments in whatever order they arrive, once, and needs no handle for any. It merges what it holds
   into a spill when memory is full, and merges at most 64 spills at a time. A test merges 90,000 segments in a 32 MB heap with 192 file handles.
-  The digests of the segments read are kept outside the task's limit, at about 100 bytes each.
 - An empty segment has no piece and no digest. Trailers add 0.2% at 64 partitions and 2% at 4,000, where a segment is 2.5 KB.
 
 | Setting (median of five warm runs, overloaded machine) | All tasks | Bytes stored |
@@ -71,7 +70,7 @@ and a 17-byte trailer, and the last with the segment's digest. Spills use the sa
 | 8 MB a task, so that maps and reduces spill to the page cache | 4.62 | 549 MB |
 | LZ4 | 4.32 | 396 MB |
 
-LZ4 saves 28% of the bytes for a quarter more CPU. That may pay on a slow disk, which was not measured; the engine chooses, and digests do not change.
+LZ4 saves 28% of the bytes for a quarter more CPU. That may pay on a slow disk, as was [measured later](layout-and-slow-disks.md); digests do not change.
 
 ## Found in review
 

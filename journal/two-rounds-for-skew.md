@@ -21,8 +21,8 @@ over the mean: with a core for each partition, the round takes that many times l
 | | storm | 1.01 | 23.8 MB |
 
 The rejected rows are `Settlement` with one line changed: a partitioner that hashes only the key's last 16 bytes, or no `combinedBy`.
-A fourth way, to spread only the sets that a sample finds heavy, was not built. It would keep round one's output near the first row's,
-at the price of a sample in every process.
+A fourth way, to spread only the sets that a sample finds heavy, was built later, and tied: see
+[heavy-sets-or-payments.md](heavy-sets-or-payments.md).
 
 ## What was chosen
 
@@ -58,4 +58,4 @@ Round one's output grows with sets times partitions, about 30 bytes each, and on
 We had expected round two to be negligible. It was not, because its keys are equal across all segments, which was the first merge's worst case;
 see [sort-and-segments.md](sort-and-segments.md). At the target, every partition sees nearly every set: some 5 GB for the last task,
 and by the last row's rate 40 to 50 s on one core. That is an estimate, and about 5% of the 15 minutes. If it matters, a middle round
-keyed by set would take it away for one more `reduce` in the plan. That round was added later, as an option: see [kernel-speed.md](kernel-speed.md).
+keyed by set would take it away for one more `reduce` in the plan. That round was added later, and large nights now get it by default.
