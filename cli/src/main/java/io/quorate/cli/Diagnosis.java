@@ -36,7 +36,7 @@ final class Diagnosis {
         checkups.unreachable().forEach(diagnosis::unreachable);
         checkups.bySite().forEach((site, checkup) -> {
             diagnosis.installation(site, checkup);
-            diagnosis.peers(site, checkup.view(), checkups.bySite()::containsKey);
+            diagnosis.peers(site, checkup.view(), peer -> checkups.bySite().containsKey(peer));
             diagnosis.engine(site, checkup.view());
         });
         TreeMap<String, SiteView> views = new TreeMap<>();
