@@ -103,6 +103,8 @@ final class HadoopCommand implements Callable<Integer> {
         Main main = (Main) command.root().userObject();
         // Hadoop takes as long to start as the connections do.
         CompletableFuture<Client> connecting = CompletableFuture.supplyAsync(main::connect);
+        // Any question will do to make them, and nobody waits for the answer.
+        var unused = connecting.thenAcceptAsync(Client::sites);
         Client.readFederation(main.home());
         try {
             return new AtSites(main.terminal(), connecting).launch(jar, words, splitBytes);

@@ -1,5 +1,6 @@
 package io.quorate.engine.machine;
 
+import java.net.URLConnection;
 import io.quorate.api.Job;
 import java.io.IOException;
 import java.net.URL;
@@ -13,6 +14,8 @@ final class JobClassLoader extends URLClassLoader {
 
     static {
         registerAsParallelCapable();
+        // Or a jar from which a job has read a resource by its URL stays open, and on the disk, for the JVM's life.
+        URLConnection.setDefaultUseCaches("jar", false);
     }
 
     private final Path jar;
