@@ -142,7 +142,7 @@ class HadoopIT {
 
     @Test
     @Execution(CONCURRENT)
-    void everyTaskHasItsOwnStaticFieldsAndNoneOfOurLibraries() {
+    void everyTaskHasItsOwnStaticFieldsAndDiskAndNoneOfOurLibraries() {
         hadoop("static", "shop", lab.file("static"), "static").expect(0);
         assertThat(Lab.joinParts(lab.file("static/static")).lines())
                 .hasSizeGreaterThan(2)

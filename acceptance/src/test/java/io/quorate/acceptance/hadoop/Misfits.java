@@ -26,6 +26,7 @@ public final class Misfits extends Mapper<LongWritable, Text, Text, Text> {
         job.setMapperClass(Misfits.class);
         job.getConfiguration().set("misfit", name);
         switch (name) {
+            case "static" -> job.setReducerClass(ReadTwice.class);
             case "lines" -> job.setInputFormatClass(NLineInputFormat.class);
             case "mapfile" -> job.setOutputFormatClass(MapFileOutputFormat.class);
             case "compressed" -> FileOutputFormat.setCompressOutput(job, true);

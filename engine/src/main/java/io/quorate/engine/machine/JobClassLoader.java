@@ -1,10 +1,10 @@
 package io.quorate.engine.machine;
 
-import java.net.URLConnection;
 import io.quorate.api.Job;
 import java.io.IOException;
 import java.net.URL;
 import java.net.URLClassLoader;
+import java.net.URLConnection;
 import java.nio.file.Files;
 import java.nio.file.Path;
 
