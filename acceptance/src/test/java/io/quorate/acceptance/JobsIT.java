@@ -3,6 +3,7 @@ package io.quorate.acceptance;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.parallel.ExecutionMode.CONCURRENT;
 
+import io.quorate.acceptance.harness.Checkout;
 import io.quorate.acceptance.harness.Command;
 import io.quorate.acceptance.harness.Finished;
 import io.quorate.acceptance.harness.JobJar;
@@ -31,6 +32,12 @@ class JobsIT {
     static void putWords() {
         lab = Lab.shared(Labs.EMBEDDED);
         lab.put("words", Map.of("first", "to be\nor not\n", "second", "to be\npoison"));
+    }
+
+    /** Without it every command still works, only more slowly, so nothing else would show its loss. */
+    @Test
+    void theLauncherHasMadeItsArchiveOfClasses() {
+        assertThat(Checkout.ROOT.resolve("cli/target/classes.jsa")).isNotEmptyFile();
     }
 
     @Test

@@ -52,8 +52,8 @@ final class Rehearsal {
     private static final int SHORTEST_LINE_BYTES = 16;
     private static final int LONGEST_LINE_BYTES = 200;
     private static final int MAPS = 12;
-    // From segments of several pieces down to ones of a few hundred records.
-    private static final List<Integer> PARTITIONS = List.of(2, 4, 1, 16);
+    // From segments of several pieces down to many small ones, which get the code for each block compiled.
+    private static final List<Integer> PARTITIONS = List.of(2, 64, 1, 8);
 
     private final BlockStore blocks;
     private final Path folder;

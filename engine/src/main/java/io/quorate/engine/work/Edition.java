@@ -15,4 +15,8 @@ public record Edition(int version, ByteString lineage, List<Source> sources) imp
 
     /** One bundle's shuffle file, and those of its tasks, in ascending order, that belong to the edition. */
     public record Source(Machine holder, long bundle, List<Integer> tasks) implements Serializable {}
+
+    private Object writeReplace() {
+        return new PackedEdition(this);
+    }
 }
