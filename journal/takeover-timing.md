@@ -109,6 +109,9 @@ too little for a second wave of reduces that take 270 s. The votes show how long
 The third row got worse, and is the price of the last two: one reduce that is withheld looks exactly like one that waits for a free core. We took
 that trade because a liar that chooses its moment gets 2.4 runs under either rule, while a site that is a machine short is an ordinary night.
 
+Settlement's round of subtotals has since taken the fault-free night from 850 s to 762 s, and the third row to 1,828 s. The honest site that is a machine short ends at 1,028 s, and a standby that
+starts then ends at 1,790 s. So a rule that spares that site and meets 1,800 s has ten seconds to aim at. It would fit the model and nothing else, and we did not try.
+
 A dispute used to earn a second allowance, so a liar that lagged and also cast one wrong vote could cost 2.8 runs. It now earns 8 s and 45%.
 
 That holds for a wrong vote on a map. A search over liars that vote wrongly on a share of the *reduces*, correct themselves, and then withhold the last task found worse
@@ -139,3 +142,18 @@ Counted at 80 ms between all parties, not measured:
 
 The engine never waits for a vote between rounds, at an active site or at a standby. Starting it before the binding is decided would save up to 120 ms more. That
 was not built: the order of the sites is part of what is being decided, and the engine would have to run, and then forget, a specification that lost the race for its ID.
+
+## False alarms, counted
+
+Settlement on 2 GiB, without faults, on real processes at 80 ms, while other work kept the host's load between 26 and 87 on 32 cores. Each lab's first job was cold, and
+in 16 of the runs on two cores the pairs were chosen so that half had a warm site beside a cold one.
+
+| Whole lab on | Engine | Runs | Seconds | Head starts | Takeovers |
+|---|---|---|---|---|---|
+| 24 shared cores, 2 a site | embedded | 8 | 5 to 7 | 0 | 0 |
+| | 2 machines a site | 8 | 5 to 14 | 0 | 0 |
+| 2 shared cores | embedded | 17 | 10 to 43 | 0 | **1** |
+| | 2 machines a site | 8 | 16 to 32 | 0 | 0 |
+
+The one takeover came from the backstop, at a load of 74: a cold site had not voted on map 38 at 11.6 s, 8 s after its warm peer. It was that late, so the rule did what it says, and a longer
+least allowance does not fit the 10 s that a trickling site may add.

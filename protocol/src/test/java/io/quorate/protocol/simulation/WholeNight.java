@@ -17,19 +17,22 @@ final class WholeNight {
     private static final int CORES = 16;
     private static final int MAPS = 90_000;
     private static final int PARTITIONS = 4_000;
+    private static final int SUBTOTALS = PARTITIONS / 16;
     private static final long DISK_BYTES_PER_MILLI = 1_000_000;
     private static final int JITTER_PERCENT = 20;
 
     private static final long SPLIT_BYTES = 667_000_000;
     private static final long MAP_OUTPUT_BYTES = 222_000_000;
     private static final long PARTITION_BYTES = MAP_OUTPUT_BYTES * MAPS / PARTITIONS;
-    private static final long LAST_PARTITION_BYTES = 1_600_000L * PARTITIONS;
+    private static final long TOTALS_BYTES = 1_600_000;
+    private static final long SUBTOTAL_BYTES = TOTALS_BYTES * PARTITIONS / SUBTOTALS;
 
     /** A reduce's input is read from its holders' disks, spilled, and read again. */
     private static final List<Cost> COSTS = List.of(
             new Cost(3_100, SPLIT_BYTES + MAP_OUTPUT_BYTES),
             new Cost(28_000, 3 * PARTITION_BYTES),
-            new Cost(57_000, 3 * LAST_PARTITION_BYTES));
+            new Cost(250, 3 * SUBTOTAL_BYTES),
+            new Cost(30, 3 * TOTALS_BYTES));
 
     private record Cost(long coreMillis, long diskBytes) {}
 
@@ -130,7 +133,7 @@ final class WholeNight {
             node.engine().jitterPercent = JITTER_PERCENT;
         }
         FakeJob job = scenario.submit(
-                new FakeJob("night", "settlement", scenario.dataset, List.of(PARTITIONS, 1), SPLIT_BYTES)
+                new FakeJob("night", "settlement", scenario.dataset, List.of(PARTITIONS, SUBTOTALS, 1), SPLIT_BYTES)
                         .preferring(scenario.world.federation().sites())
                         .writing(MAP_OUTPUT_BYTES, 3_400_000)
                         .withReplicas(night.replicas()));
