@@ -90,7 +90,11 @@ site silent, in each of three cuts. Six runs without faults had no false alarm. 
 The first version replayed the times of the first votes. A job with little intermediate data sends its votes in bursts two seconds apart, which would
 starve the standby, so it now uses their average pace. We suspected that when the first scenes showed no gain at all, and were wrong: their input was under the 2 GB.
 
-A disputed reduce starts a head start as well, which hides the time of running it again. Two more signs now end that wait early: every active site has
+At first a disputed reduce started a head start as well, to hide the time of running it again. But on 2 GiB one flipped bit in a reduce then cost 46 and 48 of the job's 118 tasks at
+the standby, where running the reduce again is all that it should cost. No test saw it, since their inputs were too small. It was taken out, which adds one attempt at the last task to a job with
+garbage in that task: 13.74 s against 13.69 s in simulation.
+
+Two more signs end the wait on a disputed reduce early: every active site has
 run the same reduce twice and kept its result, or three quarters of a round are disputed. The second took the night on which a site gets every reduce wrong from 1,770 s to 1,572 s.
 
 ## Timing a round by its own votes

@@ -65,19 +65,15 @@ final class Standby {
         }
     }
 
-    /** The tasks to begin now, because a site ahead has gone quiet or a reduce is disputed. */
+    /** The tasks to begin now, because a site ahead has gone quiet. */
     BitSet takeHeadStart() {
-        if (!disputedReduces.isEmpty()) {
-            disputedReduces.and(tally.unagreed());
-        }
         long leastQuietMillis = headStart.leastQuietMillis();
         int faults = context.federation().faults();
         // If more than f peers are quiet, the fault is more likely here.
         boolean isAnotherSiteQuiet = lineup.prompt(ahead, leastQuietMillis).size() <= faults
                 && lineup.prompt(context.peers(), leastQuietMillis).size()
                         >= context.peers().size() - faults;
-        return headStart.advance(isAnotherSiteQuiet
-                || (!disputedReduces.isEmpty() && standbysAhead().isEmpty()));
+        return headStart.advance(isAnotherSiteQuiet);
     }
 
     /** The disputed maps that are now this site's turn: every standby ahead has tried, or cannot. */
@@ -103,6 +99,9 @@ final class Standby {
                     ahead.stream()
                             .filter(site -> lineup.absence(site).isPresent())
                             .toList());
+        }
+        if (!disputedReduces.isEmpty()) {
+            disputedReduces.and(tally.unagreed());
         }
         List<String> standbys = standbysAhead();
         if (isCalledFor(JobProgress::getDeadlocked) || (standbys.isEmpty() && doAllInsist())) {

@@ -75,6 +75,16 @@ class TakeoverTimingScenarioTest {
         assertThat(scenario.run(job(scenario, TASK_MILLIS))).isLessThan(2 * faultFreeMillis);
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {MAPS, LAST_TASK})
+    void oneFlipInAReduceIsMendedWithoutAStandby(int task) {
+        scenario.strikeOnce("a", task, Defect.FLIPS_BITS);
+        scenario.run(job(scenario, TASK_MILLIS));
+
+        assertThat(scenario.tasksRunAt("a")).hasSizeGreaterThan(LAST_TASK + 1);
+        assertThat(scenario.tasksRunAt("c")).isEmpty();
+    }
+
     @Test
     void aSiteWithOneMachineThatRepeatsItsErrorIsReplacedAfterOneMoreAttempt() {
         Scenario small = new Scenario(World.Shape.of(1, 1), Scenario.MAPS);
