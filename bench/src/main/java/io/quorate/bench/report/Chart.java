@@ -4,7 +4,7 @@ import java.util.List;
 
 /** An SVG of the contests and the main number: a bar for each median time, with a line from best to worst run. */
 record Chart(Results results) {
-    private static final String SHOWN = "(ordinary|quarter-end|wordcount|sort|dark|garbage)/(?!silence)[^/]+";
+    private static final String SHOWN = "(ordinary|quarter-end|wordcount|sort|cold|dark|garbage)/(?!silence)[^/]+";
     private static final int ROW_PIXELS = 20;
     private static final int LABEL_PIXELS = 230;
     private static final int LONGEST_BAR_PIXELS = 480;

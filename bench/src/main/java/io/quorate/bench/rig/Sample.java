@@ -8,7 +8,8 @@ import io.quorate.client.JobStatus;
  * @param seconds from the call to submit until the client has verified the receipt
  * @param linkBytes all that entered the links between sites meanwhile, heartbeats included
  */
-public record Sample(double seconds, double coreSecondsPerGigabyte, long linkBytes, JobStatus status) {
+public record Sample(
+        double seconds, double coreSecondsPerGigabyte, long linkBytes, JobStatus status, boolean mishapCameInTime) {
     public double linkPercent() {
         return 100.0 * linkBytes / status.intermediateBytes();
     }

@@ -42,6 +42,9 @@ public final class Setting {
             description = "A lab with more options of lab up, which takes turns with the usual one.")
     private Map<String, String> versus = new LinkedHashMap<>();
 
+    @Option(names = "--skip", description = "A regular expression for the runs with faults that are to be left out.")
+    private String skip = "";
+
     @Option(names = "--workers", description = "Machines in each site; 0 is the embedded engine.")
     private int workers = 2;
 
@@ -50,6 +53,10 @@ public final class Setting {
 
     public JobRequest shape(JobRequest request) {
         return split.map(text -> request.splitBytes(Units.bytes(text))).orElse(request);
+    }
+
+    public boolean skips(String series) {
+        return series.matches(skip);
     }
 
     public long sizeBytes() {

@@ -23,7 +23,6 @@ import java.util.List;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.UnaryOperator;
 
@@ -79,11 +78,11 @@ public final class Sites implements AutoCloseable {
         Cpu.awaitQuiet(pids(status()));
     }
 
-    /** How many times the site has told a lie of this kind so far. */
-    public long countLies(String site, String how) throws IOException {
+    /** How many times the site has obeyed an order whose kind starts so. */
+    public long countInjections(String site, String kind) throws IOException {
         return new FaultFolder(Home.labAt(home).home().site(site).faults())
                 .injections().stream()
-                        .filter(injection -> injection.kind().equals("lie-" + how))
+                        .filter(injection -> injection.kind().startsWith(kind))
                         .count();
     }
 
@@ -106,7 +105,7 @@ public final class Sites implements AutoCloseable {
 
     /** Makes the first sites active, so that a fault can be aimed. */
     public Sample run(Workload workload, UnaryOperator<JobRequest> options, Mishap mishap)
-            throws IOException, InterruptedException, ExecutionException, TimeoutException {
+            throws IOException, InterruptedException, ExecutionException {
         LabStatus before = status();
         List<String> order = before.sites().stream().map(LabStatus.Site::name).toList();
         JobRequest request = options.apply(request(workload).prefer(order));
@@ -115,11 +114,18 @@ public final class Sites implements AutoCloseable {
             return null;
         });
         Cpu cpuBefore = cpu(before);
-        new Thread(happening, "mishap").start();
+        Thread striker = new Thread(happening, "mishap");
+        striker.start();
         long startNanos = System.nanoTime();
         String id = commit(request);
         double seconds = (System.nanoTime() - startNanos) / 1e9;
-        happening.get(PATIENCE.toSeconds(), TimeUnit.SECONDS);
+        boolean inTime = happening.isDone();
+        if (inTime) {
+            happening.get();
+        } else {
+            striker.interrupt();
+            striker.join();
+        }
         Thread.sleep(AFTERMATH_MILLIS);
         LabStatus after = status();
         double cpuSeconds = cpu(after).secondsSince(cpuBefore);
@@ -127,11 +133,14 @@ public final class Sites implements AutoCloseable {
         client.incidents(id).stream().limit(8).forEach(each -> System.err.println("    " + each));
         check(id, workload);
         return new Sample(
-                seconds, cpuSeconds / workload.gigabytes(), after.crossSiteBytes() - before.crossSiteBytes(), job);
+                seconds,
+                cpuSeconds / workload.gigabytes(),
+                after.crossSiteBytes() - before.crossSiteBytes(),
+                job,
+                inTime);
     }
 
-    public Sample run(Workload workload)
-            throws IOException, InterruptedException, ExecutionException, TimeoutException {
+    public Sample run(Workload workload) throws IOException, InterruptedException, ExecutionException {
         return run(workload, UnaryOperator.identity(), Mishap.NONE);
     }
 

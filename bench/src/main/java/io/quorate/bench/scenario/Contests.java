@@ -38,6 +38,13 @@ final class Contests {
                 lab.getValue().restart();
                 bench.note("cold/" + lab.getKey(), lab.getValue().run(night));
             }
+            for (String peer : PEERS) {
+                if (bench.setting().wants(peer + "-by-set")) {
+                    bench.stopPeers();
+                    peer(bench, night, peer, "set").run("cold/" + peer + "-by-set");
+                }
+            }
+            bench.stopPeers();
         }
     }
 
@@ -94,8 +101,8 @@ final class Contests {
     }
 
     /**
-     * A runtime's first run on an input is noted apart: on the first input, it is a cold one. Then both of a peer's
-     * keyings get a run, and only the faster goes on.
+     * A runtime's first run on an input is noted apart: on the first input, it is a cold one. Both of a peer's
+     * keyings get a run to warm up and a timed one, and only the faster goes on.
      */
     private static void hold(Workbench bench, Workload workload, Map<String, Contender> contenders) throws Exception {
         for (int run = 0; run <= bench.setting().runs(); run++) {
@@ -106,6 +113,8 @@ final class Contests {
                     each.getValue().run(series);
                 } else if (warmed.add(each.getKey().replaceFirst("-by-.*", ""))) {
                     each.getValue().run(series + "/first");
+                } else {
+                    each.getValue().run(series + "/warm-up");
                 }
             }
             if (run == 1) {

@@ -11,6 +11,7 @@ import io.quorate.client.SitesReport;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.Callable;
 import java.util.function.UnaryOperator;
 
 /**
@@ -19,11 +20,14 @@ import java.util.function.UnaryOperator;
  */
 final class Faults {
     /** Later ones are marked by what the victim does, since runs differ by more than the time that is left. */
-    private static final List<Integer> DARK_MOMENTS = List.of(10, 50, 80);
+    private static final List<Integer> MOMENTS = List.of(10, 50, 80);
 
     private static final long POLL_MILLIS = 10;
 
-    private static final int LATE_MOMENT = 80;
+    private static final String CORRUPTION = "corrupt";
+
+    /** Between the time of a run and that of a takeover at its end, with slack for the round trips. */
+    private static final double DEADLINE_RUNS = 1.6;
     /** The maps take a little over half of the time. */
     private static final int MID_SHUFFLE_MOMENT = 70;
 
@@ -48,56 +52,59 @@ final class Faults {
 
     void small() throws Exception {
         inRounds("faults", () -> {
-            timed("faults/corrupt-last-map", PLAIN, corruptMapVotedLast());
-            ordered("faults/damaged-input", PLAIN, "damage " + victim + " --input " + Sites.datasetOf(night));
+            strike("faults/corrupt-last-map", PLAIN, this::corruptMapVotedLast);
+            strike(
+                    "faults/damaged-input",
+                    PLAIN,
+                    () -> before("damage " + victim + " --input " + Sites.datasetOf(night)));
             sites.deliver(night);
-            ordered("faults/slower-site", PLAIN, "slow " + victim + " --speed 0.8");
-            ordered("faults/trickling-site", PLAIN, "lie " + victim + " --how trickle");
-            timed("faults/machine-paused", PLAIN, at(MID_SHUFFLE_MOMENT, "pause " + victim + "1"));
-            timed("faults/machine-killed", PLAIN, at(MID_SHUFFLE_MOMENT, "kill " + victim + "1"));
-            // Its successor is cold.
+            strike("faults/slower-site", PLAIN, () -> before("slow " + victim + " --speed 0.8"));
+            strike("faults/trickling-site", PLAIN, () -> before("lie " + victim + " --how trickle"));
+            strike("faults/machine-paused", PLAIN, () -> at(MID_SHUFFLE_MOMENT, "pause " + victim + "1"));
+            strike("faults/machine-killed", PLAIN, () -> at(MID_SHUFFLE_MOMENT, "kill " + victim + "1"));
+            // Its successor rehearses.
             sites.awaitQuiet();
-            sites.run(night);
         });
     }
 
     void dark() throws Exception {
         inRounds("dark", () -> {
-            for (int moment : DARK_MOMENTS) {
-                Mishap cut = at(moment, "cut " + victim);
-                timed("dark/at-" + moment, PLAIN, () -> {
-                    cut.happen();
-                    if (moment == DARK_MOMENTS.get(0)) {
+            for (int moment : MOMENTS) {
+                strike("dark/at-" + moment, PLAIN, () -> () -> {
+                    at(moment, "cut " + victim).happen();
+                    if (moment == MOMENTS.get(0)) {
                         bench.note("dark/silence-noticed", Results.SECONDS, secondsUntilAllMissTheVictim());
                     }
                 });
             }
-            timed("dark/at-last-vote", PLAIN, darkAtLastVote());
-            timed("dark/at-statement", PLAIN, onLie("withhold", "--what statements", 1, "cut " + victim));
+            strike("dark/at-last-vote", PLAIN, this::darkAtLastVote);
+            strike("dark/at-statement", PLAIN, () -> onLie("withhold", "--what statements", 1, "cut " + victim));
         });
     }
 
     void garbage() throws Exception {
         inRounds("garbage", () -> {
-            timed("garbage/from-10", PLAIN, garbageFrom(10));
-            timed("garbage/from-50", PLAIN, garbageFrom(50));
-            timed("garbage/from-80", PLAIN, garbageFrom(LATE_MOMENT));
-            ordered("garbage/last-task", PLAIN, garbageInLastTask());
+            for (int moment : MOMENTS) {
+                strike("garbage/from-" + moment, PLAIN, () -> garbageFrom(moment));
+            }
+            strike("garbage/last-task", PLAIN, this::garbageInLastTask);
         });
     }
 
     void standbys() throws Exception {
         inRounds("standby", () -> {
-            timed("standby/replicas-3", THREE_REPLICAS, Mishap.NONE);
-            timed("standby/replicas-3/dark", THREE_REPLICAS, at(LATE_MOMENT, "cut " + victim));
-            ordered("standby/replicas-3/garbage", THREE_REPLICAS, garbageInLastTask());
-            Duration deadline = Duration.ofMillis((long) (2000 * faultFreeSeconds));
-            timed("standby/deadline", request -> request.deadline(deadline), Mishap.NONE);
-            timed("standby/deadline/dark", request -> request.deadline(deadline), at(LATE_MOMENT, "cut " + victim));
-            sites.lab("kill c");
-            sites.mend();
-            sites.awaitQuiet();
-            timed("standby/never-ran/dark", PLAIN, darkAtLastVote());
+            strike("standby/replicas-3", THREE_REPLICAS, () -> Mishap.NONE);
+            strike("standby/replicas-3/dark", THREE_REPLICAS, this::darkAtLastVote);
+            strike("standby/replicas-3/garbage", THREE_REPLICAS, this::garbageInLastTask);
+            Duration deadline = Duration.ofMillis((long) (DEADLINE_RUNS * 1000 * faultFreeSeconds));
+            strike("standby/deadline", request -> request.deadline(deadline), () -> Mishap.NONE);
+            strike("standby/deadline/dark", request -> request.deadline(deadline), this::darkAtLastVote);
+            strike("standby/never-ran/dark", PLAIN, () -> {
+                sites.lab("kill c");
+                sites.mend();
+                sites.awaitQuiet();
+                return darkAtLastVote();
+            });
         });
     }
 
@@ -112,15 +119,25 @@ final class Faults {
         }
     }
 
-    /** The fault is in force before the job is submitted. */
-    private void ordered(String series, UnaryOperator<JobRequest> options, String command) throws Exception {
-        sites.lab(command);
-        timed(series, options, Mishap.NONE);
+    /** A run whose fault came after its end, or changed no byte, would flatter its series. It is noted apart. */
+    private void strike(String series, UnaryOperator<JobRequest> options, Callable<Mishap> preparation)
+            throws Exception {
+        if (bench.setting().skips(series)) {
+            return;
+        }
+        long flipsBefore = sites.countInjections(victim, CORRUPTION);
+        Sample sample = sites.run(night, options, preparation.call());
+        boolean mustFlip = series.contains("garbage") || series.contains("corrupt");
+        boolean struck =
+                sample.mishapCameInTime() && (!mustFlip || sites.countInjections(victim, CORRUPTION) > flipsBefore);
+        bench.noteInFull(struck ? series : "too-late/" + series, sample);
+        sites.mend();
     }
 
-    private void timed(String series, UnaryOperator<JobRequest> options, Mishap mishap) throws Exception {
-        bench.noteInFull(series, sites.run(night, options, mishap));
-        sites.mend();
+    /** The fault is in force before the job is submitted. */
+    private Mishap before(String command) {
+        sites.lab(command);
+        return Mishap.NONE;
     }
 
     private Mishap at(int moment, String... commands) {
@@ -144,10 +161,10 @@ final class Faults {
 
     /** Orders a lie now. The mishap gives the command once the victim has told so many of that kind. */
     private Mishap onLie(String how, String options, int lies, String command) throws IOException {
-        long before = sites.countLies(victim, how);
+        long told = sites.countInjections(victim, "lie-" + how);
         sites.lab("lie " + victim + " --how " + how + " " + options);
         return () -> {
-            while (sites.countLies(victim, how) < before + lies) {
+            while (sites.countInjections(victim, "lie-" + how) < told + lies) {
                 Thread.sleep(POLL_MILLIS);
             }
             sites.lab(command);
@@ -158,8 +175,8 @@ final class Faults {
         return at(moment, "corrupt " + victim + " --at map --rate 1", "corrupt " + victim + " --at reduce --rate 1");
     }
 
-    private String garbageInLastTask() {
-        return "corrupt " + victim + " --at reduce --rate 1 --round " + sites.lastRound();
+    private Mishap garbageInLastTask() {
+        return before("corrupt " + victim + " --at reduce --rate 1 --round " + sites.lastRound());
     }
 
     /** An upper bound, since each look itself waits a little for the dark site. */

@@ -6,7 +6,7 @@ import io.quorate.bench.rig.Workbench;
 public enum Scenario {
     /** Each kind of night without faults. */
     NIGHTS(Contests::nights),
-    /** An ordinary night on sites that have never run a job. */
+    /** An ordinary night on sites and peers that have never run a job. The sites have had time to rehearse. */
     COLD(Contests::cold),
     /** An ordinary night through the command line, against other checkouts if there are any. */
     VERSIONS(Contests::versions),
