@@ -37,7 +37,10 @@ final class Runners {
 
     private final SetMultimap<Integer, Long> awaited = HashMultimap.create();
     private final Set<Long> backups = new HashSet<>();
-    /** Each gets one backup only, lest a task that kills its JVM go through the machines without probation. */
+    /**
+     * Each gets one backup only, and a backup gets none. A failure counts only when no other run is under way, so a task
+     * that hangs or kills its JVM would otherwise go from machine to machine for ever, unreported and without probation.
+     */
     private final Set<Long> backedUp = new HashSet<>();
 
     private final Set<Long> overrun = new HashSet<>();
@@ -73,6 +76,7 @@ final class Runners {
     private boolean isLate(Runner runner) {
         if (measuredTasks == 0
                 || runner.bundle().probation()
+                || backups.contains(runner.assignment().id())
                 || backedUp.contains(runner.assignment().id())) {
             return false;
         }

@@ -10,6 +10,8 @@ import io.quorate.engine.work.Outcome;
 import io.quorate.engine.work.Report;
 import io.quorate.protocol.wire.Attempt;
 import io.quorate.protocol.wire.EngineEvent;
+import io.quorate.protocol.wire.FailureKind;
+import io.quorate.protocol.wire.TaskResult;
 import io.quorate.protocol.wire.Trouble;
 import java.util.List;
 import java.util.Map;
@@ -260,6 +262,42 @@ class PlannerTest {
 
         site.finishAll();
         assertThat(site.computed()).containsExactly(1, 0, 2);
+    }
+
+    /** Every run of map 0 is late and ends like this, for as long as another is under way. Returns how many did. */
+    private int endEveryLateRunOnALargeSite(Report report) {
+        String[] machines = IntStream.range(0, 3 * Runners.MACHINES_PER_BACKUP)
+                .mapToObj(index -> "a" + index)
+                .toArray(String[]::new);
+        List.of(machines).forEach(name -> site.join(name, 1));
+        site.open(JOB, 2, 1);
+        site.ask(JOB, false, 0, 1);
+        site.finish(site.flying.get(1));
+        int runs = 0;
+        for (boolean backedUp = true; backedUp && runs < machines.length; runs++) {
+            site.tick(10, machines);
+            backedUp = site.flying.size() > 1;
+            site.end(site.flying.get(0), report);
+        }
+        return runs;
+    }
+
+    @Test
+    void reportsATaskThatFailsLateInsteadOfBackingItUpForEver() {
+        Attempt hang = Attempt.newBuilder()
+                .setJobId(JOB)
+                .setResult(TaskResult.newBuilder().setFailure(FailureKind.FAILURE_KIND_HANG))
+                .build();
+
+        assertThat(endEveryLateRunOnALargeSite(new Report.Ran(List.of(new Outcome.Fruitless(hang)), 0)))
+                .isEqualTo(2);
+        assertThat(site.attempts()).endsWith(hang);
+    }
+
+    @Test
+    void losesTwoMachinesAtMostToATaskThatKillsItsJvmLate() {
+        assertThat(endEveryLateRunOnALargeSite(new Report.Lost())).isEqualTo(2);
+        assertThat(site.flying).singleElement().matches(each -> ((Bundle) each.work()).probation());
     }
 
     @Test
