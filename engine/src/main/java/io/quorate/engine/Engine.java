@@ -88,7 +88,10 @@ final class Engine implements ControlServer.Listener, SparkHost.Listener {
         if (settings.isEmbedded()) {
             step.assignments().forEach(markers::mark);
         }
-        step.assignments().forEach(spark::launch);
+        for (Assignment assignment : step.assignments()) {
+            rehearsals.takeInTheWayOf(assignment).ifPresent(spark::cancel);
+            spark.launch(assignment);
+        }
         for (EngineEvent event : step.events()) {
             log(event);
             coordinator.ifPresent(connection -> connection.send(event));

@@ -34,6 +34,8 @@ class ClusterEngineTest {
                 "master=" + cluster.url(),
                 "spark.authenticate.secret=" + StandaloneCluster.SECRET,
                 "memory=512m",
+                // As in service, jobs and faults meet machines that are rehearsing. These never finish.
+                "rehearsal.scenes=1000000",
                 "spark.driver.host=127.0.0.1",
                 "spark.driver.bindAddress=127.0.0.1");
         rig.start();

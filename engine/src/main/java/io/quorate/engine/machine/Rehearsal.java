@@ -27,6 +27,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipOutputStream;
 import org.slf4j.Logger;
@@ -68,14 +69,18 @@ final class Rehearsal {
         this.folder = folder;
     }
 
-    /** A scene that goes wrong is the last, and harms nothing. */
-    synchronized Report play(Scene scene, Machine machine) {
+    /**
+     * A scene that goes wrong is the last, and harms nothing.
+     *
+     * @param mustGiveWay whether real work has come. The scene then ends with its current task, and counts as played
+     */
+    synchronized Report play(Scene scene, Machine machine, BooleanSupplier mustGiveWay) {
         long startNanos = System.nanoTime();
         try {
             if (scene.number() == 0) {
                 prepare();
             }
-            runJob(new OpenedJob(SERIAL, ROOT, specificationOf(scene), ROOT), machine);
+            runJob(new OpenedJob(SERIAL, ROOT, specificationOf(scene), ROOT), machine, mustGiveWay);
             if (scene.isLast()) {
                 clearAway();
                 LOG.info("The rehearsal is over");
@@ -98,7 +103,7 @@ final class Rehearsal {
                 .build();
     }
 
-    private void runJob(OpenedJob job, Machine machine) throws IOException {
+    private void runJob(OpenedJob job, Machine machine, BooleanSupplier mustGiveWay) throws IOException {
         // Under another executor's name, this machine's own blocks are fetched through the network.
         Machine remote = new Machine(ROOT, machine.name(), machine.host(), machine.blockPort(), machine.cores());
         try {
@@ -107,7 +112,10 @@ final class Rehearsal {
                 List<Edition.Source> sources = new ArrayList<>();
                 for (int task = job.layout().first(round); task < job.layout().end(round); task++) {
                     Bundle bundle = new Bundle(job, round, List.of(task), upstream, Map.of(), false, false, 0);
-                    runBundle(new Assignment(++lastBundle, machine, bundle));
+                    if (mustGiveWay.getAsBoolean()
+                            || !runBundle(new Assignment(++lastBundle, machine, bundle), mustGiveWay)) {
+                        return;
+                    }
                     sources.add(new Edition.Source(task % 2 == 0 ? machine : remote, lastBundle, bundle.tasks()));
                 }
                 upstream = new Edition(0, ByteString.EMPTY, sources);
@@ -120,15 +128,19 @@ final class Rehearsal {
         }
     }
 
-    private void runBundle(Assignment assignment) throws IOException {
+    /** Returns false if the task gave way instead of waiting for a block. */
+    private boolean runBundle(Assignment assignment, BooleanSupplier mustGiveWay) throws IOException {
         shuffleFiles.add(assignment.id());
         Report report;
         try (KernelComputer computer = new KernelComputer(store, jobs, false, Optional.empty())) {
-            report = new BundleRun(assignment, blocks, computer, new Progress(), holder -> false).run();
+            report = new BundleRun(assignment, blocks, computer, new Progress(), holder -> mustGiveWay.getAsBoolean())
+                    .run();
         }
-        if (!(report instanceof Report.Ran ran && ran.outcomes().get(0) instanceof Outcome.Computed)) {
+        boolean computed = report instanceof Report.Ran ran && ran.outcomes().get(0) instanceof Outcome.Computed;
+        if (!computed && !mustGiveWay.getAsBoolean()) {
             throw new IOException("a task ended with " + report);
         }
+        return computed;
     }
 
     private void prepare() throws IOException {

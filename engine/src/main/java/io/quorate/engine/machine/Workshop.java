@@ -95,7 +95,7 @@ public final class Workshop {
             return Auditor.audit(blocks, audit);
         }
         if (assignment.work() instanceof Scene scene) {
-            return rehearsal.play(scene, assignment.machine());
+            return rehearsal.play(scene, assignment.machine(), isUnwanted);
         }
         Bundle bundle = (Bundle) assignment.work();
         BooleanSupplier isCancelled =

@@ -48,6 +48,22 @@ class RehearsalsTest {
     }
 
     @Test
+    void cancelsOnceWhatIsInTheWayOfRealWorkAndGoesOnAfterwards() {
+        Rehearsals rehearsals = new Rehearsals(3);
+        rehearsals.heardFrom(MACHINE);
+        rehearsals.ended(rehearsals.takeDue().get(0), PLAYED);
+        Assignment scene = rehearsals.takeDue().get(0);
+        Work real = new SurveyStep.ListFiles("delivery", false);
+
+        Machine other = new Machine("1", "a2", "host", 0, 4);
+        assertThat(rehearsals.takeInTheWayOf(new Assignment(1, other, real))).isEmpty();
+        assertThat(rehearsals.takeInTheWayOf(new Assignment(2, MACHINE, real))).contains(scene);
+        assertThat(rehearsals.takeInTheWayOf(new Assignment(3, MACHINE, real))).isEmpty();
+        rehearsals.ended(scene, PLAYED);
+        assertThat(rehearsals.takeDue()).extracting(Assignment::work).containsExactly(new Scene(1, false));
+    }
+
+    @Test
     void givesNothingToAnExecutorThatIsGone() {
         Rehearsals rehearsals = new Rehearsals(3);
         rehearsals.heardFrom(MACHINE);
