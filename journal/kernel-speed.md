@@ -114,6 +114,35 @@ One pass over 0.7 GB with five threads, CPU of the whole process, three runs. Wa
 So a cold machine loses some 8 core-seconds, and none of the changes here reduced that. Two threads lose much less in their tasks than five, which suggests that they fight over the first
 compiler's profile counters. The flag belongs to the engine, and what it costs Spark's own start was not measured here.
 
-## Not tried
+## A second attempt
 
-Splitting only the heavy sets by a sample, in place of keying by payment, is still not built ([two-rounds-for-skew.md](two-rounds-for-skew.md)).
+The aim was to widen the gap to the peers, by avoiding work in the runtime's share. **It gained 12% in the kernel alone and nothing that a site could show.**
+With one thread on a busy Xeon, 3.2 GB in splits of 128 MiB and 128 partitions went from 2.60 to 2.29 core-seconds a GB. On four sites of a quiet EPYC, taking turns at 12 GiB, an ordinary night went
+from 7.81 s to 7.31, a quarter-end from 7.52 to 7.66 and a storm from 7.70 to 7.96, with ranges of up to 0.8 s ([spreading.txt](../bench/results/spreading.txt), `start` and `quorate`).
+The likeliest reason is that the one large gain below is the Xeon's; the kernel alone was not measured on the EPYC.
+
+| Change | Phase | Without | With | Kept |
+|---|---|---|---|---|
+| Each partition's next 2 KiB loaded before records are stored in it, 128 partitions | read, parse, emit | 1.23, 1.25 | 1.03, 1.00 | yes |
+| The same with 16 partitions, and for the sort job with 32 | | 0.97; 0.82 | 0.99; 0.89 | |
+| Two radix passes over few buckets; a record compared with its source, not with its fresh copy | sort, hash | 0.52 | 0.49 | yes |
+| Slices in place of the tree of losers (`d8cd1e3`, removed in `137f2c3`), about 130 runs | round one | 0.76 | 0.78; 0.69 with the two passes | no |
+| The same, 12,000 runs | round one | 1.04 | 1.69 | |
+| The same, the sort job | its reduce | 1.56 | 1.85 | |
+| Short records copied and compared by words | all | 2.17 | 2.19 | no |
+| An amount parsed without a branch | read, parse, emit | 1.03 | 1.03 | no |
+| Tied records prefetched, the sort job | sort, hash | 2.10 | 2.07 | no |
+
+**Small splits had hidden the largest cost.** With 8 MiB splits storing a record was 2% of the profile, and with 128 MiB it was 8%: stores to 128 blocks miss the cache one after another.
+
+**Slices were the design that should have avoided the merge.** A sample of every run cuts the order into slices of a few thousand records, and each is sorted anew
+in the cache, at a cost that in theory does not grow with the number of runs. But finding, gathering and showing a record cost as much as the seven matches that they replaced. With
+thousands of runs a slice no longer fits the cache, where the batches of 64 that we had read memory in order.
+
+**Word count** had cost 72 core-seconds a GB at a site against 17 in the kernel alone. A warm site's profile showed no hidden overhead: nine tenths was the kernel and the job, and with 512 MiB it cost 24.
+The 72 was 192 MiB in splits of 8 MiB on two cores. Short splits repeat fewer words (the kernel alone costs 18.2 at 16 MiB and 14.9 at 64), and a first run costs 40, much of it presumably the compiler's.
+The largest part was the table of repeated pairs, with two cache misses for each word. Pairs of up to 16 and 8 bytes now lie in the table itself (`ShortPairs`): 21.2 became 14.9 with splits
+of 64 MiB, and 21.0 became 18.2 with 16 MiB.
+
+**Sort's** profile at a site had SHA-256 at 29%, because a part was hashed three times: by the kernel, by the store as it was written, and when it was read back. The last
+finds whatever the second does, so a task's part is now spared the second, which had been 9% of the profile. A part from a peer still gets it, so that a liar's bytes never get a name.
