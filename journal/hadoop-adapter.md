@@ -59,6 +59,41 @@ Jobs run one at a time, so that their numbers repeat. A driver that submits inde
 Counters rest on f+1 sites that each confirmed every task. After a late takeover there may be only one. Giving zeroes then would send a
 driver that loops on a counter the wrong way, so asking throws. The cure is to put the totals into the statements, which was not done.
 
+## Against the local runner
+
+`scripts/compare-hadoop` runs each job of the tests' catalogue on both, alternately, on new data each round, and compares every part's
+records and the counters; all were equal. Times are seconds for the whole command, the download included: the median of three, and
+the worst. The runner has two tasks at once and polls every 20 ms; a site has two cores. **The machine was busy**, with a load of 35 to
+90 on 32 cores, so differences of a second or two mean little. The adapter was that of 98a972b.
+
+Four sites, 80 ms apart, 96 MiB. The last column is one run, with every map of one active site corrupted.
+
+| Job | Local runner | Quorate | One site corrupting |
+|---|---|---|---|
+| tokens, with a combiner | 12.3 (46.9) | 10.2 (13.5) | 16.7 |
+| regex | 4.8 (7.6) | 5.7 (6.0) | 7.1 |
+| field selection | 6.5 (7.3) | 6.2 (6.8) | 8.9 |
+| secondary sort | 6.7 (6.9) | 6.4 (7.3) | 10.1 |
+| reduce-side join | 6.1 (6.7) | 6.0 (6.0) | 6.2 |
+| two jobs: regex, then by count | 6.3 (6.4) | 9.3 (9.4) | 9.8 |
+| no reducers, a cached file | 3.9 (4.9) | 7.2 (7.3) | 8.3 |
+| tokens from gzip | 16.2 (24.5) | 9.7 (16.9) | 15.3 |
+| two jobs, through SequenceFiles | 17.7 (20.8) | 18.3 (18.9) | 19.0 |
+| chained mappers (8 MiB, one run) | 8.4 | 8.4 | 11.2 |
+
+On short jobs Quorate is slower, by up to 3 s: connecting, binding the ID, voting, downloading, and starting Hadoop at the sites too
+do not depend on the input. To see the adapter with less of that, the quick jobs again on one site without delay, at 248 MiB:
+
+| Job | Local runner | Quorate |
+|---|---|---|
+| regex | 9.1 (9.5) | 7.0 (7.7) |
+| secondary sort | 15.2 (17.8) | 11.2 (11.8) |
+| no reducers, a cached file | 8.5 (10.8) | 8.4 (12.8) |
+| two jobs: regex, then by count | 11.5 (14.1) | 9.1 (9.5) |
+
+The job without reducers gains nothing, and should not: Hadoop writes its output straight to a file, while ours is sorted, shuffled,
+hashed, stored and downloaded.
+
 ## A mistake
 
 The adapter's classes are on the command's classpath and Hadoop's are not. The step that makes the command's class archive loads every
