@@ -183,8 +183,8 @@ final class EntrySorter {
     /** Sorts by some bits, the lower half first. No branch in it depends on the entries. */
     private void distributeTwice(int from, int to, int shift, int bits) {
         int highShift = shift + (bits + 1) / 2;
-        int lowMask = (1 << (bits + 1) / 2) - 1;
-        int highMask = (1 << bits / 2) - 1;
+        int lowMask = (1 << ((bits + 1) / 2)) - 1;
+        int highMask = (1 << (bits / 2)) - 1;
         if (lowStarts.length <= lowMask) {
             lowStarts = new int[lowMask + 1];
             highStarts = new int[lowMask + 1];

@@ -105,7 +105,7 @@ final class Records {
         int positive = length & ~(length >> 31);
         int missing = (Long.BYTES - positive) & ((positive - Long.BYTES) >> 31);
         // In two steps, since Java takes a shift by 64 for a shift by 0.
-        return (long) LONGS.get(array, offset) & (-1L << 4 * missing << 4 * missing);
+        return (long) LONGS.get(array, offset) & (-1L << (4 * missing) << (4 * missing));
     }
 
     /** Quicker than the JDK for a few bytes, which that compares one by one. */
