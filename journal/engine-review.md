@@ -1,0 +1,35 @@
+# A hostile reading of the faster engine
+
+A bug that is the same at every site defeats the vote, and speed work is where such bugs come from. So all that changed in the kernel,
+the engine, the store and the benchmark after `d7483b5` was read for a wrong answer, and then for hangs. No wrong answer was found.
+
+## Defects
+
+Each was first shown by a test that failed.
+
+| Finding | Measured | Cause | Fix |
+|---|---|---|---|
+| On a site of twenty machines or more, a task that failed late was never reported. One that killed its JVM late took machine after machine | Still going after 30 runs on 30 simulated machines; now 2 | A failure counts only when no other run is under way. Once the first run had ended, its backup was late and alone, and got a backup in turn. The tests had ten machines, which allow one backup at a time | A backup gets none (`9f53311`) |
+| A rehearsal held a core that the planner counted as free, and nothing could stop it | A scene whose fetch was not answered never returned | Scenes ran unwatched and ignored cancellation | The driver cancels a scene when its machine gets real work, and it ends with its current task (`1d70c22`) |
+
+A scene that gave way counts as played. Playing it again would warm the machine better, but a busy site with short gaps would then rehearse
+for ever. Real work can still wait for one of a scene's tasks, on one core.
+
+No test had run a job beside a rehearsal, though that is the default in service. The cluster's fault tests now do.
+
+## What held
+
+- **Settlement**, against the rule written anew in Python with regular expressions and unbounded integers. Six inputs of 230,000 to 350,000
+  lines had mutated bytes, lines at and over the limit, storms, and sums of 70 bits. They ran in 1, 63, 64, 257 and 4,000 partitions,
+  with 64 MiB and with 100 KB of memory. All 60 results were right, and memory changed no digest.
+- **The sorter and the counting of short pairs**, against plain lists. The 120 jobs had binary keys that differ only in trailing zeros or
+  at the table's length limits; most had a combiner that depends on order. At three sizes of memory all 360 results were right.
+- **Calls in place of Spark's scheduler**, on three machines that were rehearsing, with over 2,000 maps and 130 partitions. An executor was
+  killed, one was paused, and the driver was paused and killed, each in a job of its own. Every result was right.
+- **The smaller trailers.** The segment digest that they lost was never compared with anything. What a reduce consumed is its edition, and
+  a block's framing covers the job, the bundle, the partition and its own end. So a missing, stale or doubled segment is found, in a sheaf too.
+
+## Read, but not shown
+
+A large edition is fetched through Spark's broadcast, perhaps from another executor. If that one has just been paused, the fetch waits for
+Spark's own timeouts, up to two minutes, and not for the planner's six seconds. A backup covers that on large sites.
