@@ -61,6 +61,13 @@ class ModuleRulesIT {
         assertThat(typesUsedBy(module)).allMatch(type -> type.matches("(java|io\\.quorate)\\..*"));
     }
 
+    /** These read what peers and clients send. */
+    @ParameterizedTest
+    @ValueSource(strings = {"protocol", "transport", "coordinator", "store", "client"})
+    void nothingFromAnotherPartyMeetsJavaDeserialisation(String module) {
+        assertThat(typesUsedBy(module)).noneMatch(type -> type.matches(".*\\.(ObjectInput.*|XMLDecoder)"));
+    }
+
     @Test
     void theProtocolHasNoClockThreadRandomnessDiskOrSocket() {
         assertThat(typesUsedBy("protocol"))

@@ -1,5 +1,6 @@
 package io.quorate.coordinator;
 
+import io.grpc.Context;
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
 import io.grpc.stub.ServerCallStreamObserver;
@@ -21,6 +22,7 @@ import io.quorate.transport.wire.Nothing;
 import io.quorate.transport.wire.OfferRequest;
 import io.quorate.transport.wire.ReleaseRequest;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /** Turns clients' calls into calls on the core thread, and the core's answers into gRPC's. */
@@ -36,34 +38,36 @@ final class ClientService extends ClientServiceGrpc.ClientServiceImplBase {
 
     @Override
     public void offer(OfferRequest request, StreamObserver<LookupReply> reply) {
-        String caller = Caller.current().name();
+        String caller = client();
         if (Authority.requestIn(request.getProposal())
                 .filter(signed -> !signed.getSigner().equals(caller))
                 .isPresent()) {
             reply.onError(error(Status.PERMISSION_DENIED, "not authorised: a client offers only its own requests"));
             return;
         }
-        answer(reply, loop.offer(request.getProposal()).thenCompose(answer -> {
+        Context call = Context.current();
+        answer(reply, loop.offer(caller, request.getProposal()).thenCompose(answer -> {
             requireTaken(answer);
-            return await(request.getProposal().getName(), request.getWaitMillis());
+            return await(call, caller, request.getProposal().getName(), request.getWaitMillis());
         }));
     }
 
     @Override
     public void lookup(LookupRequest request, StreamObserver<LookupReply> reply) {
-        answer(reply, await(request.getName(), request.getWaitMillis()));
+        answer(reply, await(Context.current(), client(), request.getName(), request.getWaitMillis()));
     }
 
     @Override
     public void list(ListRequest request, StreamObserver<Decision> reply) {
-        answerAll(reply, loop.callIfCaughtUp(core -> List.copyOf(core.decisions(request.getNamePrefix()))));
+        PacedStream.send(
+                reply, loop.callIfCaughtUp(client(), core -> List.copyOf(core.decisions(request.getNamePrefix()))));
     }
 
     @Override
     public void describeJob(DescribeJobRequest request, StreamObserver<JobView> reply) {
         answer(
                 reply,
-                loop.callIfCaughtUp(core -> core.jobView(request.getJobId(), request.getWithIncidents()))
+                loop.callIfCaughtUp(client(), core -> core.jobView(request.getJobId(), request.getWithIncidents()))
                         .thenApply(view -> view.orElseThrow(
                                 () -> error(Status.NOT_FOUND, "no job has the ID '" + request.getJobId() + "'"))));
     }
@@ -72,7 +76,7 @@ final class ClientService extends ClientServiceGrpc.ClientServiceImplBase {
     public void describeSite(Nothing request, StreamObserver<SiteView> reply) {
         answer(
                 reply,
-                loop.call(SiteCore::view)
+                loop.call(client(), SiteCore::view)
                         .thenApply(view -> view.toBuilder()
                                 .setJavaVersion(System.getProperty("java.version"))
                                 .build()));
@@ -80,27 +84,35 @@ final class ClientService extends ClientServiceGrpc.ClientServiceImplBase {
 
     @Override
     public void release(ReleaseRequest request, StreamObserver<Nothing> reply) {
-        String client = Caller.current().name();
+        String client = client();
         answer(
                 reply,
-                loop.callIfCaughtUp(core -> core.release(request.getMachine())).thenApply(released -> {
-                    if (!released) {
-                        throw error(
-                                Status.NOT_FOUND,
-                                "no machine '" + request.getMachine() + "' is quarantined at this site");
-                    }
-                    Chronicle.logRelease(client, request.getMachine());
-                    return Nothing.getDefaultInstance();
-                }));
+                loop.callIfCaughtUp(client(), core -> core.release(request.getMachine()))
+                        .thenApply(released -> {
+                            if (!released) {
+                                throw error(
+                                        Status.NOT_FOUND,
+                                        "no machine '" + request.getMachine() + "' is quarantined at this site");
+                            }
+                            Chronicle.logRelease(client, request.getMachine());
+                            return Nothing.getDefaultInstance();
+                        }));
     }
 
-    private CompletableFuture<LookupReply> await(String name, int unsignedWaitMillis) {
+    private CompletableFuture<LookupReply> await(Context call, String client, String name, int unsignedWaitMillis) {
         long waitMillis = Math.min(Integer.toUnsignedLong(unsignedWaitMillis), LONGEST_WAIT_MILLIS);
-        return loop.awaitDecision(name, waitMillis).thenApply(decision -> {
+        CompletableFuture<Optional<Decision>> waiter = loop.awaitDecision(client, name, waitMillis);
+        // Or a client could pile up waiters, by asking and hanging up.
+        call.addListener(ended -> waiter.complete(Optional.empty()), Runnable::run);
+        return waiter.thenApply(decision -> {
             LookupReply.Builder reply = LookupReply.newBuilder();
             decision.ifPresent(reply::setDecision);
             return reply.build();
         });
+    }
+
+    private static String client() {
+        return Caller.current().name();
     }
 
     private static void requireTaken(SiteCore.Answer answer) {
@@ -113,17 +125,13 @@ final class ClientService extends ClientServiceGrpc.ClientServiceImplBase {
     }
 
     private static <T> void answer(StreamObserver<T> reply, CompletableFuture<T> result) {
-        answerAll(reply, result.thenApply(List::of));
-    }
-
-    private static <T> void answerAll(StreamObserver<T> reply, CompletableFuture<List<T>> results) {
         // A client that has its answer from other sites hangs up; without a handler, gRPC would throw.
         ((ServerCallStreamObserver<T>) reply).setOnCancelHandler(() -> {});
-        var unused = results.whenComplete((values, failure) -> {
+        var unused = result.whenComplete((value, failure) -> {
             if (failure != null) {
                 reply.onError(failure);
             } else {
-                values.forEach(reply::onNext);
+                reply.onNext(value);
                 reply.onCompleted();
             }
         });

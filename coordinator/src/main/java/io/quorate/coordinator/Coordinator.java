@@ -87,9 +87,9 @@ final class Coordinator implements Shell {
         server = Servers.builder(site.identity(), site.federation(), site.listen())
                 .executor(handlers)
                 .addService(peers.service())
-                .addService(new DoctorService(site, new StoreProbe(files, handlers)))
-                .addService(new ClientService(loop))
-                .addService(new SiteFiles(store, signer, fileHost))
+                .addService(Servers.forClients(new DoctorService(site, new StoreProbe(files, handlers))))
+                .addService(Servers.forClients(new ClientService(loop)))
+                .addService(Servers.forClients(new SiteFiles(store, signer, fileHost, site.reserveBytes())))
                 .build();
     }
 

@@ -30,7 +30,7 @@ final class FileHost implements SiteFiles.Host {
 
     @Override
     public CompletableFuture<Optional<Decision>> decision(String name) {
-        return loop.callIfCaughtUp(core -> core.decision(name));
+        return loop.callIfCaughtUp(CoreLoop.OWN_CALLS, core -> core.decision(name));
     }
 
     @Override

@@ -5,11 +5,14 @@ import io.quorate.coordinator.core.Journal;
 import io.quorate.protocol.core.Effects;
 import io.quorate.protocol.register.Register;
 import io.quorate.transport.ConfigurationException;
+import io.quorate.transport.FederationFile;
+import io.quorate.transport.Succession;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import org.slf4j.LoggerFactory;
 
 /**
@@ -90,8 +93,10 @@ public final class Main {
     private static void run(SiteConfiguration site) throws IOException, InterruptedException {
         try (StateFolder state = StateFolder.lock(site.state())) {
             state.moveIn();
+            requireSuccessor(site, state.federation());
             try (Journal journal = Journal.open(state.journal(), site.journalOwner())) {
                 Coordinator coordinator = new Coordinator(site, journal);
+                site.federation().write(state.federation());
                 Thread stopper = new Thread(() -> stop(coordinator), "stopper");
                 Runtime.getRuntime().addShutdownHook(stopper);
                 coordinator.start();
@@ -99,6 +104,19 @@ public final class Main {
                 // Holds the lock until the engine is gone, lest a successor adopt one that is being stopped.
                 stopper.join();
             }
+        }
+    }
+
+    private static void requireSuccessor(SiteConfiguration site, Path formerFile) {
+        if (!Files.exists(formerFile)) {
+            return;
+        }
+        Optional<String> objection = Succession.objectionTo(
+                site.federation().federation(), FederationFile.read(formerFile).federation());
+        if (objection.isPresent()) {
+            throw new ConfigurationException("the federation's file cannot follow from " + formerFile
+                    + ", which this site last ran with: " + objection.get()
+                    + ". Take that for an attack and tell the other operators; see docs/security.md");
         }
     }
 

@@ -31,10 +31,13 @@ record SiteConfiguration(
         Optional<ConsoleSettings> console,
         List<SiteEntry> peers,
         URI store,
+        long reserveBytes,
         Map<String, String> hadoop,
         EngineSettings engine,
         Timing timing,
         QueueLimits queue) {
+    // Room for the journal and the logs. A site whose jobs write more than this sets its own.
+    private static final long DEFAULT_RESERVE_BYTES = 1 << 30;
 
     static SiteConfiguration read(Path file) {
         return Settings.read(file, SiteConfiguration::from);
@@ -81,6 +84,7 @@ record SiteConfiguration(
                 ConsoleSettings.read(site),
                 peers(site.table("peers"), federation, name),
                 storeUri,
+                store.optional("reserve", Units::bytes).orElse(DEFAULT_RESERVE_BYTES),
                 hadoop,
                 EngineSection.read(site.table("engine"), state, storeUri, hadoop),
                 timing(site.table("timing")),

@@ -51,6 +51,11 @@ final class StateFolder implements AutoCloseable {
         }
     }
 
+    /** A copy of the federation's file that the site last ran with. */
+    Path federation() {
+        return folder.resolve("last-federation.toml");
+    }
+
     Path journal() {
         return folder.resolve("journal.db");
     }

@@ -13,8 +13,11 @@ import java.net.Socket;
 import java.nio.charset.StandardCharsets;
 import java.security.MessageDigest;
 import java.security.SecureRandom;
+import java.util.Deque;
 import java.util.HexFormat;
+import java.util.Optional;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
@@ -27,6 +30,10 @@ final class ControlServer {
 
     private static final int TOKEN_BYTES = 32;
     private static final int TOKEN_TIMEOUT_MILLIS = 30_000;
+
+    /** Each holds a thread. The coordinator sends its token at once, so it is the oldest that makes room. */
+    static final int MAX_UNPROVEN = 64;
+
     private static final int BACKLOG = 16;
     private static final long ACCEPT_RETRY_MILLIS = 100;
 
@@ -39,6 +46,7 @@ final class ControlServer {
 
     private final ServerSocket server =
             new ServerSocket(0, BACKLOG, InetAddress.getByAddress(new byte[] {127, 0, 0, 1}));
+    private final Deque<Connection> unproven = new ConcurrentLinkedDeque<>();
     private final String token;
     private final Listener listener;
 
@@ -71,6 +79,10 @@ final class ControlServer {
         while (true) {
             try {
                 Connection connection = new Connection(server.accept());
+                unproven.add(connection);
+                if (unproven.size() > MAX_UNPROVEN) {
+                    Optional.ofNullable(unproven.poll()).ifPresent(Connection::close);
+                }
                 start("commands", connection::read);
             } catch (IOException e) {
                 LOG.warn("Cannot accept a connection: {}", e.toString());
@@ -107,7 +119,7 @@ final class ControlServer {
             try (socket) {
                 socket.setTcpNoDelay(true);
                 InputStream in = new BufferedInputStream(socket.getInputStream());
-                if (presentsToken(in)) {
+                if (presentsToken(in) && unproven.remove(this)) {
                     Thread writer = start("events", this::write);
                     try {
                         serve(in);
@@ -116,7 +128,9 @@ final class ControlServer {
                     }
                 }
             } catch (IOException e) {
-                LOG.info("A connection ended: {}", e.getMessage());
+                LOG.debug("A connection ended: {}", e.getMessage());
+            } finally {
+                unproven.remove(this);
             }
         }
 

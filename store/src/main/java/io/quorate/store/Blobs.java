@@ -3,6 +3,10 @@ package io.quorate.store;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.CodedInputStream;
+import com.google.protobuf.DiscardUnknownFieldsParser;
+import com.google.protobuf.Parser;
+import com.google.protobuf.WireFormat;
 import io.quorate.protocol.model.Digests;
 import io.quorate.protocol.model.Hasher;
 import io.quorate.protocol.wire.Manifest;
@@ -18,6 +22,14 @@ import java.util.Set;
 public final class Blobs {
     /** An exbibyte: more than any store holds, and little enough that no sum of lengths overflows. */
     private static final long MAX_DATASET_BYTES = 1L << 60;
+
+    /** A million files with paths of 80 bytes. */
+    private static final long MAX_MANIFEST_BYTES = 128 << 20;
+
+    /** Each takes a map, and a job has at most so many tasks. */
+    private static final int MAX_FILES = 1 << 20;
+
+    private static final int FILE_TAG = Manifest.FILES_FIELD_NUMBER << 3 | WireFormat.WIRETYPE_LENGTH_DELIMITED;
 
     private final Volume volume;
 
@@ -61,7 +73,7 @@ public final class Blobs {
 
     /** A client may call any bytes a manifest. One that makes no sense is an {@link IllegalArgumentException}. */
     public Manifest readManifest(ByteString digest) throws IOException {
-        Manifest manifest = Manifest.parseFrom(read(digest));
+        Manifest manifest = parseManifest(digest);
         Set<String> paths = new HashSet<>();
         long totalBytes = 0;
         for (ManifestFile file : manifest.getFilesList()) {
@@ -75,6 +87,26 @@ public final class Blobs {
             totalBytes += file.getLengthBytes();
         }
         return manifest;
+    }
+
+    /** File by file, because two bytes can stand for an empty one, and a blob of those would fill the heap. */
+    private Manifest parseManifest(ByteString digest) throws IOException {
+        CodedInputStream in;
+        try (InputStream blob = open(digest)) {
+            checkArgument(
+                    lengthBytes(digest) <= MAX_MANIFEST_BYTES,
+                    "a manifest takes at most %s MiB; put the files in several datasets",
+                    MAX_MANIFEST_BYTES >> 20);
+            in = ByteString.readFrom(blob).newCodedInput();
+        }
+        Parser<ManifestFile> parser = DiscardUnknownFieldsParser.wrap(ManifestFile.parser());
+        Manifest.Builder manifest = Manifest.newBuilder();
+        while (!in.isAtEnd()) {
+            checkArgument(in.readTag() == FILE_TAG, "the manifest holds something other than files");
+            checkArgument(manifest.getFilesCount() < MAX_FILES, "the manifest lists more files than a job can read");
+            manifest.addFiles(parser.parseFrom(in.readBytes()));
+        }
+        return manifest.build();
     }
 
     /** Returns the blob's digest, once it is synced. */

@@ -90,7 +90,7 @@ final class LocalVolume implements Volume {
     public List<StoredFile> listWithoutGaps(String folder) throws IOException {
         return list(folder, oddity -> {
             throw new IllegalArgumentException(base.relativize(oddity)
-                    + " is neither a file nor a folder, nor a link to one; mend it or remove it");
+                    + " is neither a file nor a folder, nor a link to one inside the store; mend it or remove it");
         });
     }
 
@@ -100,10 +100,21 @@ final class LocalVolume implements Volume {
         if (!Files.isDirectory(top)) {
             return found;
         }
+        // Whoever delivers files can make links, and must not get the site's own files read that way.
+        Path realBase = base.toRealPath();
         Files.walkFileTree(top, EnumSet.of(FileVisitOption.FOLLOW_LINKS), Integer.MAX_VALUE, new SimpleFileVisitor<>() {
             @Override
-            public FileVisitResult visitFile(Path file, BasicFileAttributes attributes) {
-                if (attributes.isRegularFile()) {
+            public FileVisitResult preVisitDirectory(Path each, BasicFileAttributes attributes) throws IOException {
+                if (staysIn(realBase, each)) {
+                    return FileVisitResult.CONTINUE;
+                }
+                notAFile.accept(each);
+                return FileVisitResult.SKIP_SUBTREE;
+            }
+
+            @Override
+            public FileVisitResult visitFile(Path file, BasicFileAttributes attributes) throws IOException {
+                if (attributes.isRegularFile() && (!Files.isSymbolicLink(file) || staysIn(realBase, file))) {
                     found.add(new StoredFile(
                             top.relativize(file).toString(),
                             attributes.size(),
@@ -126,6 +137,14 @@ final class LocalVolume implements Volume {
         return found;
     }
 
+    private static boolean staysIn(Path realBase, Path path) throws IOException {
+        try {
+            return path.toRealPath().startsWith(realBase);
+        } catch (NoSuchFileException justDeleted) {
+            return false;
+        }
+    }
+
     /** A delivery may keep the sender's time of modification, as rsync does. Nobody can set the time of change. */
     private static String stampOf(Path file, BasicFileAttributes attributes) {
         String stamp = attributes.lastModifiedTime() + " " + attributes.fileKey();
@@ -144,6 +163,13 @@ final class LocalVolume implements Volume {
         } else {
             Files.deleteIfExists(target);
         }
+    }
+
+    @Override
+    public long freeBytes() throws IOException {
+        return (Files.exists(base) ? base : Files.createDirectories(base))
+                .toFile()
+                .getUsableSpace();
     }
 
     @Override

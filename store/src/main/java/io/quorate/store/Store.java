@@ -61,6 +61,11 @@ public final class Store implements Closeable {
         return new Outputs(volume);
     }
 
+    /** What a local store's disk has left. Other stores have quotas of their own, and count as unbounded. */
+    public long freeBytes() throws IOException {
+        return volume.freeBytes();
+    }
+
     /** Throws unless a file can be written, synced, renamed, read back and deleted. */
     public void probe() throws IOException {
         ByteString bytes = ByteString.copyFromUtf8(UUID.randomUUID().toString());

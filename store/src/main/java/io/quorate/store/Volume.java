@@ -32,9 +32,14 @@ interface Volume extends Closeable {
     /** Every file at any depth, by its path relative to the folder, in no order. Empty if there is no folder. */
     List<StoredFile> list(String folder) throws IOException;
 
-    /** As {@link #list}, but refuses a folder that holds what a listing passes over, such as a broken link. */
+    /** As {@link #list}, but refuses a folder that holds what a listing passes over, such as a link that is broken or leaves the store. */
     default List<StoredFile> listWithoutGaps(String folder) throws IOException {
         return list(folder);
+    }
+
+    /** Unbounded for a file system that has quotas of its own. */
+    default long freeBytes() throws IOException {
+        return Long.MAX_VALUE;
     }
 
     /** Removes a file or a whole folder, if there is one. */

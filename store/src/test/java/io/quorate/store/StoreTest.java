@@ -79,6 +79,31 @@ class StoreTest {
     }
 
     @Test
+    void linksAreFollowedInsideTheStoreAndNeverOutOfIt() throws IOException {
+        Path base = folder.resolve("store");
+        Path keys = Files.write(Files.createDirectories(folder.resolve("keys")).resolve("identity"), BYTES);
+        Path bank = Files.write(Files.createDirectories(base.resolve("banks")).resolve("first"), BYTES);
+        Files.createSymbolicLink(Files.createDirectories(base.resolve("inbox")).resolve("first"), bank);
+        try (Store local = Store.open(
+                Files.createSymbolicLink(folder.resolve("alias"), base).toString(), Map.of())) {
+            assertThat(local.inputs().listDelivered("inbox")).hasSize(1);
+            for (Path outside : List.of(keys, keys.getParent())) {
+                Path link = Files.createSymbolicLink(base.resolve("inbox/second"), outside);
+                assertThat(local.inputs().list("inbox")).hasSize(1);
+                assertThat(local.inputs().list("inbox/second")).isEmpty();
+                assertThatThrownBy(() -> local.inputs().listDelivered("inbox")).hasMessageContaining("inbox/second");
+                Files.delete(link);
+            }
+        }
+    }
+
+    @Test
+    void aManifestOfCountlessEmptyFilesIsRefusedBeforeItFillsTheHeap() throws IOException {
+        ByteString digest = store.blobs().put(ByteString.copyFromUtf8("\n\0".repeat(1_100_000)));
+        assertThatThrownBy(() -> store.blobs().readManifest(digest)).hasMessageContaining("more files than a job");
+    }
+
+    @Test
     void wrongBytesUnderAGoodBlobsNameDoNotHarmIt() throws IOException {
         ByteString digest = store.blobs().put(ByteString.copyFrom(BYTES));
         try (Upload upload = store.blobs().upload(digest)) {

@@ -1,10 +1,8 @@
 package io.quorate.transport;
 
 import com.google.common.primitives.Ints;
-import com.google.protobuf.ByteString;
 import io.grpc.Context;
 import io.grpc.Contexts;
-import io.grpc.Grpc;
 import io.grpc.Metadata;
 import io.grpc.MethodDescriptor;
 import io.grpc.ServerCall;
@@ -12,48 +10,16 @@ import io.grpc.ServerCallHandler;
 import io.grpc.ServerInterceptor;
 import io.grpc.Status;
 import io.quorate.protocol.model.ClientRole;
-import io.quorate.protocol.model.Federation;
 import io.quorate.transport.wire.PeerServiceGrpc;
-import java.security.cert.CertificateEncodingException;
-import java.util.HashMap;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.Set;
-import javax.net.ssl.SSLPeerUnverifiedException;
-import javax.net.ssl.SSLSession;
 
 /** Names each call's {@link Caller}. Sites may use the peers' service only, and clients what their roles allow. */
 final class Gatekeeper implements ServerInterceptor {
-    /** A call that is not listed takes the highest role. What may be offered is judged with the value's evidence. */
-    private static final Map<String, ClientRole> ROLES = Map.ofEntries(
-            Map.entry("Lookup", ClientRole.READ),
-            Map.entry("List", ClientRole.READ),
-            Map.entry("DescribeJob", ClientRole.READ),
-            Map.entry("DescribeSite", ClientRole.READ),
-            Map.entry("Examine", ClientRole.READ),
-            Map.entry("Download", ClientRole.READ),
-            Map.entry("Offer", ClientRole.SUBMIT),
-            Map.entry("MissingBlobs", ClientRole.SUBMIT),
-            Map.entry("MissingFiles", ClientRole.SUBMIT),
-            Map.entry("Upload", ClientRole.SUBMIT),
-            Map.entry("Survey", ClientRole.SUBMIT));
+    private final Members members;
 
-    private final Federation federation;
-    private final Map<ByteString, Caller> byCertificate = new HashMap<>();
-
-    Gatekeeper(FederationFile file) {
-        federation = file.federation();
-        file.sites()
-                .forEach(site ->
-                        byCertificate.put(site.member().certificate(), new Caller(site.name(), Caller.Kind.SITE)));
-        file.clients()
-                .forEach(client ->
-                        byCertificate.put(client.certificate(), new Caller(client.name(), Caller.Kind.CLIENT)));
-    }
-
-    Set<ByteString> certificates() {
-        return byCertificate.keySet();
+    Gatekeeper(Members members) {
+        this.members = members;
     }
 
     @Override
@@ -62,8 +28,7 @@ final class Gatekeeper implements ServerInterceptor {
         boolean forSites =
                 PeerServiceGrpc.SERVICE_NAME.equals(call.getMethodDescriptor().getServiceName());
         Caller.Kind admitted = forSites ? Caller.Kind.SITE : Caller.Kind.CLIENT;
-        Optional<Caller> caller = identify(call.getAttributes().get(Grpc.TRANSPORT_ATTR_SSL_SESSION))
-                .filter(known -> known.kind() == admitted);
+        Optional<Caller> caller = members.identify(call.getAttributes()).filter(known -> known.kind() == admitted);
         Status verdict = caller.isEmpty()
                 ? Status.PERMISSION_DENIED.withDescription(
                         "not authorised: this call is for the federation's " + (forSites ? "sites" : "clients"))
@@ -82,19 +47,10 @@ final class Gatekeeper implements ServerInterceptor {
                     + ") speaks version " + Versions.PROTOCOL + " of the protocol, and " + caller.name() + " speaks "
                     + Objects.toString(version, "an older one") + "; install the same release at both");
         }
-        ClientRole needed = ROLES.getOrDefault(method.getBareMethodName(), ClientRole.OPERATE);
-        ClientRole role = federation.roleOf(caller.name());
+        ClientRole needed = CallRule.of(method).role();
+        ClientRole role = members.roleOf(caller);
         return caller.kind() == Caller.Kind.SITE || role.includes(needed)
                 ? Status.OK
                 : Status.PERMISSION_DENIED.withDescription(role.refusal(caller.name(), needed));
-    }
-
-    private Optional<Caller> identify(SSLSession session) {
-        try {
-            return Optional.ofNullable(
-                    byCertificate.get(ByteString.copyFrom(session.getPeerCertificates()[0].getEncoded())));
-        } catch (SSLPeerUnverifiedException | CertificateEncodingException unproved) {
-            return Optional.empty();
-        }
     }
 }

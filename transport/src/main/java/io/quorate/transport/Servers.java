@@ -3,11 +3,23 @@ package io.quorate.transport;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.google.common.net.HostAndPort;
+import io.grpc.BindableService;
+import io.grpc.Codec;
+import io.grpc.DecompressorRegistry;
 import io.grpc.ServerBuilder;
 import io.grpc.ServerCredentials;
+import io.grpc.ServerServiceDefinition;
 import io.grpc.TlsServerCredentials;
 import io.grpc.netty.shaded.io.grpc.netty.NettyServerBuilder;
+import io.grpc.netty.shaded.io.netty.channel.EventLoopGroup;
+import io.grpc.netty.shaded.io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.grpc.netty.shaded.io.netty.channel.nio.NioIoHandler;
+import io.grpc.netty.shaded.io.netty.util.concurrent.DefaultThreadFactory;
 import java.net.InetSocketAddress;
+import java.util.List;
+import java.util.logging.Level;
+import java.util.logging.Logger;
+import java.util.stream.Stream;
 
 /** A site's one listening port. Only the federation's members get past the handshake. */
 public final class Servers {
@@ -17,20 +29,65 @@ public final class Servers {
     // Frees the connection, and the calls, of a caller that vanished. A live peer is never this quiet.
     private static final long QUIET_SECONDS = 60;
 
+    // A cold JVM on a busy machine takes some seconds.
+    private static final long HANDSHAKE_SECONDS = 30;
+
+    // A call that is cancelled no longer counts against its connection, but its handler has yet to run.
+    private static final int MAX_CANCELLATIONS_PER_SECOND = 1_000;
+
+    // Each does the TLS of several links of 200 Mbit/s.
+    private static final int MAX_NETWORK_THREADS = 8;
+
+    // Daemons, for as long as the process lives.
+    private static final EventLoopGroup ACCEPTOR = threads("quorate-accept", 1);
+    private static final EventLoopGroup NETWORK = threads(
+            "quorate-serve",
+            Math.min(MAX_NETWORK_THREADS, 2 * Runtime.getRuntime().availableProcessors()));
+
+    // These log a stack trace for each broken connection or frame, so anyone could fill the site's disk with them.
+    // The references keep the levels from being collected.
+    private static final List<Logger> SILENCED = Stream.of(
+                    "NettyServerTransport.connections", "NettyServerHandler", "NettyServerStream")
+            .map(name -> Logger.getLogger(NettyServerBuilder.class.getPackageName() + "." + name))
+            .toList();
+
     private Servers() {}
 
     public static ServerBuilder<?> builder(Identity self, FederationFile file, HostAndPort listen) {
-        Gatekeeper gatekeeper = new Gatekeeper(file);
+        SILENCED.forEach(logger -> logger.setLevel(Level.SEVERE));
+        Members members = new Members(file);
+        Doorman doorman = new Doorman(members);
+        Rationer rationer = new Rationer(doorman);
         ServerCredentials credentials = TlsServerCredentials.newBuilder()
                 .keyManager(Transport.keyManager(self))
-                .trustManager(new PinnedTrust(gatekeeper.certificates(), "any member of the federation"))
+                .trustManager(new PinnedTrust(members.certificates(), "any member of the federation"))
                 .clientAuth(TlsServerCredentials.ClientAuth.REQUIRE)
                 .build();
         return NettyServerBuilder.forAddress(new InetSocketAddress(listen.getHost(), listen.getPort()), credentials)
+                .bossEventLoopGroup(ACCEPTOR)
+                .workerEventLoopGroup(NETWORK)
+                .channelFactory(doorman::newListener)
+                .addTransportFilter(doorman)
+                .handshakeTimeout(HANDSHAKE_SECONDS, SECONDS)
                 .flowControlWindow(Transport.WINDOW_BYTES)
                 .maxInboundMessageSize(Transport.MAX_MESSAGE_BYTES)
+                // Limits count bytes on the wire, and no member compresses.
+                .decompressorRegistry(DecompressorRegistry.emptyInstance().with(Codec.Identity.NONE, false))
                 .maxConcurrentCallsPerConnection(MAX_CALLS_PER_CONNECTION)
+                .maxRstFramesPerWindow(MAX_CANCELLATIONS_PER_SECOND, 1)
                 .keepAliveTime(QUIET_SECONDS, SECONDS)
-                .intercept(gatekeeper);
+                .addStreamTracerFactory(rationer)
+                // The last one runs first.
+                .intercept(rationer)
+                .intercept(new Gatekeeper(members));
+    }
+
+    /** A service for clients is added in this form, so that no request can swell in the heap. */
+    public static ServerServiceDefinition forClients(BindableService service) {
+        return RequestGuard.guard(service.bindService());
+    }
+
+    private static EventLoopGroup threads(String name, int count) {
+        return new MultiThreadIoEventLoopGroup(count, new DefaultThreadFactory(name, true), NioIoHandler.newFactory());
     }
 }

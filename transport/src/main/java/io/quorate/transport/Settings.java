@@ -12,6 +12,7 @@ import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.function.Function;
+import java.util.regex.Pattern;
 import org.tomlj.Toml;
 import org.tomlj.TomlArray;
 import org.tomlj.TomlParseResult;
@@ -22,6 +23,9 @@ import org.tomlj.TomlTable;
  * nobody asked for is an error too, since a misspelt setting would otherwise be ignored in silence.
  */
 public final class Settings {
+    /** An address comes from another party, and is written into the federation's file. A quote would add lines to it. */
+    private static final Pattern HOST = Pattern.compile("[A-Za-z0-9._:%-]{1,253}");
+
     private final Path file;
     private final String prefix;
     private final TomlTable table;
@@ -127,7 +131,7 @@ public final class Settings {
     /** A parser for addresses. */
     public static HostAndPort address(String text) {
         HostAndPort address = HostAndPort.fromString(text);
-        if (!address.hasPort() || address.getHost().isEmpty()) {
+        if (!address.hasPort() || !HOST.matcher(address.getHost()).matches()) {
             throw new IllegalArgumentException("write host:port, not '" + text + "'");
         }
         return address;

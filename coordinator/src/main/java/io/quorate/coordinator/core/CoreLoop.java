@@ -34,6 +34,9 @@ public final class CoreLoop {
 
     private static final long ORIGIN_NANOS = System.nanoTime();
 
+    /** The source of the console's and the store's calls. No client can have this name. */
+    public static final String OWN_CALLS = "this site";
+
     private final Inbox inbox = new Inbox(System::nanoTime);
     private final List<Runnable> unsentAnswers = new ArrayList<>();
     private final Map<String, List<CompletableFuture<Optional<Decision>>>> waiters = new LinkedHashMap<>();
@@ -110,29 +113,37 @@ public final class CoreLoop {
 
     /** Runs the function on the core thread. Its result is released once all that it could have seen is synced. */
     public <T> CompletableFuture<T> call(Function<SiteCore, T> function) {
+        return call(OWN_CALLS, function);
+    }
+
+    /** The same, for a client. Each source has a lane of its own, so one that floods delays only itself. */
+    public <T> CompletableFuture<T> call(String source, Function<SiteCore, T> function) {
         CompletableFuture<T> answer = new CompletableFuture<>();
-        enqueue(answer, 0, () -> answerAfterSync(answer, function.apply(core)));
+        enqueue(source, answer, 0, () -> answerAfterSync(answer, function.apply(core)));
         return answer;
     }
 
     /** Like the two methods below, fails as UNAVAILABLE while the site is catching up. */
-    public <T> CompletableFuture<T> callIfCaughtUp(Function<SiteCore, T> function) {
+    public <T> CompletableFuture<T> callIfCaughtUp(String source, Function<SiteCore, T> function) {
         CompletableFuture<T> answer = new CompletableFuture<>();
-        enqueueIfCaughtUp(answer, 0, () -> answerAfterSync(answer, function.apply(core)));
+        enqueueIfCaughtUp(source, answer, 0, () -> answerAfterSync(answer, function.apply(core)));
         return answer;
     }
 
-    public CompletableFuture<SiteCore.Answer> offer(Proposal proposal) {
+    public CompletableFuture<SiteCore.Answer> offer(String source, Proposal proposal) {
         CompletableFuture<SiteCore.Answer> answer = new CompletableFuture<>();
         enqueueIfCaughtUp(
-                answer, proposal.getSerializedSize(), () -> answerAfterSync(answer, core.offer(proposal, nowMillis())));
+                source,
+                answer,
+                proposal.getSerializedSize(),
+                () -> answerAfterSync(answer, core.offer(proposal, nowMillis())));
         return answer;
     }
 
-    /** Completes with the sync that binds the name, or empty when the wait is over. Holds no thread meanwhile. */
-    public CompletableFuture<Optional<Decision>> awaitDecision(String name, long waitMillis) {
+    /** Completes with the sync that binds the name, or empty when the wait is over. Holds no thread meanwhile, and nothing once the caller has completed it. */
+    public CompletableFuture<Optional<Decision>> awaitDecision(String source, String name, long waitMillis) {
         CompletableFuture<Optional<Decision>> answer = new CompletableFuture<>();
-        enqueueIfCaughtUp(answer, name.length(), () -> {
+        enqueueIfCaughtUp(source, answer, name.length(), () -> {
             Optional<Decision> known = core.decision(name);
             if (known.isPresent() || waitMillis == 0) {
                 answerAfterSync(answer, known);
@@ -144,16 +155,16 @@ public final class CoreLoop {
         return answer;
     }
 
-    private void enqueue(CompletableFuture<?> answer, long bytes, Runnable work) {
-        if (inbox.hasRoom("clients")) {
-            var unused = inbox.add("clients", bytes, work);
+    private void enqueue(String source, CompletableFuture<?> answer, long bytes, Runnable work) {
+        if (inbox.hasRoom("calls of " + source)) {
+            var unused = inbox.add("calls of " + source, bytes, work);
         } else {
             refuse(answer, "the site has too many calls waiting");
         }
     }
 
-    private void enqueueIfCaughtUp(CompletableFuture<?> answer, long bytes, Runnable work) {
-        enqueue(answer, bytes, () -> {
+    private void enqueueIfCaughtUp(String source, CompletableFuture<?> answer, long bytes, Runnable work) {
+        enqueue(source, answer, bytes, () -> {
             if (core.isCaughtUp()) {
                 work.run();
             } else {

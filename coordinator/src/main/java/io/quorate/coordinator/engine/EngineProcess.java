@@ -37,7 +37,11 @@ final class EngineProcess {
     /** Adopts the engine that an earlier coordinator left, unless the settings have changed since. */
     static EngineProcess adoptOrStart(EngineSettings settings) throws IOException, InterruptedException {
         Optional<EngineProcess> running = ProcessHandle.allProcesses()
-                .filter(handle -> bearsMark(handle, settings))
+                // Any user of the host can put the mark on a command line.
+                .filter(handle -> bearsMark(handle, settings)
+                        && handle.info()
+                                .user()
+                                .equals(ProcessHandle.current().info().user()))
                 .findFirst()
                 .map(handle -> new EngineProcess(handle, Optional.empty(), settings));
         if (running.isPresent()) {

@@ -10,6 +10,7 @@ import io.grpc.stub.StreamObserver;
 import io.quorate.protocol.site.Event;
 import io.quorate.protocol.wire.PeerMessage;
 import io.quorate.transport.Caller;
+import io.quorate.transport.GuardedParser;
 import io.quorate.transport.wire.Nothing;
 import io.quorate.transport.wire.PeerServiceGrpc;
 import java.util.ArrayList;
@@ -30,6 +31,10 @@ final class PeerService implements BindableService {
     // A correct peer has one stream, and up to six while it dials. Each can pin a window and a message.
     static final int MAX_STREAMS_PER_PEER = 8;
 
+    // Ten times the fields of a full page of reveals, and about 12 MB of objects.
+    static final int MAX_FIELDS = 250_000;
+    static final GuardedParser<PeerMessage> PARSER = new GuardedParser<>(PeerMessage.getDefaultInstance(), MAX_FIELDS);
+
     private final List<Incoming> streams = new ArrayList<>();
     private final Map<String, CompletableFuture<Void>> room = new ConcurrentHashMap<>();
     private final Function<Event, CompletableFuture<Void>> core;
@@ -47,7 +52,7 @@ final class PeerService implements BindableService {
         MethodDescriptor<PeerMessage, Nothing> deliver = PeerServiceGrpc.getDeliverMethod();
         return ServerServiceDefinition.builder(PeerServiceGrpc.SERVICE_NAME)
                 .addMethod(
-                        deliver.toBuilder(new GuardedParser(), deliver.getResponseMarshaller())
+                        deliver.toBuilder(PARSER, deliver.getResponseMarshaller())
                                 .build(),
                         ServerCalls.asyncBidiStreamingCall(this::deliver))
                 .build();

@@ -44,11 +44,12 @@ final class MissingFiles {
     }
 
     /** The same, after copying what this site holds of the job's output. The manifest decides what is a good copy. */
-    BitSet findAfterCopying(String jobId) throws IOException {
+    BitSet findAfterCopying(String jobId, Reserve reserve) throws IOException {
         BitSet missing = find();
         for (Outputs.Copy copy : store.outputs().list(jobId)) {
-            if (missing.get(copy.index()) && copy(copy)) {
-                missing.clear(copy.index());
+            if (missing.get(copy.index())) {
+                reserve.require();
+                missing.set(copy.index(), !copy(copy));
             }
         }
         return missing;

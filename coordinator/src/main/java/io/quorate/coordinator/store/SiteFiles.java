@@ -54,6 +54,7 @@ public final class SiteFiles extends FileServiceGrpc.FileServiceImplBase {
     private final StoreWorker worker;
     private final Signer signer;
     private final Host host;
+    private final Reserve reserve;
     private final Executor syncing = StoreWorker.pool("store-upload", UploadCall.SYNCS_AT_ONCE);
     private final Map<SurveyFiles, Survey> surveys = new HashMap<>();
     private final Cache<String, JobResult> results =
@@ -71,7 +72,8 @@ public final class SiteFiles extends FileServiceGrpc.FileServiceImplBase {
 
     private record Survey(long version, List<StoredFile> listing, CompletableFuture<Surveyed> answer) {}
 
-    public SiteFiles(StoreWorker worker, Signer signer, Host host) {
+    public SiteFiles(StoreWorker worker, Signer signer, Host host, long reserveBytes) {
+        this.reserve = new Reserve(worker.store(), reserveBytes);
         this.worker = worker;
         this.signer = signer;
         this.host = host;
@@ -128,7 +130,7 @@ public final class SiteFiles extends FileServiceGrpc.FileServiceImplBase {
         try {
             MissingFiles files =
                     new MissingFiles(worker.store(), digest, worker.manifests().read(digest));
-            return request.getJobId().isEmpty() ? files.find() : files.findAfterCopying(request.getJobId());
+            return request.getJobId().isEmpty() ? files.find() : files.findAfterCopying(request.getJobId(), reserve);
         } catch (FileNotFoundException | WrongBytesException | InvalidProtocolBufferException noManifest) {
             throw Statuses.notFound("this site has no good copy of the dataset's manifest");
         } finally {
@@ -138,7 +140,7 @@ public final class SiteFiles extends FileServiceGrpc.FileServiceImplBase {
 
     @Override
     public StreamObserver<UploadPiece> upload(StreamObserver<Nothing> reply) {
-        return new UploadCall(worker, host, syncing, reply);
+        return new UploadCall(worker, host, reserve, syncing, reply);
     }
 
     @Override

@@ -33,21 +33,28 @@ final class UploadCall implements StreamObserver<UploadPiece> {
     // Syncs of small files that wait side by side are committed by the disk together.
     static final int SYNCS_AT_ONCE = 16;
 
+    // What even the smallest file takes of a disk.
+    private static final int LEAST_FILE_BYTES = 4_096;
+
     private final StoreWorker worker;
     private final SiteFiles.Host host;
+    private final Reserve reserve;
     private final Executor syncing;
     private final StreamObserver<Nothing> reply;
     private final Set<String> roots = new HashSet<>();
     private final Deque<CompletableFuture<?>> unsynced = new ArrayDeque<>();
     private Optional<Incoming> current = Optional.empty();
     private long currentBytes;
+    private long bytesUntilCheck;
     private boolean over;
 
     private record Incoming(Upload upload, Optional<ByteString> blob) {}
 
-    UploadCall(StoreWorker worker, SiteFiles.Host host, Executor syncing, StreamObserver<Nothing> reply) {
+    UploadCall(
+            StoreWorker worker, SiteFiles.Host host, Reserve reserve, Executor syncing, StreamObserver<Nothing> reply) {
         this.worker = worker;
         this.host = host;
+        this.reserve = reserve;
         this.syncing = syncing;
         this.reply = reply;
     }
@@ -58,6 +65,11 @@ final class UploadCall implements StreamObserver<UploadPiece> {
             return;
         }
         try {
+            bytesUntilCheck -= Math.max(piece.getData().size(), LEAST_FILE_BYTES);
+            if (bytesUntilCheck < 0) {
+                reserve.require();
+                bytesUntilCheck = Reserve.CHECK_EVERY_BYTES;
+            }
             if (piece.getTargetCase() != UploadPiece.TargetCase.TARGET_NOT_SET) {
                 finishCurrent();
                 current = Optional.of(begin(piece));

@@ -20,6 +20,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class CoreLoopTest {
@@ -31,7 +32,7 @@ class CoreLoopTest {
 
     @Test
     void nothingLeavesBeforeItIsSynced() throws Exception {
-        var answered = loop.awaitDecision("job/x", 60_000).thenRun(() -> {
+        var answered = loop.awaitDecision("teller", "job/x", 60_000).thenRun(() -> {
             happened.add("answered");
             loop.stop();
         });
@@ -44,8 +45,8 @@ class CoreLoopTest {
 
     @Test
     void aFailedSyncEndsTheLoopAndLetsNothingOut() {
-        CompletableFuture<Optional<Decision>> waiter = loop.awaitDecision("job/x", 60_000);
-        CompletableFuture<SiteCore.Answer> offer = loop.offer(Proposal.getDefaultInstance());
+        CompletableFuture<Optional<Decision>> waiter = loop.awaitDecision("teller", "job/x", 60_000);
+        CompletableFuture<SiteCore.Answer> offer = loop.offer("teller", Proposal.getDefaultInstance());
 
         assertThatThrownBy(() -> loop.run(shell(true))).hasMessage("no space left");
         assertThat(happened).isEmpty();
@@ -56,8 +57,8 @@ class CoreLoopTest {
     @Test
     void aSiteThatIsCatchingUpTakesNoOfferAndDeniesNoName() throws Exception {
         core.caughtUp = false;
-        CompletableFuture<?> lookup = loop.awaitDecision("job/x", 0);
-        CompletableFuture<?> offer = loop.offer(Proposal.getDefaultInstance());
+        CompletableFuture<?> lookup = loop.awaitDecision("teller", "job/x", 0);
+        CompletableFuture<?> offer = loop.offer("teller", Proposal.getDefaultInstance());
         var unused = loop.call(SiteCore::view).thenRun(loop::stop);
         loop.run(shell(false));
 
@@ -67,8 +68,19 @@ class CoreLoopTest {
     }
 
     @Test
+    void aClientThatFillsItsLaneKeepsNoOtherOut() {
+        List<CompletableFuture<SiteView>> flood = Stream.generate(() -> loop.call("flooder", SiteCore::view))
+                .limit(20_000)
+                .toList();
+
+        assertThat(flood.get(flood.size() - 1)).isCompletedExceptionally();
+        assertThat(loop.call("teller", SiteCore::view)).isNotDone();
+        assertThat(loop.call(SiteCore::view)).isNotDone();
+    }
+
+    @Test
     void aWaitForAnUnboundNameEndsEmpty() throws Exception {
-        var answer = loop.awaitDecision("job/x", 1).whenComplete((decision, failure) -> loop.stop());
+        var answer = loop.awaitDecision("teller", "job/x", 1).whenComplete((decision, failure) -> loop.stop());
         loop.run(shell(false));
 
         assertThat(answer.join()).isEmpty();

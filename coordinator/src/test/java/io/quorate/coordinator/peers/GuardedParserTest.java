@@ -36,8 +36,8 @@ class GuardedParserTest {
 
     @Test
     void aMessageThatWouldSwellInTheHeapIsRefused() {
-        var emptyBatches = Collections.nCopies(GuardedParser.MAX_FIELDS, Signed.getDefaultInstance());
-        var smallNumbers = Collections.nCopies(10 * GuardedParser.MAX_FIELDS, 1);
+        var emptyBatches = Collections.nCopies(PeerService.MAX_FIELDS, Signed.getDefaultInstance());
+        var smallNumbers = Collections.nCopies(10 * PeerService.MAX_FIELDS, 1);
 
         assertThat(parse(voting(VotingMessage.newBuilder().addAllBatches(emptyBatches))
                         .toByteArray()))
@@ -69,6 +69,6 @@ class GuardedParserTest {
     }
 
     private static Optional<PeerMessage> parse(byte[] bytes) {
-        return new GuardedParser().parse(new ByteArrayInputStream(bytes));
+        return PeerService.PARSER.parse(new ByteArrayInputStream(bytes));
     }
 }

@@ -34,7 +34,8 @@ class MissingFilesTest {
         MissingFiles missing = new MissingFiles(store, digest, manifest);
 
         assertThat(missing.find().stream()).containsExactly(0, 1, 2, 3);
-        assertThat(missing.findAfterCopying("job").stream()).containsExactly(1, 2);
+        assertThat(missing.findAfterCopying("job", new Reserve(store, 0)).stream())
+                .containsExactly(1, 2);
         assertThat(missing.find().stream()).containsExactly(1, 2);
         assertThat(folder.resolve(StorePaths.uploadRoot(digest)).resolve("part-0"))
                 .hasContent("held");

@@ -87,11 +87,15 @@ class SiteFilesTest implements SiteFiles.Host {
 
     @BeforeEach
     void serve() throws IOException {
+        serveWithReserve(0);
+    }
+
+    private void serveWithReserve(long reserveBytes) throws IOException {
         store = Store.open(folder.toString(), Map.of());
         worker = new StoreWorker(store, events::add);
         InetAddress loopback = InetAddress.getLoopbackAddress();
         server = NettyServerBuilder.forAddress(new InetSocketAddress(loopback, 0))
-                .addService(new SiteFiles(worker, NOTARY.signer("a", KEY), this))
+                .addService(new SiteFiles(worker, NOTARY.signer("a", KEY), this, reserveBytes))
                 .build()
                 .start();
         channel = Grpc.newChannelBuilderForAddress(
@@ -128,6 +132,18 @@ class SiteFilesTest implements SiteFiles.Host {
         assertThat(blocking().missingBlobs(asked).getDigestsList()).isEmpty();
         assertThat(store.inputs().list(StorePaths.uploadRoot(digest))).hasSize(40);
         assertThat(download(DownloadRequest.newBuilder().setBlob(digest))).isEqualTo(manifest);
+    }
+
+    @Test
+    void anUploadDoesNotTakeTheReserve() throws Exception {
+        stop();
+        serveWithReserve(Long.MAX_VALUE);
+        ByteString digest = Digests.sha256(KEY);
+
+        assertThatThrownBy(() ->
+                        upload(List.of(UploadPiece.newBuilder().setBlob(digest).setData(KEY))))
+                .hasMessageContaining("less than its reserve");
+        assertThat(store.blobs().exists(digest)).isFalse();
     }
 
     @Test
@@ -195,7 +211,7 @@ class SiteFilesTest implements SiteFiles.Host {
 
     @Test
     void aSurveyThatBeganBeforeTheLastFileCameAnswersNoLaterCall() throws Exception {
-        SiteFiles files = new SiteFiles(worker, NOTARY.signer("a", KEY), this);
+        SiteFiles files = new SiteFiles(worker, NOTARY.signer("a", KEY), this, 0);
         SurveyRequest request = SurveyRequest.newBuilder().setRoot("inbox").build();
         BlockingQueue<Long> answers = new LinkedBlockingQueue<>();
         StreamObserver<SurveyReply> caller = new StreamObserver<>() {

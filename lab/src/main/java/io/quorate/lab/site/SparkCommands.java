@@ -20,7 +20,7 @@ public record SparkCommands(Checkout checkout) {
     }
 
     public List<String> master(Address address, int pagePort, SparkSecret secret) {
-        List<String> command = daemon(secret);
+        List<String> command = daemon(address, secret);
         command.add("-Dspark.master.rest.enabled=false");
         // Otherwise ten injected deaths of executors would end the engine for good.
         command.add("-Dspark.deploy.maxExecutorRetries=-1");
@@ -32,7 +32,7 @@ public record SparkCommands(Checkout checkout) {
     /** Offers the memory of one executor, which therefore gets all the cores. */
     public List<String> worker(
             Address address, int pagePort, int cores, String heap, Path work, Address master, SparkSecret secret) {
-        List<String> command = daemon(secret);
+        List<String> command = daemon(address, secret);
         command.add("org.apache.spark.deploy.worker.Worker");
         command.addAll(listening(address, pagePort));
         command.addAll(List.of("--cores", Integer.toString(cores), "--memory", heap));
@@ -52,9 +52,16 @@ public record SparkCommands(Checkout checkout) {
         return List.of("--host", address.host(), "--port", "" + address.port(), "--webui-port", "" + pagePort);
     }
 
-    private List<String> daemon(SparkSecret secret) {
+    private List<String> daemon(Address address, SparkSecret secret) {
         List<String> command = Checkout.lightJava("384m", checkout.classpath("engine", List.of()));
         command.add(secret.javaOption());
+        // Spark's pages ask for no secret, so they must not be able to end an engine or a worker.
+        command.add("-Dspark.ui.killEnabled=false");
+        command.add("-Dspark.master.ui.decommission.allow.mode=DENY");
+        if (!address.resolve().getAddress().isLoopbackAddress()) {
+            // They cannot be turned off. This filter wants a signed token, and without a key it accepts none.
+            command.add("-Dspark.ui.filters=org.apache.spark.ui.JWSFilter");
+        }
         Stream.of("java.lang", "java.lang.invoke", "java.nio", "java.util", "sun.nio.ch")
                 .forEach(name -> command.add("--add-opens=java.base/" + name + "=ALL-UNNAMED"));
         return command;

@@ -1,0 +1,462 @@
+package io.quorate.acceptance;
+
+import static io.grpc.Status.Code.INVALID_ARGUMENT;
+import static io.grpc.Status.Code.PERMISSION_DENIED;
+import static io.grpc.Status.Code.UNAVAILABLE;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import com.google.gson.JsonObject;
+import com.google.gson.JsonParser;
+import com.google.protobuf.ByteString;
+import io.grpc.MethodDescriptor;
+import io.grpc.Status;
+import io.quorate.acceptance.harness.Footprint;
+import io.quorate.acceptance.harness.Intruder;
+import io.quorate.acceptance.harness.Lab;
+import io.quorate.acceptance.harness.Ports;
+import io.quorate.protocol.model.ClientRole;
+import io.quorate.protocol.model.Names;
+import io.quorate.protocol.wire.Proposal;
+import io.quorate.protocol.wire.Receipt;
+import io.quorate.protocol.wire.RemoveDataset;
+import io.quorate.protocol.wire.RemoveOutput;
+import io.quorate.protocol.wire.Request;
+import io.quorate.protocol.wire.Signed;
+import io.quorate.transport.FederationFile;
+import io.quorate.transport.Identity;
+import io.quorate.transport.Settings;
+import io.quorate.transport.SiteEntry;
+import io.quorate.transport.wire.ClientServiceGrpc;
+import io.quorate.transport.wire.DoctorServiceGrpc;
+import io.quorate.transport.wire.FileServiceGrpc;
+import io.quorate.transport.wire.OfferRequest;
+import io.quorate.transport.wire.PeerServiceGrpc;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.Socket;
+import java.net.SocketException;
+import java.net.URI;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Order;
+import org.junit.jupiter.api.Test;
+
+/** Attacks site a of a running lab. docs/security.md says what each test stands for. */
+@Order(32)
+class SecurityIT {
+    private static final int PATIENCE_MILLIS = 60_000;
+    private static final List<MethodDescriptor<?, ?>> CLIENTS_CALLS = Stream.of(
+                    ClientServiceGrpc.getServiceDescriptor(),
+                    FileServiceGrpc.getServiceDescriptor(),
+                    DoctorServiceGrpc.getServiceDescriptor())
+            .flatMap(service -> service.getMethods().stream())
+            .toList();
+
+    private static Lab lab;
+    private static Path folder;
+    private static FederationFile federation;
+    private static SiteEntry target;
+    private static Identity operator;
+    private static Identity submitter;
+    private static Identity reader;
+    private static Identity revoked;
+    private static Identity stranger;
+
+    private final List<AutoCloseable> opened = new ArrayList<>();
+
+    @BeforeAll
+    static void admitAClientOfEachRole() {
+        lab = Lab.shared(Labs.CLUSTER);
+        folder = lab.home().resolve("sites/a");
+        operator = Identity.load(lab.home().resolve(Identity.CLIENT_FOLDER));
+        submitter = Identity.create(lab.file("submitter"), "submitter");
+        reader = Identity.create(lab.file("reader"), "reader");
+        revoked = Identity.create(lab.file("revoked"), "revoked");
+        stranger = Identity.create(lab.file("stranger"), operator.name());
+        federation = FederationFile.read(lab.home().resolve(FederationFile.NAME))
+                .withClient(submitter.member(), ClientRole.SUBMIT)
+                .withClient(reader.member(), ClientRole.READ)
+                .withClient(revoked.member(), ClientRole.REVOKED);
+        federation.write(lab.home().resolve(FederationFile.NAME));
+        target = new SiteEntry(
+                federation.site("a").member(),
+                Settings.readPart(folder.resolve("site.toml"), site -> site.required("listen", Settings::address)));
+        lab.run("lab kill a:coordinator").expect(0);
+        lab.run("lab restart a:coordinator --wait").expect(0);
+        lab.put("prey", Map.of("lines", "b a\na\n"));
+        lab.commit("prey", "--input prey --job sort --prefer a,b");
+    }
+
+    @AfterEach
+    void hangUp() throws Exception {
+        for (AutoCloseable each : opened) {
+            each.close();
+        }
+    }
+
+    /** The ports come from the operating system, so one that is added later is attacked too. */
+    @Test
+    void everyPortRefusesAStrangerOrIsAPageOnLoopback() throws IOException {
+        List<String> found = new ArrayList<>();
+        for (ProcessHandle process : processes()) {
+            for (InetSocketAddress port : Ports.of(process)) {
+                String answer = exchange(port, sparkCall());
+                if (answer.startsWith("HTTP/")) {
+                    assertThat(port.getAddress().isLoopbackAddress()).isTrue();
+                    found.add("page");
+                } else if (answer.contains("Expected SaslMessage")) {
+                    found.add("spark");
+                } else {
+                    assertThat(answer).as("what %s said", port).isEmpty();
+                    found.add(port.getPort() == controlPort().getPort() ? "control" : "port " + port.getPort());
+                }
+            }
+        }
+        // The master, the driver's two, and each machine's worker and executor. The console, the master and workers.
+        assertThat(found).filteredOn("spark"::equals).hasSize(7);
+        assertThat(found).filteredOn("page"::equals).hasSize(4);
+        assertThat(found)
+                .containsOnly(
+                        "spark", "page", "control", "port " + target.address().getPort());
+    }
+
+    @Test
+    void theMastersPageOffersNoWayToEndTheEngine() throws IOException {
+        InetSocketAddress page = mastersPage();
+        String application = JsonParser.parseString(bodyOf(get(page, "/json/")))
+                .getAsJsonObject()
+                .getAsJsonArray("activeapps")
+                .get(0)
+                .getAsJsonObject()
+                .get("id")
+                .getAsString();
+
+        assertThat(get(page, "/")).contains(application).doesNotContain("app/kill");
+        post(page, "/app/kill/?terminate=true&id=" + application);
+        assertThat(post(page, "/workers/kill/?host=nowhere")).doesNotMatch("(?s)HTTP/1.1 (200|404).*");
+        assertThat(get(page, "/json/")).doesNotContain("KILLED");
+    }
+
+    @Test
+    void everyCallRefusesWhoeverHasNoRightToIt() {
+        Set<String> reading = Set.of("Lookup", "List", "DescribeJob", "DescribeSite", "Examine", "Download");
+        assertThat(refusedTo(stranger, UNAVAILABLE)).containsAll(CLIENTS_CALLS);
+        assertThat(refusedTo(revoked, PERMISSION_DENIED)).containsAll(CLIENTS_CALLS);
+        assertThat(refusedTo(Identity.load(lab.home().resolve("sites/b/identity")), PERMISSION_DENIED))
+                .containsAll(CLIENTS_CALLS);
+        assertThat(refusedTo(reader, PERMISSION_DENIED))
+                .containsExactlyElementsOf(CLIENTS_CALLS.stream()
+                        .filter(call -> !reading.contains(call.getBareMethodName()))
+                        .toList());
+        assertThat(refusedTo(submitter, PERMISSION_DENIED)).containsExactly(ClientServiceGrpc.getReleaseMethod());
+        assertThat(as(operator)
+                        .call(PeerServiceGrpc.getDeliverMethod(), ByteString.EMPTY)
+                        .getCode())
+                .isEqualTo(PERMISSION_DENIED);
+    }
+
+    @Test
+    void aSignedRequestCountsOnlyForItsSignerItsNameAndItsFederation() throws IOException {
+        Request removeOutput = Request.newBuilder()
+                .setRemoveOutput(RemoveOutput.newBuilder().setJobId("prey"))
+                .build();
+        Request removeDataset = Request.newBuilder()
+                .setRemoveDataset(RemoveDataset.newBuilder().setName("prey"))
+                .build();
+        Signed genuine = sign(operator, removeOutput);
+        FederationFile twin = FederationFile.create(1, federation.sites(), List.of(operator.member()));
+        lab.commit("other", "--input prey --job sort --prefer a,b");
+
+        assertRefused(submitter, outputRemoval("prey", genuine), "only its own requests");
+        assertRefused(submitter, outputRemoval("prey", sign(submitter, removeOutput)), "takes the role 'operate'");
+        assertRefused(
+                submitter,
+                Proposal.newBuilder().setName(Names.REMOVAL + "prey").setRemoval(sign(submitter, removeDataset)),
+                "takes the role 'operate'");
+        assertRefused(operator, outputRemoval("other", genuine), "belongs to the name");
+        assertRefused(operator, outputRemoval("prey", sign(stranger, removeOutput)), "not signed by a client");
+        assertRefused(
+                operator,
+                outputRemoval("prey", operator.signer(twin.notary()).sign(removeOutput)),
+                "not signed by a client");
+        assertRefused(
+                operator,
+                Proposal.newBuilder().setName(Names.REMOVAL + "prey").setRemoval(genuine),
+                "asked for something else");
+        Receipt receipt = Receipt.parseFrom(Files.readAllBytes(lab.get("prey").resolve("_RECEIPT")));
+        Proposal binding = Proposal.parseFrom(receipt.getBinding().getProposal());
+        assertRefused(operator, binding.toBuilder().setName(Names.JOB + "again"), "belongs to the name");
+        assertThat(lab.result("other")).isEqualTo("a\nb a\n");
+    }
+
+    @Test
+    void aStrangersConnectionsCostFewFilesAndThreadsAndKeepNobodyOut() throws IOException {
+        ProcessHandle coordinator = process("coordinator");
+        ProcessHandle engine = process("engine");
+        Footprint coordinatorBefore = Footprint.of(coordinator);
+        Footprint engineBefore = Footprint.of(engine);
+        var port = new InetSocketAddress(
+                target.address().getHost(), target.address().getPort());
+        for (int count = 0; count < 1_500; count++) {
+            opened.add(connect(port));
+        }
+        for (int count = 0; count < 250; count++) {
+            opened.add(connect(controlPort()));
+        }
+
+        assertThat(as(reader)
+                        .call(ClientServiceGrpc.getDescribeSiteMethod(), ByteString.EMPTY)
+                        .isOk())
+                .isTrue();
+        assertThat(Footprint.of(coordinator).openFiles()).isLessThan(coordinatorBefore.openFiles() + 700);
+        assertThat(Footprint.of(engine).threads()).isLessThan(engineBefore.threads() + 120);
+        lab.commit("besieged", "--input prey --job wordcount --prefer a,b --via a");
+    }
+
+    @Test
+    void refusalsDoNotFillTheLog() throws IOException {
+        Path log = folder.resolve("logs/coordinator.log");
+        long before = Files.size(log);
+        Intruder member = as(reader);
+        for (int count = 0; count < 50; count++) {
+            try (Intruder intruder = new Intruder(stranger, target)) {
+                intruder.call(ClientServiceGrpc.getDescribeSiteMethod(), ByteString.EMPTY);
+            }
+            member.call(ClientServiceGrpc.getLookupMethod(), ByteString.copyFromUtf8("\n\u007f"));
+        }
+        assertThat(Files.size(log) - before).isLessThan(5_000);
+    }
+
+    /** Before requests were counted, the first of these ended the coordinator for lack of memory. */
+    @Test
+    void requestsThatSwellInTheHeapDoNotEndTheSite() {
+        ProcessHandle coordinator = process("coordinator");
+        // Empty groups of an unknown field, and empty digests.
+        ByteString groups = ByteString.copyFromUtf8("{|".repeat(8_000_000));
+        ByteString digests = ByteString.copyFromUtf8("\n\0".repeat(500_000));
+        List<Intruder> readers = Stream.generate(() -> as(reader)).limit(8).toList();
+
+        assertThat(readers.parallelStream().map(each -> each.call(ClientServiceGrpc.getLookupMethod(), groups)))
+                .noneMatch(Status::isOk);
+        assertThat(as(submitter)
+                        .call(FileServiceGrpc.getMissingBlobsMethod(), digests)
+                        .getDescription())
+                .contains("fields");
+        assertThat(as(reader)
+                        .call(ClientServiceGrpc.getDescribeSiteMethod(), ByteString.EMPTY)
+                        .isOk())
+                .isTrue();
+        assertThat(process("coordinator")).isEqualTo(coordinator);
+    }
+
+    @Test
+    void aDeliveredLinkDoesNotLeadOutOfTheStore() throws IOException {
+        Path outside = lab.write("private", Map.of("ledger", "not for the federation\n"));
+        for (String site : federation.federation().sites()) {
+            Path store = lab.home().resolve("sites/" + site + "/store");
+            Files.createSymbolicLink(store.resolve("door"), outside);
+            Files.writeString(Files.createDirectories(store.resolve("delivery")).resolve("bank"), "line\n");
+            Files.createSymbolicLink(store.resolve("delivery/window"), outside.resolve("ledger"));
+        }
+
+        assertThat(lab.run("dataset adopt stolen door --timeout 20s").exitCode())
+                .isNotZero();
+        assertThat(lab.run("dataset adopt stolen delivery --timeout 20s").err()).contains("delivery/window");
+        assertThat(lab.run("dataset adopt stolen ../identity").err()).contains("inside the store");
+    }
+
+    @Test
+    void secretsAreOnlyWhereTheyMustBe() throws IOException {
+        String sparks = Files.readString(folder.resolve("spark.secret"));
+        String token = find("token=(\\w+)", Lab.read(controlFile()));
+        String identity = Lab.read(folder.resolve("identity").resolve(Identity.FILE));
+        String signingKey = find("private_signing_key = \"(.+)\"", identity);
+        String tlsKey = find("private_tls_key = \"(.+)\"", identity);
+
+        assertThat(filesWith(sparks)).containsExactlyInAnyOrder("spark.secret", "engine.properties");
+        assertThat(filesWith(token)).containsExactly("control");
+        assertThat(filesWith(signingKey)).containsExactly(Identity.FILE);
+        assertThat(filesWith(tlsKey)).containsExactly(Identity.FILE);
+        List<String> shown = new ArrayList<>();
+        for (ProcessHandle process : processes()) {
+            shown.add(Lab.commandLine(process));
+            assertThat(Lab.read(Path.of("/proc/" + process.pid() + "/environ"))).doesNotContain(signingKey, tlsKey);
+        }
+        for (String path : List.of("/", "/json/", "/environment/")) {
+            shown.add(get(mastersPage(), path));
+        }
+        for (String path : List.of("/metrics", "/api/v1/site", "/api/v1/jobs/prey", "/api/v1/audit")) {
+            shown.add(get(addressOf(site().get("console").getAsString()), path));
+        }
+        assertThat(Stream.of(sparks, token, signingKey, tlsKey))
+                .noneMatch(secret -> shown.stream().anyMatch(text -> text.contains(secret)));
+        assertThat(Lab.commandLine(process("engine")) + Lab.read(folder.resolve("state/engine/engine.properties")))
+                .doesNotContain(folder.resolve("identity").toString());
+    }
+
+    @Test
+    void aSiteDoesNotStartOnAFileThatLetsItsAssemblerSignAlone() throws IOException {
+        Path file = lab.home().resolve(FederationFile.NAME);
+        lab.run("lab kill a:coordinator").expect(0);
+        try {
+            Files.writeString(file, Files.readString(file).replace("faults = 1", "faults = 0"));
+            lab.run("lab restart a:coordinator --wait");
+            assertThat(Lab.read(folder.resolve("logs/coordinator.log"))).contains("it changes f or the sites");
+        } finally {
+            federation.write(file);
+            lab.run("lab kill a:coordinator");
+            lab.run("lab restart a:coordinator --wait").expect(0);
+        }
+    }
+
+    private List<MethodDescriptor<?, ?>> refusedTo(Identity keys, Status.Code refusal) {
+        Intruder intruder = as(keys);
+        return CLIENTS_CALLS.stream()
+                .filter(call -> intruder.call(call, ByteString.EMPTY).getCode() == refusal)
+                .toList();
+    }
+
+    private void assertRefused(Identity caller, Proposal.Builder proposal, String reason) {
+        ByteString offer =
+                OfferRequest.newBuilder().setProposal(proposal).build().toByteString();
+        Status answer = as(caller).call(ClientServiceGrpc.getOfferMethod(), offer);
+        assertThat(answer.getCode()).isIn(PERMISSION_DENIED, INVALID_ARGUMENT);
+        assertThat(answer.getDescription()).contains(reason);
+    }
+
+    private Intruder as(Identity keys) {
+        Intruder intruder = new Intruder(keys, target);
+        opened.add(intruder);
+        return intruder;
+    }
+
+    private static Signed sign(Identity signer, Request request) {
+        return signer.signer(federation.notary()).sign(request);
+    }
+
+    private static Proposal.Builder outputRemoval(String jobId, Signed request) {
+        return Proposal.newBuilder().setName(Names.OUTPUT_REMOVAL + jobId).setOutputRemoval(request);
+    }
+
+    /** A call in Spark's framing. It is also longer than the engine's token, and ends as a request for a page does. */
+    private static byte[] sparkCall() {
+        byte[] body = ("x".repeat(100) + "\r\n\r\n").getBytes(ISO_8859_1);
+        ByteBuffer frame = ByteBuffer.allocate(21 + body.length);
+        byte rpcRequest = 3;
+        return frame.putLong(frame.capacity())
+                .put(rpcRequest)
+                .putLong(1)
+                .putInt(body.length)
+                .put(body)
+                .array();
+    }
+
+    private static String get(InetSocketAddress page, String path) throws IOException {
+        return request(page, "GET " + path);
+    }
+
+    @CanIgnoreReturnValue
+    private static String post(InetSocketAddress page, String path) throws IOException {
+        return request(page, "POST " + path);
+    }
+
+    private static String request(InetSocketAddress page, String line) throws IOException {
+        try (Socket socket = connect(page)) {
+            socket.getOutputStream().write((line + " HTTP/1.0\r\nHost: localhost\r\n\r\n").getBytes(ISO_8859_1));
+            return new String(socket.getInputStream().readAllBytes(), ISO_8859_1);
+        }
+    }
+
+    private static String bodyOf(String answer) {
+        return answer.substring(answer.indexOf("\r\n\r\n"));
+    }
+
+    /** The start of the answer, or nothing if the other end hangs up. */
+    private static String exchange(InetSocketAddress port, byte[] bytes) throws IOException {
+        try (Socket socket = connect(port)) {
+            socket.getOutputStream().write(bytes);
+            return new String(socket.getInputStream().readNBytes(100), ISO_8859_1);
+        } catch (SocketException reset) {
+            return "";
+        }
+    }
+
+    private static Socket connect(InetSocketAddress port) throws IOException {
+        Socket socket = new Socket();
+        socket.connect(port, PATIENCE_MILLIS);
+        socket.setSoTimeout(PATIENCE_MILLIS);
+        return socket;
+    }
+
+    private static List<String> filesWith(String secret) throws IOException {
+        try (Stream<Path> files = Files.walk(folder)) {
+            List<Path> holders = files.filter(
+                            file -> Files.isRegularFile(file) && Lab.read(file).contains(secret))
+                    .toList();
+            for (Path file : holders) {
+                assertThat(Files.getPosixFilePermissions(file))
+                        .allMatch(right -> right.name().startsWith("OWNER"));
+            }
+            return holders.stream().map(file -> file.getFileName().toString()).toList();
+        }
+    }
+
+    private static JsonObject site() {
+        return lab.describe().getAsJsonArray("sites").get(0).getAsJsonObject();
+    }
+
+    private static ProcessHandle process(String role) {
+        return site().getAsJsonArray("processes").asList().stream()
+                .filter(each -> each.getAsJsonObject().get("role").getAsString().equals(role))
+                .flatMap(each ->
+                        ProcessHandle.of(each.getAsJsonObject().get("pid").getAsLong()).stream())
+                .findFirst()
+                .orElseThrow();
+    }
+
+    /** With the executors, which are the workers' children. */
+    private static List<ProcessHandle> processes() {
+        return site().getAsJsonArray("processes").asList().stream()
+                .flatMap(each ->
+                        ProcessHandle.of(each.getAsJsonObject().get("pid").getAsLong()).stream())
+                .flatMap(process -> Stream.concat(Stream.of(process), process.descendants()))
+                .distinct()
+                .toList();
+    }
+
+    private static InetSocketAddress mastersPage() {
+        return Settings.readPart(folder.resolve("site.toml"), site -> site.required("spark_ui", SecurityIT::addressOf));
+    }
+
+    private static InetSocketAddress addressOf(String url) {
+        return new InetSocketAddress(URI.create(url).getHost(), URI.create(url).getPort());
+    }
+
+    private static Path controlFile() {
+        return folder.resolve("machines/driver/control");
+    }
+
+    private static InetSocketAddress controlPort() {
+        return new InetSocketAddress(
+                InetAddress.getLoopbackAddress(), Integer.parseInt(find("port=(\\d+)", Lab.read(controlFile()))));
+    }
+
+    private static String find(String pattern, String text) {
+        Matcher found = Pattern.compile(pattern).matcher(text);
+        assertThat(found.find()).as("a match for %s", pattern).isTrue();
+        return found.group(1);
+    }
+}

@@ -1,0 +1,21 @@
+package io.quorate.coordinator.store;
+
+import io.grpc.Status;
+import io.quorate.store.Store;
+import io.quorate.transport.Units;
+import java.io.IOException;
+
+/** The room on a store's disk that clients' uploads must leave, for output and for a journal on the same disk. */
+record Reserve(Store store, long bytes) {
+    /** Asking costs a round trip on a mounted disk. All of a client's uploads together overshoot by 128 MiB at most. */
+    static final long CHECK_EVERY_BYTES = 4 << 20;
+
+    void require() throws IOException {
+        if (store.freeBytes() < bytes) {
+            throw Status.UNAVAILABLE
+                    .withDescription("the site's store has less than its reserve of " + Units.describeBytes(bytes)
+                            + " left; remove datasets or output")
+                    .asRuntimeException();
+        }
+    }
+}

@@ -1,0 +1,55 @@
+package io.quorate.transport;
+
+import static io.quorate.protocol.model.ClientRole.OPERATE;
+import static io.quorate.protocol.model.ClientRole.READ;
+import static io.quorate.protocol.model.ClientRole.SUBMIT;
+
+import io.grpc.MethodDescriptor;
+import io.quorate.protocol.model.ClientRole;
+import java.util.Map;
+
+/**
+ * Who may make one kind of a client's call, and what it may cost the site.
+ *
+ * @param role the least that it takes. What may be offered is judged with the value's evidence
+ * @param requestBytes the largest message
+ * @param atOnce how many of this kind one client may have open
+ */
+record CallRule(ClientRole role, int requestBytes, int atOnce) {
+    /** A name or a path, with room for one that is too long to be refused in words. */
+    private static final int NAME_BYTES = 16 << 10;
+
+    /** Four of a client's pieces, or 4,096 digests many times over. */
+    private static final int PIECE_BYTES = 1 << 20;
+
+    /** The register takes values of 2 MiB. */
+    private static final int OFFER_BYTES = 3 << 20;
+
+    /** These hold no thread. Each job in a full queue may have a client waiting for it. */
+    private static final int QUESTIONS = 512;
+
+    /** These hold a thread, a file or half a MB each. One {@code get} has eight. */
+    private static final int READS = 128;
+
+    /** These can each hold a window of 4 MiB, a listing or a manifest. One {@code put} has one. */
+    private static final int WRITES = 32;
+
+    private static final CallRule QUESTION = new CallRule(READ, NAME_BYTES, QUESTIONS);
+    private static final CallRule UNLISTED = new CallRule(OPERATE, NAME_BYTES, WRITES);
+    private static final Map<String, CallRule> BY_METHOD = Map.ofEntries(
+            Map.entry("Lookup", QUESTION),
+            Map.entry("DescribeJob", QUESTION),
+            Map.entry("DescribeSite", QUESTION),
+            Map.entry("Examine", QUESTION),
+            Map.entry("List", new CallRule(READ, NAME_BYTES, READS)),
+            Map.entry("Download", new CallRule(READ, NAME_BYTES, READS)),
+            Map.entry("Offer", new CallRule(SUBMIT, OFFER_BYTES, QUESTIONS)),
+            Map.entry("MissingBlobs", new CallRule(SUBMIT, PIECE_BYTES, READS)),
+            Map.entry("MissingFiles", new CallRule(SUBMIT, NAME_BYTES, WRITES)),
+            Map.entry("Upload", new CallRule(SUBMIT, PIECE_BYTES, WRITES)),
+            Map.entry("Survey", new CallRule(SUBMIT, NAME_BYTES, WRITES)));
+
+    static CallRule of(MethodDescriptor<?, ?> method) {
+        return BY_METHOD.getOrDefault(method.getBareMethodName(), UNLISTED);
+    }
+}

@@ -1,0 +1,182 @@
+package io.quorate.transport;
+
+import io.grpc.Context;
+import io.grpc.ForwardingServerCallListener.SimpleForwardingServerCallListener;
+import io.grpc.Metadata;
+import io.grpc.MethodDescriptor;
+import io.grpc.ServerCall;
+import io.grpc.ServerCallHandler;
+import io.grpc.ServerInterceptor;
+import io.grpc.ServerStreamTracer;
+import io.grpc.Status;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicLong;
+
+/**
+ * Holds each client to its {@link CallRule}s, and to a share of the site's memory. A client that is at a limit
+ * of its own takes nothing from another. Sites' streams are bounded by their service.
+ */
+final class Rationer extends ServerStreamTracer.Factory implements ServerInterceptor {
+    /** Requests that are not yet dealt with, and answers not yet taken: 32 of the largest decisions. */
+    static final long MAX_HELD_BYTES = 64 << 20;
+
+    private static final Context.Key<Meter> METER = Context.key("quorate meter");
+
+    private final Map<Caller, Share> shares = new ConcurrentHashMap<>();
+    private final Doorman doorman;
+
+    private static final class Share {
+        final Map<String, Semaphore> places = new ConcurrentHashMap<>();
+        final AtomicLong heldBytes = new AtomicLong();
+    }
+
+    Rationer(Doorman doorman) {
+        this.doorman = doorman;
+    }
+
+    @Override
+    public ServerStreamTracer newServerStreamTracer(String method, Metadata headers) {
+        return new Meter();
+    }
+
+    @Override
+    public <Q, R> ServerCall.Listener<Q> interceptCall(
+            ServerCall<Q, R> call, Metadata headers, ServerCallHandler<Q, R> next) {
+        Caller caller = Caller.current();
+        if (caller.kind() == Caller.Kind.SITE) {
+            return next.startCall(call, headers);
+        }
+        MethodDescriptor<Q, R> method = call.getMethodDescriptor();
+        CallRule rule = CallRule.of(method);
+        Share share = shares.computeIfAbsent(caller, first -> new Share());
+        Semaphore places =
+                share.places.computeIfAbsent(method.getFullMethodName(), first -> new Semaphore(rule.atOnce()));
+        if (!places.tryAcquire()) {
+            String sentence = "client %s has %s such calls open at this site, which is the most"
+                    .formatted(caller.name(), rule.atOnce());
+            call.close(Status.UNAVAILABLE.withDescription(sentence), new Metadata());
+            return new ServerCall.Listener<>() {};
+        }
+        Tab tab = new Tab(method, share, places, () -> doorman.hangUp(caller, call.getAttributes()));
+        METER.get().tab = tab;
+        try {
+            return settling(next.startCall(call, headers), tab);
+        } catch (RuntimeException failure) {
+            tab.close();
+            throw failure;
+        }
+    }
+
+    /** gRPC tells of a call's end only once its handler has returned, so hanging up frees no place that is in use. */
+    private static <Q> ServerCall.Listener<Q> settling(ServerCall.Listener<Q> handler, Tab tab) {
+        return new SimpleForwardingServerCallListener<>(handler) {
+            @Override
+            public void onMessage(Q message) {
+                super.onMessage(message);
+                tab.handled();
+            }
+
+            @Override
+            public void onCancel() {
+                try (tab) {
+                    super.onCancel();
+                }
+            }
+
+            @Override
+            public void onComplete() {
+                try (tab) {
+                    super.onComplete();
+                }
+            }
+        };
+    }
+
+    /** What one call holds. An excess ends the connection, which unlike the call can be ended from any thread. */
+    private static final class Tab implements AutoCloseable {
+        private final MethodDescriptor<?, ?> method;
+        private final Share share;
+        private final Semaphore places;
+        private final Runnable hangUp;
+        private long bytes;
+        private boolean closed;
+
+        Tab(MethodDescriptor<?, ?> method, Share share, Semaphore places, Runnable hangUp) {
+            this.method = method;
+            this.share = share;
+            this.places = places;
+            this.hangUp = hangUp;
+        }
+
+        synchronized void received(long more) {
+            hold(more);
+            if (bytes > CallRule.of(method).requestBytes()) {
+                hangUp.run();
+            }
+        }
+
+        /** Streams of answers are sent only as fast as they are taken. */
+        synchronized void sent(long more) {
+            if (method.getType().serverSendsOneMessage()) {
+                hold(more);
+            }
+        }
+
+        /** A call's only request is kept until the call ends. Of a stream, the next is read after this one. */
+        synchronized void handled() {
+            if (!method.getType().clientSendsOneMessage()) {
+                release();
+            }
+        }
+
+        @Override
+        public synchronized void close() {
+            if (!closed) {
+                closed = true;
+                release();
+                places.release();
+            }
+        }
+
+        private void hold(long more) {
+            if (!closed) {
+                bytes += more;
+                if (share.heldBytes.addAndGet(more) > MAX_HELD_BYTES) {
+                    hangUp.run();
+                }
+            }
+        }
+
+        private void release() {
+            share.heldBytes.addAndGet(-bytes);
+            bytes = 0;
+        }
+    }
+
+    /** Sees a message's bytes as they arrive. An interceptor would see nothing of one that is never finished. */
+    private static final class Meter extends ServerStreamTracer {
+        /** Null for a site's call, and for one that was refused, of which nothing is read. */
+        volatile Tab tab;
+
+        @Override
+        public Context filterContext(Context context) {
+            return context.withValue(METER, this);
+        }
+
+        @Override
+        public void inboundWireSize(long bytes) {
+            if (tab != null) {
+                tab.received(bytes);
+            }
+        }
+
+        @Override
+        public void outboundWireSize(long bytes) {
+            if (tab != null) {
+                tab.sent(bytes);
+            }
+        }
+    }
+}

@@ -1,0 +1,50 @@
+package io.quorate.transport;
+
+import io.quorate.protocol.model.Federation;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Stream;
+
+/**
+ * What a federation's file may change from the one before. Equal fingerprints show that all have the same file, not
+ * that it is harmless: whoever assembles it could lower f, or list keys of its own as other sites' retired ones
+ * together with a decision that was never made, and then sign receipts alone.
+ */
+public final class Succession {
+    private Succession() {}
+
+    /** Empty if the commands of {@code quorate federation} can make this change, or if it takes one back. */
+    public static Optional<String> objectionTo(Federation next, Federation former) {
+        if (next.faults() != former.faults() || !next.sites().equals(former.sites())) {
+            return Optional.of("it changes f or the sites");
+        }
+        return Stream.of(inventedKey(next, former), inventedHistory(next, former), swappedClient(next, former))
+                .flatMap(Optional::stream)
+                .findFirst();
+    }
+
+    private static Optional<String> inventedKey(Federation next, Federation former) {
+        return next.retired().bySite().entries().stream()
+                .filter(retired -> !retired.getValue().equals(former.siteKeys().get(retired.getKey()))
+                        && !former.retired().bySite().containsEntry(retired.getKey(), retired.getValue()))
+                .findFirst()
+                .map(retired -> "it lists a retired key that site " + retired.getKey() + " never had");
+    }
+
+    private static Optional<String> inventedHistory(Federation next, Federation former) {
+        boolean retiresAKey = !Set.copyOf(former.retired().bySite().values())
+                .containsAll(next.retired().bySite().values());
+        return retiresAKey
+                        || former.retired().decided().containsAll(next.retired().decided())
+                ? Optional.empty()
+                : Optional.of("it lets retired keys sign more decisions, though it replaces no key");
+    }
+
+    private static Optional<String> swappedClient(Federation next, Federation former) {
+        return former.clientKeys().entrySet().stream()
+                .filter(client ->
+                        !client.getValue().equals(next.clientKeys().getOrDefault(client.getKey(), client.getValue())))
+                .findFirst()
+                .map(client -> "it gives client " + client.getKey() + " other keys");
+    }
+}
