@@ -274,7 +274,7 @@ class SecurityIT {
 
         assertThat(lab.run("dataset adopt stolen door --timeout 20s").exitCode())
                 .isNotZero();
-        assertThat(lab.run("dataset adopt stolen delivery --timeout 20s").err()).contains("delivery/window");
+        assertThat(lab.run("dataset adopt stolen delivery").err()).contains("delivery/window");
         assertThat(lab.run("dataset adopt stolen ../identity").err()).contains("inside the store");
     }
 

@@ -32,9 +32,9 @@ final class ControlServer {
     private static final int TOKEN_TIMEOUT_MILLIS = 30_000;
 
     /** Each holds a thread. The coordinator sends its token at once, so it is the oldest that makes room. */
-    static final int MAX_UNPROVEN = 64;
+    private static final int MAX_UNPROVEN = 64;
 
-    private static final int BACKLOG = 16;
+    private static final int BACKLOG = 64;
     private static final long ACCEPT_RETRY_MILLIS = 100;
 
     /** Called from the connection's own thread. */

@@ -42,6 +42,9 @@ class LimitsTest {
     private static final HostAndPort ANY_PORT = HostAndPort.fromParts("127.0.0.1", 0);
     private static final BlobDigests NO_BLOBS = BlobDigests.getDefaultInstance();
 
+    /** Which one depends on whether the client was reading or writing at that moment. */
+    private static final List<Status.Code> HUNG_UP = List.of(Status.Code.UNAVAILABLE, Status.Code.UNKNOWN);
+
     @TempDir
     Path folder;
 
@@ -152,7 +155,7 @@ class LimitsTest {
     @Test
     void aRequestOverItsSizeEndsTheConnection() {
         assertThatThrownBy(() -> files(connect(flooder)).missingBlobs(ofBytes(8 << 20)))
-                .hasMessageStartingWith("UNAVAILABLE");
+                .satisfies(error -> assertThat(Status.fromThrowable(error).getCode()).isIn(HUNG_UP));
     }
 
     @Test
@@ -178,7 +181,7 @@ class LimitsTest {
         }
         ended.completeOnTimeout(Status.OK, 30, SECONDS);
 
-        assertThat(ended.get().getCode()).isEqualTo(Status.Code.UNAVAILABLE);
+        assertThat(ended.get().getCode()).isIn(HUNG_UP);
         assertThat(files(connect(teller)).missingBlobs(request)).isEqualTo(NO_BLOBS);
     }
 

@@ -187,7 +187,7 @@ public final class SiteFiles extends FileServiceGrpc.FileServiceImplBase {
      */
     private CompletableFuture<Surveyed> surveyOf(SurveyFiles request) throws IOException {
         String root = request.getRoot();
-        List<StoredFile> listing = worker.store().inputs().list(root);
+        List<StoredFile> listing = worker.store().inputs().listDelivered(root);
         if (listing.isEmpty()) {
             throw Statuses.notFound("this site's store has no files under " + root);
         }
