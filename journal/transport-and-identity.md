@@ -62,5 +62,4 @@ parsed into 359 MB of objects, so three of them from one liar would have filled 
 message's fields are now counted before it is parsed, and one with over 250,000 is dropped; a full page of reveals has
 about 25,000. The core's pages must stay under that.
 
-Not covered: anyone who opens connections without end. That can stop a coordinator, never change an answer, and is
-left to the site's firewall.
+Connections and clients' calls had no limits at first; [security.md](security.md) tells how they got them.

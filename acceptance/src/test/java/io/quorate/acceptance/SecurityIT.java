@@ -240,12 +240,11 @@ class SecurityIT {
         assertThat(Files.size(log) - before).isLessThan(5_000);
     }
 
-    /** Before requests were counted, the first of these ended the coordinator for lack of memory. */
     @Test
     void requestsThatSwellInTheHeapDoNotEndTheSite() {
         ProcessHandle coordinator = process("coordinator");
-        // Empty groups of an unknown field, and empty digests.
-        ByteString groups = ByteString.copyFromUtf8("{|".repeat(8_000_000));
+        // Groups of an unknown field that hold one number each, and empty digests.
+        ByteString groups = ByteString.copyFromUtf8("{\b\0|".repeat(4_000_000));
         ByteString digests = ByteString.copyFromUtf8("\n\0".repeat(500_000));
         List<Intruder> readers = Stream.generate(() -> as(reader)).limit(8).toList();
 
@@ -272,8 +271,7 @@ class SecurityIT {
             Files.createSymbolicLink(store.resolve("delivery/window"), outside.resolve("ledger"));
         }
 
-        assertThat(lab.run("dataset adopt stolen door --timeout 20s").exitCode())
-                .isNotZero();
+        assertThat(lab.run("dataset adopt stolen door").err()).contains("door is neither");
         assertThat(lab.run("dataset adopt stolen delivery").err()).contains("delivery/window");
         assertThat(lab.run("dataset adopt stolen ../identity").err()).contains("inside the store");
     }

@@ -1,5 +1,7 @@
 package io.quorate.lab.site;
 
+import java.security.SecureRandom;
+import java.util.Base64;
 import io.quorate.lab.plan.Address;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -10,6 +12,9 @@ import java.util.stream.Stream;
 
 /** How a standalone Spark cluster is run from the engine's own libraries. A port of 0 is any free one. */
 public record SparkCommands(Checkout checkout) {
+    private static final String PAGE_FILTER = "org.apache.spark.ui.JWSFilter";
+    private static final int PAGE_KEY_BYTES = 48;
+
 
     /** All that Spark needs of an installation to launch executors. */
     public void install(Path sparkHome) throws IOException {
@@ -58,9 +63,13 @@ public record SparkCommands(Checkout checkout) {
         // Spark's pages ask for no secret, so they must not be able to end an engine or a worker.
         command.add("-Dspark.ui.killEnabled=false");
         command.add("-Dspark.master.ui.decommission.allow.mode=DENY");
-        if (!address.resolve().getAddress().isLoopbackAddress()) {
-            // They cannot be turned off. This filter wants a signed token, and without a key it accepts none.
-            command.add("-Dspark.ui.filters=org.apache.spark.ui.JWSFilter");
+        if (!address.host().startsWith("127.")) {
+            // They cannot be turned off, so they ask for a token that nobody is given. The host's own users can see
+            // the key, and gain what a page on loopback would show them.
+            byte[] key = new byte[PAGE_KEY_BYTES];
+            new SecureRandom().nextBytes(key);
+            command.add("-Dspark.ui.filters=" + PAGE_FILTER);
+            command.add("-Dspark." + PAGE_FILTER + ".param.secretKey=" + Base64.getUrlEncoder().encodeToString(key));
         }
         Stream.of("java.lang", "java.lang.invoke", "java.nio", "java.util", "sun.nio.ch")
                 .forEach(name -> command.add("--add-opens=java.base/" + name + "=ALL-UNNAMED"));
