@@ -1,6 +1,5 @@
 package io.quorate.transport;
 
-import io.grpc.MethodDescriptor;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -12,6 +11,7 @@ import io.grpc.ClientCall;
 import io.grpc.ConnectivityState;
 import io.grpc.ManagedChannel;
 import io.grpc.Metadata;
+import io.grpc.MethodDescriptor;
 import io.grpc.Server;
 import io.grpc.Status;
 import io.grpc.stub.StreamObserver;
@@ -155,7 +155,8 @@ class LimitsTest {
     @Test
     void aRequestOverItsSizeEndsTheConnection() {
         assertThatThrownBy(() -> files(connect(flooder)).missingBlobs(ofBytes(8 << 20)))
-                .satisfies(error -> assertThat(Status.fromThrowable(error).getCode()).isIn(HUNG_UP));
+                .satisfies(error ->
+                        assertThat(Status.fromThrowable(error).getCode()).isIn(HUNG_UP));
     }
 
     @Test

@@ -1,11 +1,11 @@
 package io.quorate.lab.site;
 
-import java.security.SecureRandom;
-import java.util.Base64;
 import io.quorate.lab.plan.Address;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.util.Base64;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -14,7 +14,6 @@ import java.util.stream.Stream;
 public record SparkCommands(Checkout checkout) {
     private static final String PAGE_FILTER = "org.apache.spark.ui.JWSFilter";
     private static final int PAGE_KEY_BYTES = 48;
-
 
     /** All that Spark needs of an installation to launch executors. */
     public void install(Path sparkHome) throws IOException {
@@ -69,7 +68,8 @@ public record SparkCommands(Checkout checkout) {
             byte[] key = new byte[PAGE_KEY_BYTES];
             new SecureRandom().nextBytes(key);
             command.add("-Dspark.ui.filters=" + PAGE_FILTER);
-            command.add("-Dspark." + PAGE_FILTER + ".param.secretKey=" + Base64.getUrlEncoder().encodeToString(key));
+            command.add("-Dspark." + PAGE_FILTER + ".param.secretKey="
+                    + Base64.getUrlEncoder().encodeToString(key));
         }
         Stream.of("java.lang", "java.lang.invoke", "java.nio", "java.util", "sun.nio.ch")
                 .forEach(name -> command.add("--add-opens=java.base/" + name + "=ALL-UNNAMED"));

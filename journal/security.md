@@ -1,0 +1,71 @@
+# Attacking a running site
+
+Figures are from single runs on a shared, busy 32-core machine, over loopback. The result is in [docs/security.md](../docs/security.md).
+
+## What was open
+
+The attacks in `SecurityIT` were written after reading the code, and then run against the code as it was (`05396ee`). Six of ten got through.
+
+| Attack | Before |
+|---|---|
+| A stranger opens 1,500 connections and says nothing | The coordinator had 1,647 files open |
+| 50 handshakes with a wrong key, and 50 malformed requests | 113 KB of stack traces in the log |
+| A client with `read` sends eight lookups padded to 16 MB with unknown groups | Answered; the test took 33 s |
+| A delivery holds a link to a folder outside the store | Adopted |
+| The Spark master's page, in the lab | Offered anyone a button to kill the engine |
+| A later federation's file says `faults = 0` | The site started with it |
+
+Reading found more. An address in a site's `.pub` file was copied into the federation's file unescaped, so it could carry a whole client
+with the role `operate`. All clients and the console shared one lane to the core thread, so one reader could have every other call refused. A wait for a
+decision outlived its call by a minute. `List` copied the whole register into a send buffer. The engine's control port gave a thread to each stranger, and a
+manifest of any size was parsed whole. Roles, signatures, replay and the secrets held.
+
+A wrong guess: I expected the padded lookups to end the coordinator for lack of memory, and wrote that into the test. Empty groups were simply answered, and
+groups with a number in each only stalled it.
+
+## Who makes room
+
+| When a limit is reached | |
+|---|---|
+| Refuse the newcomer | 512 idle sockets then shut every member out, for the price of renewing them twice a minute |
+| Close the oldest handshake | A member needs two round trips, 160 ms; 3,200 connections a second push it out |
+| Admit only the addresses in the federation's file | Clients have none, and sites sit behind translators |
+| **Close the oldest of the address that has most** | A flood from one address meets only itself |
+
+These were argued; only the last was built. gRPC tells of a connection only after its handshake, so the count is taken in Netty's accepting channel.
+That meant giving the server its own NIO threads in place of gRPC's shared ones. The alternative was gRPC's internal negotiator interface.
+
+## A client's memory
+
+gRPC has one message size for a whole server, and peers need 16 MiB. An interceptor sees a request only when it is whole, so it cannot see the cheapest attack:
+many requests that each lack their last byte. A second port for clients would have had its own size, and cost every operator a firewall rule.
+A stream tracer does see bytes as they arrive, so each call is charged there. An excess closes the connection and not the call,
+because a call may be closed only by its handler's thread. No correct client comes near those limits. Limits that a correct one can reach, such as
+calls at once, answer `UNAVAILABLE` instead.
+
+A call keeps its place until its handler returns, not until it is cancelled. That bounds threads without a fixed pool, in which handlers
+that wait for the core's answers could have starved the very threads that deliver them.
+
+## The assembler of the federation's file
+
+The guide said that whoever assembles the file gains nothing by it. That held at the founding, where `init` refuses retired keys. It did not hold later.
+With a routine change, an assembler could list three keys of its own as three sites' *retired* ones, and a forged outcome's digest as decided. Every fingerprint
+would match, every site would start, and the only sign would be "(1 retired)" in a table. One party could then sign a receipt.
+
+Having each site sign the file would close that, at the price of a ceremony for every new client, and of a dark site blocking a revocation. Instead each site keeps the
+last file and checks the step from it (`Succession`). Going back is allowed, because the guide's way out of a refused key change is the former file.
+
+## Links
+
+Links were followed so that a delivery could live on another disk. I considered trusting those in the store's top folder, which only the operator
+should write to. But nothing says who writes there, and a mount does the same job, so the rule is the plain one: a link must end inside the store.
+
+## Spark
+
+A probe of every port showed that Spark's secret guards calls but not requests for chunks or streams, which reach their handlers unauthenticated. That is Spark's to mend;
+the documents send its ports behind the firewall. Its pages cannot be turned off. I first gave them Spark's token filter with no key, expecting it to refuse
+everyone, and the master failed to start. With a random key, master and worker answer 403.
+
+## Can the tests fail?
+
+Besides the run against the old code, each guard was taken out in a copy, and its test failed.
