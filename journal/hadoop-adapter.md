@@ -81,7 +81,7 @@ Four sites, 80 ms apart, 96 MiB. The last column is one run, with every map of o
 | two jobs, through SequenceFiles | 17.7 (20.8) | 18.3 (18.9) | 19.0 |
 | chained mappers (8 MiB, one run) | 8.4 | 8.4 | 11.2 |
 
-On short jobs Quorate is slower, by up to 3 s: connecting, binding the ID, voting, downloading, and starting Hadoop at the sites too
+On short jobs Quorate is slower, by up to 3.3 s: connecting, binding the ID, voting, downloading, and starting Hadoop at the sites too
 do not depend on the input. To see the adapter with less of that, the quick jobs again on one site without delay, at 248 MiB:
 
 | Job | Local runner | Quorate |
