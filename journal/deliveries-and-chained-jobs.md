@@ -25,10 +25,24 @@ job. A site could watch its inbox, but HDFS and object stores have no common way
 are inboxes. So it is a command, and a site only remembers. It also shows a wrong copy hours before that matters.
 
 The danger is a file that changes after it was hashed. Two things answer it. The memory goes by all that the file system offers, and
-distrusts files written within 2 s of the listing, since a second write in the same tick keeps the time. And the memory is not what keeps
-results right: every chunk that a task reads is checked against the bound digest, so a stale digest is the same as rot.
+distrusts files written within 2 s of the listing, since a second write in the same tick keeps the time. And every chunk that a task reads is
+checked against the bound digest, so a stale digest is the same as rot.
 
-That same argument forbids the memory in one place. Adopting again is how a site with rot is declared whole, and rot changes no time
+**That second answer was taken for a guarantee, and it is the hazard.** Rot gets repaired. On HDFS the memory went by length and time
+alone. In a review, a file saying "yesterday" was hashed at four sites, and corrected at three with its length and time kept, as
+`hadoop fs -put -p` can. `adopt` bound the old digest and reported four holders. The two active sites found their corrected files
+"damaged", fetched the old bytes from the site that had missed the correction, and the job committed on "yesterday", with exit code 0.
+Without the memory the three would have outvoted the one. So the stamp does keep results right, and must be one that no writer can keep:
+
+| On HDFS | Why not, or why |
+|---|---|
+| The file's ID | Misses a file that is truncated and appended to |
+| HDFS's checksum | A call to a datanode for every block, at every `hash` |
+| The file's ID, and its last block's ID and generation | Comes with the listing. HDFS changes a file only at its end |
+
+A file system with no such stamp gets no memory.
+
+Rot also forbids the memory in one place. Adopting again is how a site with rot is declared whole, and rot changes no time
 stamp. So an `adopt` of a bound name reads everything, and a survey that used the memory never clears damage.
 
 Writing this showed a race in the old code. A call shared any survey of the same folder that was running. With `hash` running every few

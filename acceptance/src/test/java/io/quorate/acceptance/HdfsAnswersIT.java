@@ -1,5 +1,17 @@
 package io.quorate.acceptance;
 
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.Test;
+import org.apache.hadoop.fs.Path;
+import org.apache.hadoop.fs.FileSystem;
+import org.apache.hadoop.conf.Configuration;
+import java.util.List;
+import java.io.OutputStream;
+import java.io.IOException;
+import com.google.gson.JsonObject;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.parallel.ExecutionMode.CONCURRENT;
 import io.quorate.acceptance.harness.Lab;
 import org.junit.jupiter.api.Order;
 
@@ -8,5 +20,44 @@ class HdfsAnswersIT extends RightAnswers {
     @Override
     Lab lab() {
         return Lab.shared("--store hdfs");
+    }
+
+    /** Were the old digest bound, the correction would pass for damage, and be repaired from site d. */
+    @Test
+    @Execution(CONCURRENT)
+    void aCorrectionThatKeepsAFilesLengthAndTimeIsWhatTheJobReads() throws IOException {
+        List<String> stores = lab().describe().getAsJsonArray("sites").asList().stream().map(site -> site.getAsJsonObject().get("storeUri").getAsString()).toList();
+        for (String store : stores) {
+            deliver(store, "replaced", "wrong\n", false);
+            deliver(store, "rewritten", "stale\n", false);
+        }
+        lab().run("dataset hash corrected").expect(0);
+        for (String store : stores.subList(0, 3)) {
+            deliver(store, "replaced", "right\n", false);
+            deliver(store, "rewritten", "fresh\n", true);
+        }
+
+        String warnings = lab().run("dataset adopt corrected corrected").expect(0).err();
+        lab().commit("corrected", "--input corrected --job wordcount --partitions 1");
+        assertThat(lab().result("corrected")).isEqualTo("fresh\t1\nright\t1\n");
+        assertThat(warnings).contains("site d");
+        JsonObject sites = lab().run("dataset hash corrected --json").expect(0).json().getAsJsonObject("sites");
+        assertThat(sites.getAsJsonObject("a").get("readBytes").getAsLong()).isZero();
+    }
+
+    /** With the sender's time of modification, as {@code hadoop fs -put -p} leaves it. */
+    private static void deliver(String store, String name, String text, boolean inPlace) throws IOException {
+        Path file = new Path(store + "/corrected/" + name);
+        Configuration configuration = new Configuration();
+        configuration.setInt("dfs.replication", 1);
+        try (FileSystem hdfs = FileSystem.newInstance(file.toUri(), configuration)) {
+            if (inPlace) {
+                assertThat(hdfs.truncate(file, 0)).isTrue();
+            }
+            try (OutputStream out = inPlace ? hdfs.append(file) : hdfs.create(file, true)) {
+                out.write(text.getBytes(UTF_8));
+            }
+            hdfs.setTimes(file, 1_000, 1_000);
+        }
     }
 }

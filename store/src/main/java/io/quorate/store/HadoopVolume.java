@@ -1,5 +1,9 @@
 package io.quorate.store;
 
+import org.apache.hadoop.util.functional.RemoteIterators;
+import org.apache.hadoop.hdfs.protocol.LocatedBlock;
+import org.apache.hadoop.hdfs.protocol.HdfsLocatedFileStatus;
+import com.google.common.base.Strings;
 import java.io.EOFException;
 import java.io.FileNotFoundException;
 import java.io.IOException;
@@ -115,7 +119,7 @@ final class HadoopVolume implements Volume {
     }
 
     private void list(Path folder, String prefix, boolean escaped, List<StoredFile> found) throws IOException {
-        for (FileStatus status : fileSystem.listStatus(folder)) {
+        for (FileStatus status : entriesOf(folder)) {
             String name = status.getPath().getName();
             String path = prefix + (escaped ? name.replace("%3A", ":").replace("%25", "%") : name);
             if (status.isDirectory()) {
@@ -126,9 +130,24 @@ final class HadoopVolume implements Volume {
         }
     }
 
-    /** An object store's times have whole seconds, but its tag changes with every write. */
+    private List<? extends FileStatus> entriesOf(Path folder) throws IOException {
+        return fileSystem instanceof DistributedFileSystem
+                ? RemoteIterators.toList(fileSystem.listLocatedStatus(folder))
+                : List.of(fileSystem.listStatus(folder));
+    }
+
+    /**
+     * A delivery may keep the sender's time of modification, so that alone is no stamp. HDFS changes a file only at
+     * its end, which gives the last block a new ID or generation. An object's tag changes with its bytes.
+     */
     private static String stampOf(FileStatus status) {
-        return status.getModificationTime() + (status instanceof EtagSource tagged ? " " + tagged.getEtag() : "");
+        if (status instanceof HdfsLocatedFileStatus file && file.getLocatedBlocks() != null) {
+            LocatedBlock last = file.getLocatedBlocks().getLastLocatedBlock();
+            return status.getModificationTime() + " " + file.getFileId() + (last == null ? "" : " " + last.getBlock());
+        }
+        return status instanceof EtagSource tagged && !Strings.isNullOrEmpty(tagged.getEtag())
+                ? status.getModificationTime() + " " + tagged.getEtag()
+                : StoredFile.NO_STAMP;
     }
 
     @Override

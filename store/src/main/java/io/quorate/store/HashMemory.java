@@ -15,10 +15,10 @@ import java.util.Map;
 
 /**
  * Remembers the digests of a delivered folder's files, so that each is hashed once. A file is known by its path,
- * length and stamp. Should it change without any of them, its digest is that of the old bytes, and a task that reads
- * the new ones finds them damaged: the memory can cost time, never a result.
+ * length and stamp. Results depend on that stamp: were a corrected file bound under its old digest, the correction
+ * would count as damage, and be repaired from any site that still had the old bytes.
  *
- * <pre>hashed/&lt;SHA-256 of the root&gt;:  | SHA-256 of the rest (32) | HashedFiles |</pre>
+ * <p>Each root has a {@link Memo} of HashedFiles.
  */
 public final class HashMemory {
     // A second write within one tick of the file system's clock keeps the stamp. The coarsest tick is 2 s.
@@ -45,6 +45,7 @@ public final class HashMemory {
         for (StoredFile file : listing) {
             HashedFile then = remembered.get(file.path());
             if (then != null
+                    && !file.stamp().equals(StoredFile.NO_STAMP)
                     && then.getStamp().equals(file.stamp())
                     && then.getFile().getLengthBytes() == file.lengthBytes()) {
                 unchanged.put(file.path(), then.getFile());
@@ -68,23 +69,11 @@ public final class HashMemory {
                 files.addFilesBuilder().setFile(file).setStamp(stamps.get(file.getPath()));
             }
         }
-        ByteString bytes = files.build().toByteString();
-        Draft.write(
-                volume,
-                StorePaths.hashed(root),
-                Digests.sha256(bytes).concat(bytes).toByteArray());
+        Memo.write(volume, StorePaths.hashed(root), files.build().toByteString());
     }
 
     /** Empty if it is missing or damaged. */
     HashedFiles read(String path) throws IOException {
-        try {
-            ByteString all = volume.read(path, 0, Math.toIntExact(volume.lengthBytes(path)));
-            ByteString bytes = all.substring(Math.min(Digests.BYTES, all.size()));
-            return all.startsWith(Digests.sha256(bytes))
-                    ? HashedFiles.parseFrom(bytes)
-                    : HashedFiles.getDefaultInstance();
-        } catch (FileNotFoundException | NoSuchFileException | Volume.UnreadableException lost) {
-            return HashedFiles.getDefaultInstance();
-        }
+        return HashedFiles.parseFrom(Memo.read(volume, path));
     }
 }

@@ -151,7 +151,7 @@ final class LocalVolume implements Volume {
         try {
             return stamp + " " + Files.getAttribute(file, "unix:ctime");
         } catch (IOException | UnsupportedOperationException goneOrNotUnix) {
-            return stamp;
+            return StoredFile.NO_STAMP;
         }
     }
 

@@ -6,7 +6,10 @@ import java.io.Serializable;
  * A file as a listing shows it.
  *
  * @param path relative to the folder that was listed
- * @param stamp all that the file system offers that changes with the file's bytes, beside its length
+ * @param stamp changes whenever the file's bytes do, whatever time their writer gives the file
  */
 public record StoredFile(String path, long lengthBytes, long modifiedEpochMillis, String stamp)
-        implements Serializable {}
+        implements Serializable {
+    /** The file system offers nothing of the kind. */
+    static final String NO_STAMP = "";
+}

@@ -1,5 +1,6 @@
 package io.quorate.store;
 
+import io.quorate.protocol.wire.Manifest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.quorate.protocol.model.Digests;
@@ -40,6 +41,16 @@ class HashMemoryTest {
         Files.setLastModifiedTime(corrected, Files.getLastModifiedTime(file));
         Files.move(corrected, file, StandardCopyOption.REPLACE_EXISTING);
         assertThat(recall()).isEmpty();
+    }
+
+    @Test
+    void nothingIsTakenForUnchangedOnAFileSystemThatShowsOnlyLengthAndTime() throws IOException {
+        Manifest hashed = Manifests.of(List.copyOf(recall().values()));
+        try (Store plain = NoRenameFileSystem.storeAt(folder)) {
+            List<StoredFile> listing = plain.inputs().list("inbox");
+            plain.hashMemory().remember("inbox", hashed, Map.of("bank", listing.get(0).stamp()));
+            assertThat(plain.hashMemory().recall("inbox", listing)).isEmpty();
+        }
     }
 
     @Test
