@@ -52,9 +52,26 @@ the register is deciding anything.
 Rereading the first version showed a hole. A site that signs for an upload and is then cut off for a day never hears of the binding, and would have
 deleted a copy that it had promised. It now looks only after a whole period in touch with a quorum.
 
+The count was at first kept in memory, so a coordinator that was restarted every day never deleted anything. Each look now saves the
+ages in the store. A restart can still lose a client's question since the last look, so it inherits at most three quarters of the day.
+The files' own dates would have needed no saving, but say when a jar was written, and not when it was last asked for.
+
 ## What grows
 
 A thousand jobs in a row were expected to show leaking class loaders or scratch files, and showed none. The coordinator grew by
 8 KB a job in one run, and by 10 KB in a later one, with the console. A histogram over 400 jobs (7.7 KB each) has no single culprit: 2.8 KB are byte arrays, and the rest is spread over strings, maps, timers and
 sets. Making it flat means keeping ended jobs on disk and reading them back for lookups, catch-up and scrubbing, in a core that reads no disk.
 At one job a minute 1 GB lasts about ten weeks, and at the nightly job's rate for ever. It was left, and the documents say so.
+
+A second histogram, over 150 jobs, gave for each job 3.4 KB of byte arrays, 1.9 KB of strings and plain arrays, 1.5 KB of maps, and then
+dozens of classes of under 0.6 KB. Four owners hold them, and moving any one to disk leaves the line sloping:
+
+| Owner | Keeps | Flat would take |
+|---|---|---|
+| `DecisionLog` | Two signed decisions | Lookups and catch-up's listing from the journal, and a saved fingerprint |
+| `StoredOutput` and its helpers | Who holds each part, and six timers | Loading an output for a scrub or an announcement, and saving what peers announced |
+| `History` | The last view and chart | Reads from the journal |
+| `Chronicle` | The console's summaries | Paged queries |
+
+The first two decide things, and each read would become a step that the simulation has to interleave with crashes. Until that is built,
+a metric and an alert say when the heap is half full.

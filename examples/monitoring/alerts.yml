@@ -76,6 +76,14 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} is not ready. Its /ready says what it waits for."
 
+      - alert: QuorateHeapFilling
+        # A coordinator keeps about 10 KB for every job there has been, and needs more than that to start.
+        expr: quorate_heap_kept_ratio > 0.5
+        for: 15m
+        labels: {severity: ticket}
+        annotations:
+          summary: "The heap at {{ $labels.instance }} is half full. Raise -Xmx in QUORATE_SITE_OPTIONS, and restart it."
+
       - alert: QuorateMachinesInQuarantine
         expr: quorate_machines_quarantined > 0
         labels: {severity: ticket}

@@ -1,5 +1,10 @@
 package io.quorate.store;
 
+import java.util.Map;
+import java.util.HashMap;
+import java.time.Duration;
+import com.google.common.base.Splitter;
+import com.google.common.base.Joiner;
 import com.google.protobuf.ByteString;
 import io.quorate.protocol.wire.ManifestFile;
 import io.quorate.protocol.wire.Tidy;
@@ -44,6 +49,27 @@ public final class Leftovers {
     /** Takes a path from {@link #beyond}. */
     public void delete(String path) throws IOException {
         volume.delete(path);
+    }
+
+    /** What {@link #saveAges} was last given. Empty if that is lost or damaged, which only postpones deletions. */
+    public Map<String, Duration> savedAges() throws IOException {
+        Map<String, Duration> ages = new HashMap<>();
+        for (String line : Splitter.on('\n')
+                .omitEmptyStrings()
+                .split(Memo.read(volume, StorePaths.LEFTOVER_AGES).toStringUtf8())) {
+            int space = line.indexOf(' ');
+            ages.put(line.substring(0, space), Duration.parse(line.substring(space + 1)));
+        }
+        return ages;
+    }
+
+    /** For how long each path has been a leftover, for the next coordinator to go on from. */
+    public void saveAges(Map<String, Duration> ages) throws IOException {
+        Memo.write(
+                volume,
+                StorePaths.LEFTOVER_AGES,
+                ByteString.copyFromUtf8(
+                        Joiner.on('\n').withKeyValueSeparator(' ').join(ages)));
     }
 
     private Set<String> unusedIndexesAndRepairs(List<ByteString> manifests, Set<String> memories) throws IOException {

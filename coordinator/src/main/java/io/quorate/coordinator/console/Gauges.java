@@ -1,5 +1,8 @@
 package io.quorate.coordinator.console;
 
+import java.lang.management.MemoryType;
+import java.lang.management.MemoryPoolMXBean;
+import java.lang.management.ManagementFactory;
 import io.micrometer.core.instrument.MultiGauge;
 import io.micrometer.core.instrument.Tags;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
@@ -37,6 +40,8 @@ final class Gauges {
 
     synchronized String scrape() {
         families.values().forEach(family -> family.rows().clear());
+        family("heap.kept.ratio", "The share of the coordinator's heap that its last full collection left in use")
+                .add(keptShareOfHeap());
         Family answers = family("core.answers", "1 if the core thread answered this scrape");
         try {
             ofSite(reports.site(PATIENCE));
@@ -47,6 +52,17 @@ final class Gauges {
         }
         families.values().forEach(family -> family.gauge().register(family.rows(), true));
         return registry.scrape();
+    }
+
+    /** Every job's records stay in memory, at all sites alike, so all would run out on the same night. */
+    private static double keptShareOfHeap() {
+        return ManagementFactory.getMemoryPoolMXBeans().stream()
+                .filter(pool -> pool.getType() == MemoryType.HEAP && pool.isUsageThresholdSupported())
+                .map(MemoryPoolMXBean::getCollectionUsage)
+                .filter(usage -> usage != null && usage.getMax() > 0)
+                .mapToDouble(usage -> (double) usage.getUsed() / usage.getMax())
+                .max()
+                .orElse(0);
     }
 
     private void ofSite(SiteReport site) {

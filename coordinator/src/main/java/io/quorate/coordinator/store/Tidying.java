@@ -1,5 +1,6 @@
 package io.quorate.coordinator.store;
 
+import com.google.common.collect.Maps;
 import com.google.common.collect.Comparators;
 import io.quorate.protocol.wire.Tidy;
 import io.quorate.store.Store;
@@ -13,14 +14,18 @@ import java.util.function.LongSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Deletes what has been a leftover at every look for long enough. A restart begins the count again. */
+/** Deletes what has been a leftover at every look for long enough. Only time that a coordinator ran counts. */
 final class Tidying {
     private static final Logger LOG = LoggerFactory.getLogger(Tidying.class);
+
+    // A restart forgets the uses since the last look, so what it inherits is watched for this share of the time again.
+    private static final int WATCHED_AGAIN_ONE_IN = 4;
 
     private final Store store;
     private final UploadGuard guard;
     private final LongSupplier nanoTime;
     private final Map<String, Long> leftOverSinceNanos = new HashMap<>();
+    private boolean inherited;
 
     Tidying(Store store, UploadGuard guard, LongSupplier nanoTime) {
         this.store = store;
@@ -31,8 +36,9 @@ final class Tidying {
     synchronized void run(Tidy tidy) throws IOException {
         Duration unused = Duration.ofMillis(tidy.getUnusedMillis());
         SortedSet<String> leftovers = store.leftovers().beyond(tidy);
-        leftOverSinceNanos.keySet().retainAll(leftovers);
         long nowNanos = nanoTime.getAsLong();
+        inherit(unused.minus(unused.dividedBy(WATCHED_AGAIN_ONE_IN)), nowNanos);
+        leftOverSinceNanos.keySet().retainAll(leftovers);
         int deleted = 0;
         for (String path : leftovers) {
             if (nowNanos - leftOverSinceNanos.computeIfAbsent(path, first -> nowNanos) >= unused.toNanos()
@@ -44,7 +50,16 @@ final class Tidying {
         if (deleted > 0) {
             LOG.info("deleted {} blobs, uploads and indexes that nothing has needed for {}", deleted, unused);
         }
+        store.leftovers().saveAges(Maps.transformEntries(leftOverSinceNanos, (path, sinceNanos) -> 
+                Comparators.min(Duration.ofNanos(nowNanos - sinceNanos), guard.idleFor(path))));
         guard.forgetIdle(Comparators.max(unused, UploadGuard.BETWEEN_CALLS));
         store.deleteAbandonedDrafts(Instant.now());
+    }
+
+    private void inherit(Duration mostCredit, long nowNanos) throws IOException {
+        if (!inherited) {
+            store.leftovers().savedAges().forEach((path, age) -> leftOverSinceNanos.put(path, nowNanos - Comparators.min(age, mostCredit).toNanos()));
+            inherited = true;
+        }
     }
 }

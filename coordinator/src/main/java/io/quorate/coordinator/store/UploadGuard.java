@@ -1,5 +1,6 @@
 package io.quorate.coordinator.store;
 
+import java.time.temporal.ChronoUnit;
 import com.google.common.util.concurrent.Striped;
 import java.io.IOException;
 import java.time.Duration;
@@ -70,6 +71,15 @@ final class UploadGuard {
         } finally {
             lock.unlock();
         }
+    }
+
+    /** For ever, if no use is known. */
+    Duration idleFor(String path) {
+        Use use = uses.get(path);
+        if (use == null) {
+            return ChronoUnit.FOREVER.getDuration();
+        }
+        return use.users() > 0 ? Duration.ZERO : Duration.ofNanos(nanoTime.getAsLong() - use.lastNanos());
     }
 
     void forgetIdle(Duration idle) {

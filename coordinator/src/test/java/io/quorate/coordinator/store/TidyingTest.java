@@ -24,7 +24,7 @@ class TidyingTest {
 
     private final Tidy.Builder command = Tidy.newBuilder().setUnusedMillis(DAY.toMillis());
     private long nowNanos;
-    private final UploadGuard guard = new UploadGuard(() -> nowNanos);
+    private UploadGuard guard = new UploadGuard(() -> nowNanos);
 
     @TempDir
     Path folder;
@@ -72,6 +72,39 @@ class TidyingTest {
         tidyAfter(Duration.ofMinutes(1));
         assertThat(store.blobs().exists(asked)).isTrue();
         assertThat(folder.resolve(written)).exists();
+    }
+
+    @Test
+    void aCoordinatorThatIsRestartedEveryDayDeletesLeftoversToo() throws IOException {
+        ByteString stray = store.blobs().put(ByteString.copyFromUtf8("stray"));
+        runForHours(23);
+        restart();
+        runForHours(6);
+        assertThat(store.blobs().exists(stray)).isTrue();
+        runForHours(1);
+        assertThat(store.blobs().exists(stray)).isFalse();
+    }
+
+    @Test
+    void aRestartDoesNotForgetThatAClientAskedAboutALeftover() throws IOException {
+        ByteString asked = store.blobs().put(ByteString.copyFromUtf8("code"));
+        runForHours(22);
+        guard.touch(StorePaths.blob(asked));
+        runForHours(1);
+        restart();
+        runForHours(23);
+        assertThat(store.blobs().exists(asked)).isTrue();
+    }
+
+    private void restart() {
+        guard = new UploadGuard(() -> nowNanos);
+        tidying = new Tidying(store, guard, () -> nowNanos);
+    }
+
+    private void runForHours(int hours) throws IOException {
+        for (int hour = 0; hour < hours; hour++) {
+            tidyAfter(Duration.ofHours(1));
+        }
     }
 
     private void tidyAfter(Duration time) throws IOException {
