@@ -56,6 +56,11 @@ One slowed run of each, with site b cut off at 42%:
 The jump is gone, but the second run was up to 19% too hopeful. Its reduces took over 40% of the standby's run, where the estimate
 assumes 30%. Learning that share from the last job of the same class would mend this for a nightly job, and is not built.
 
+A hopeful time is tolerable; a hopeful "on course" is not. So the verdict has margins, taken from that run. When the maps end, reduces
+of 40% leave 1.56 times what reduces of 30% do, and a job that would be late at 1.6 times its remaining time now "may be late". The
+standby needed about 120 s where the estimate for a run had been 101, so the last safe moment for an outage is 1.25 runs before the
+deadline. Both rest on one run.
+
 ## What the first screenshots would have misled about
 
 | A tired reader saw | Now |

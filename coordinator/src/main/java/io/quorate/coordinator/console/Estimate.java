@@ -24,6 +24,22 @@ record Estimate(long remainingMillis, long runMillis) {
     /** A standby starts cold, so its own pace counts for more the further it is, and fully from here on. */
     private static final double WARM_PROGRESS = 0.5;
 
+    /** What is left when the maps end takes this much longer if reduces are 40% of a run, as they have been. */
+    private static final double REMAINING_MARGIN = 1.6;
+
+    /** A standby starts cold: one took 1.2 times the run that the active sites' pace had promised. */
+    private static final double TAKEOVER_MARGIN = 1.25;
+
+    /** Only a deadline beyond this is within reach whatever the estimate's known errors. */
+    long cautiousRemainingMillis() {
+        return Math.round(REMAINING_MARGIN * remainingMillis);
+    }
+
+    /** What a standby should be allowed for a whole run. */
+    long takeoverMillis() {
+        return Math.round(TAKEOVER_MARGIN * runMillis);
+    }
+
     /** Empty until some site has got far enough to show a pace. */
     static Optional<Estimate> of(JobChart chart, TaskLayout layout, int witnesses) {
         Optional<Double> fastest = chart.getSitesList().stream()

@@ -63,6 +63,11 @@ final class JobAdvice {
                         "logs %s");
                 onAbsences();
             }
+            case CLOSE -> {
+                advice.add(new Advice("Warn whoever waits for the result: the estimate can be wrong by more than the"
+                        + " time to spare. Restart nothing until it is committed."));
+                onAbsences();
+            }
             case TIGHT -> {
                 advice.add(new Advice("Restart nothing until it is committed."));
                 onAbsences();

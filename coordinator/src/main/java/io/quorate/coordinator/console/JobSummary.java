@@ -54,6 +54,8 @@ record JobSummary(
         LATE,
         /** No site has voted for a long while, so the pace so far means nothing. */
         QUIET,
+        /** In time by the estimate, but by less than the estimate can be wrong. */
+        CLOSE,
         /** In time, unless a site fails from now on. */
         TIGHT,
         /** This site is catching up, and knows nothing of the job's progress. */
@@ -113,7 +115,7 @@ record JobSummary(
                 .filter(any -> stall.isEmpty())
                 .flatMap(chart -> Estimate.of(chart, layout, federation.witnesses()));
         Optional<Instant> expectedAt = estimate.map(each -> now.plusMillis(each.remainingMillis()));
-        Optional<Instant> safeUntil = estimate.flatMap(each -> deadline.map(due -> due.minusMillis(each.runMillis())));
+        Optional<Instant> safeUntil = estimate.flatMap(each -> deadline.map(due -> due.minusMillis(each.takeoverMillis())));
         Verdict verdict;
         if (stall.isPresent()) {
             verdict = Verdict.STALLED;
@@ -131,6 +133,8 @@ record JobSummary(
             verdict = Verdict.RUNNING;
         } else if (estimate.isEmpty()) {
             verdict = Verdict.STARTING;
+        } else if (isAfter(estimate.map(each -> now.plusMillis(each.cautiousRemainingMillis())), deadline)) {
+            verdict = Verdict.CLOSE;
         } else {
             boolean covered = running(seen.chart().orElseThrow()) > federation.witnesses();
             verdict = !covered && now.isAfter(safeUntil.orElseThrow()) ? Verdict.TIGHT : Verdict.ON_TIME;

@@ -22,7 +22,7 @@ class VerdictTest {
     private static final Bound JOB = Bound.of(Fixtures.submission("night"), Optional.of(SUBMITTED));
 
     @ParameterizedTest
-    @CsvSource({"1, 10, STARTING", "7, 500, ON_TIME", "28, 500, TIGHT", "42, 500, LATE", "101, 1000, OVERDUE"})
+    @CsvSource({"1, 10, STARTING", "7, 500, ON_TIME", "28, 500, CLOSE", "49, 1000, TIGHT", "42, 500, LATE", "101, 1000, OVERDUE"})
     void followsFromThePaceAndTheDeadline(int minute, int maps, Verdict verdict) {
         assertThat(at(minute, running("a", 0, maps), running("b", 0, maps), standby("c"))
                         .verdict())
@@ -33,7 +33,7 @@ class VerdictTest {
     void theSlowerOfTheTwoSitesSetsTheEnd() {
         JobSummary job = at(14, running("a", 0, 1_000), running("b", 0, 500), standby("c"));
         assertThat(minuteOf(job.expectedAt())).isEqualTo(40);
-        assertThat(minuteOf(job.safeUntil())).isEqualTo(80);
+        assertThat(minuteOf(job.safeUntil())).isEqualTo(75);
     }
 
     @Test
@@ -61,6 +61,15 @@ class VerdictTest {
     }
 
     @Test
+    void aStandbyThatWouldBeLateIfItsReducesWereHeavierIsNotOnCourse() {
+        SiteChart.Builder dark = running("b", 0, 500).setAbsence("is silent");
+        // Site c's maps took 42 minutes. Its reduces take 18 if they are 30% of a run, and 28 if they are 40%.
+        JobSummary job = at(77, running("a", 0, 1_100), dark, running("c", 35, 1_000), running("d", 40, 500));
+        assertThat(minuteOf(job.expectedAt())).isEqualTo(95);
+        assertThat(job.verdict()).isEqualTo(Verdict.CLOSE);
+    }
+
+    @Test
     void votesThatLostAreNoProgress() {
         SiteChart.Builder wrong = running("b", 0, 1_000).addOutvoted(0).addOutvoted(500);
         assertThat(minuteOf(at(14, running("a", 0, 1_000), wrong, standby("c")).expectedAt()))
@@ -69,7 +78,7 @@ class VerdictTest {
 
     @Test
     void aSpareRunMakesALateMomentSafe() {
-        assertThat(at(28, running("a", 0, 500), running("b", 0, 500), running("c", 0, 500))
+        assertThat(at(49, running("a", 0, 1_000), running("b", 0, 1_000), running("c", 0, 1_000))
                         .verdict())
                 .isEqualTo(Verdict.ON_TIME);
     }

@@ -10,6 +10,7 @@ const VERDICTS = {
   overdue: ['bad', 'Overdue', 'Past its deadline, and still running'],
   late: ['bad', 'Will be late', 'It will miss its deadline at this pace'],
   quiet: ['warn', 'No progress', 'Running, but nothing has moved for a while'],
+  close: ['warn', 'May be late', 'It may miss its deadline: too close to call'],
   tight: ['warn', 'No slack', 'It will make it only if no other site fails'],
   unknown: ['idle', 'Unknown', 'This site does not know yet'],
   starting: ['busy', 'Starting', 'Running: too early for an estimate'],
