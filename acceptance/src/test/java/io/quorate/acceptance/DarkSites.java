@@ -50,6 +50,11 @@ abstract class DarkSites {
         Finished.Status status = drill.release().expectRightResult();
         assertThat(status.activeSites()).contains("c");
         assertThat(status.crossSiteBytes()).isLessThan(256_000 + 1_000L * status.tasks());
+        if (moment == Drill.Moment.MID_SHUFFLE) {
+            assertThat(lab().run("explain %s", drill.id()).expect(0).out())
+                    .contains("is committed")
+                    .containsPattern("Site c takes over from its own input: .*\\bb\\b");
+        }
     }
 
     @ParameterizedTest

@@ -2,7 +2,9 @@ package io.quorate.acceptance;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Lists;
 import io.quorate.acceptance.harness.Checkout;
+import io.quorate.acceptance.harness.Tools;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -20,6 +22,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 @Order(0)
 class DocumentsIT {
     private static final Pattern LOCAL_LINK = Pattern.compile("\\]\\((?![a-z]+:)([^)#\\s]+)[^)]*\\)");
+    private static final Pattern SUBCOMMAND = Pattern.compile("(?m)^  ([a-z]+)  +[A-Z]");
 
     @Test
     void theReadmesJobIsTheExampleAndCompilesAgainstTheApiAlone(@TempDir Path classes) throws IOException {
@@ -29,6 +32,16 @@ class DocumentsIT {
         assertThat(ToolProvider.getSystemJavaCompiler()
                         .run(null, null, null, "-cp", api, "-d", classes.toString(), source.toString()))
                 .isZero();
+    }
+
+    /** The command line cannot see these two, so its script has their subcommands from a list. */
+    @ParameterizedTest
+    @ValueSource(strings = {"lab", "site"})
+    void completionKnowsEverySubcommandThatTheHelpLists(String group) throws IOException, InterruptedException {
+        String script = quorate("completion");
+        assertThat(SUBCOMMAND.matcher(quorate(group, "--help")).results().map(found -> found.group(1)))
+                .isNotEmpty()
+                .allSatisfy(name -> assertThat(script).contains("_picocli_quorate_" + group + "_" + name + "()"));
     }
 
     @ParameterizedTest
@@ -45,5 +58,12 @@ class DocumentsIT {
             }
         }
         assertThat(broken).isEmpty();
+    }
+
+    private static String quorate(String... words) throws IOException, InterruptedException {
+        ProcessBuilder launcher =
+                new ProcessBuilder(Lists.asList(Checkout.ROOT.resolve("quorate").toString(), words));
+        launcher.environment().put("QUORATE_NO_BUILD", "1");
+        return Tools.run(launcher);
     }
 }

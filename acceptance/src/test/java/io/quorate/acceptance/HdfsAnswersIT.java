@@ -1,19 +1,20 @@
 package io.quorate.acceptance;
 
-import org.junit.jupiter.api.parallel.Execution;
-import org.junit.jupiter.api.Test;
-import org.apache.hadoop.fs.Path;
-import org.apache.hadoop.fs.FileSystem;
-import org.apache.hadoop.conf.Configuration;
-import java.util.List;
-import java.io.OutputStream;
-import java.io.IOException;
-import com.google.gson.JsonObject;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.parallel.ExecutionMode.CONCURRENT;
+
+import com.google.gson.JsonObject;
 import io.quorate.acceptance.harness.Lab;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.util.List;
+import org.apache.hadoop.conf.Configuration;
+import org.apache.hadoop.fs.FileSystem;
+import org.apache.hadoop.fs.Path;
 import org.junit.jupiter.api.Order;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.parallel.Execution;
 
 @Order(40)
 class HdfsAnswersIT extends RightAnswers {
@@ -26,7 +27,9 @@ class HdfsAnswersIT extends RightAnswers {
     @Test
     @Execution(CONCURRENT)
     void aCorrectionThatKeepsAFilesLengthAndTimeIsWhatTheJobReads() throws IOException {
-        List<String> stores = lab().describe().getAsJsonArray("sites").asList().stream().map(site -> site.getAsJsonObject().get("storeUri").getAsString()).toList();
+        List<String> stores = lab().describe().getAsJsonArray("sites").asList().stream()
+                .map(site -> site.getAsJsonObject().get("storeUri").getAsString())
+                .toList();
         for (String store : stores) {
             deliver(store, "replaced", "wrong\n", false);
             deliver(store, "rewritten", "stale\n", false);
@@ -37,11 +40,13 @@ class HdfsAnswersIT extends RightAnswers {
             deliver(store, "rewritten", "fresh\n", true);
         }
 
-        String warnings = lab().run("dataset adopt corrected corrected").expect(0).err();
+        String warnings =
+                lab().run("dataset adopt corrected corrected").expect(0).err();
         lab().commit("corrected", "--input corrected --job wordcount --partitions 1");
         assertThat(lab().result("corrected")).isEqualTo("fresh\t1\nright\t1\n");
         assertThat(warnings).contains("site d");
-        JsonObject sites = lab().run("dataset hash corrected --json").expect(0).json().getAsJsonObject("sites");
+        JsonObject sites =
+                lab().run("dataset hash corrected --json").expect(0).json().getAsJsonObject("sites");
         assertThat(sites.getAsJsonObject("a").get("readBytes").getAsLong()).isZero();
     }
 

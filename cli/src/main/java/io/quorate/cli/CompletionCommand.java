@@ -1,5 +1,6 @@
 package io.quorate.cli;
 
+import com.google.common.base.Splitter;
 import java.util.List;
 import picocli.AutoComplete;
 import picocli.CommandLine;
@@ -22,9 +23,20 @@ final class CompletionCommand implements Runnable {
     @Override
     public void run() {
         CommandLine root = command.root().commandLine();
-        // The launcher gives these to other classpaths, so only their names are known here.
-        List.of("site", "lab", "demo").forEach(name -> root.addSubcommand(name, CommandSpec.create()));
+        // The launcher gives these to other classpaths, so only their names are known here. A test compares them.
+        root.addSubcommand("site", group("init check run stop"));
+        root.addSubcommand(
+                "lab",
+                group("up down status generate deliver damage cut partition kill pause resume restart"
+                        + " snapshot rollback wipe corrupt fill lie slow heal pack check"));
+        root.addSubcommand("demo", CommandSpec.create());
         String script = AutoComplete.bash(root.getCommandName(), root);
         main.terminal().result(Json.object("script", script), List.of(script));
+    }
+
+    private static CommandSpec group(String subcommands) {
+        CommandSpec group = CommandSpec.create();
+        Splitter.on(' ').split(subcommands).forEach(name -> group.addSubcommand(name, CommandSpec.create()));
+        return group;
     }
 }

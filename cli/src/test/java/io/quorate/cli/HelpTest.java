@@ -48,7 +48,14 @@ class HelpTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"sub, submit", "dataset ad, adopt", "submit id --dea, --deadline", "la, lab"})
+    @CsvSource({
+        "sub, submit",
+        "dataset ad, adopt",
+        "submit id --dea, --deadline",
+        "la, lab",
+        "lab cor, corrupt",
+        "site st, stop"
+    })
     void bashCompletesCommandsAndOptions(String typed, String completed, @TempDir Path folder)
             throws IOException, InterruptedException {
         ByteArrayOutputStream script = new ByteArrayOutputStream();

@@ -1,8 +1,5 @@
 package io.quorate.store;
 
-import org.apache.hadoop.util.functional.RemoteIterators;
-import org.apache.hadoop.hdfs.protocol.LocatedBlock;
-import org.apache.hadoop.hdfs.protocol.HdfsLocatedFileStatus;
 import com.google.common.base.Strings;
 import java.io.EOFException;
 import java.io.FileNotFoundException;
@@ -25,6 +22,9 @@ import org.apache.hadoop.fs.Path;
 import org.apache.hadoop.fs.StreamCapabilities;
 import org.apache.hadoop.hdfs.BlockMissingException;
 import org.apache.hadoop.hdfs.DistributedFileSystem;
+import org.apache.hadoop.hdfs.protocol.HdfsLocatedFileStatus;
+import org.apache.hadoop.hdfs.protocol.LocatedBlock;
+import org.apache.hadoop.util.functional.RemoteIterators;
 
 /** A store on HDFS, an object store, or anything else that Hadoop can open. */
 final class HadoopVolume implements Volume {

@@ -1,17 +1,17 @@
 package io.quorate.store;
 
-import java.util.Map;
-import java.util.HashMap;
-import java.time.Duration;
-import com.google.common.base.Splitter;
 import com.google.common.base.Joiner;
+import com.google.common.base.Splitter;
 import com.google.protobuf.ByteString;
 import io.quorate.protocol.wire.ManifestFile;
 import io.quorate.protocol.wire.Tidy;
 import java.io.FileNotFoundException;
 import java.io.IOException;
+import java.time.Duration;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;

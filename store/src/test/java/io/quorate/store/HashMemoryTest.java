@@ -1,10 +1,10 @@
 package io.quorate.store;
 
-import io.quorate.protocol.wire.Manifest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.quorate.protocol.model.Digests;
 import io.quorate.protocol.model.Manifests;
+import io.quorate.protocol.wire.Manifest;
 import io.quorate.protocol.wire.ManifestFile;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -48,7 +48,8 @@ class HashMemoryTest {
         Manifest hashed = Manifests.of(List.copyOf(recall().values()));
         try (Store plain = NoRenameFileSystem.storeAt(folder)) {
             List<StoredFile> listing = plain.inputs().list("inbox");
-            plain.hashMemory().remember("inbox", hashed, Map.of("bank", listing.get(0).stamp()));
+            plain.hashMemory()
+                    .remember("inbox", hashed, Map.of("bank", listing.get(0).stamp()));
             assertThat(plain.hashMemory().recall("inbox", listing)).isEmpty();
         }
     }

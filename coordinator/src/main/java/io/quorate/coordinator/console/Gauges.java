@@ -1,11 +1,11 @@
 package io.quorate.coordinator.console;
 
-import java.lang.management.MemoryType;
-import java.lang.management.MemoryPoolMXBean;
-import java.lang.management.ManagementFactory;
 import io.micrometer.core.instrument.MultiGauge;
 import io.micrometer.core.instrument.Tags;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import java.lang.management.ManagementFactory;
+import java.lang.management.MemoryPoolMXBean;
+import java.lang.management.MemoryType;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;

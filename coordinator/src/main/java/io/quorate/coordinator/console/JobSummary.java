@@ -115,7 +115,8 @@ record JobSummary(
                 .filter(any -> stall.isEmpty())
                 .flatMap(chart -> Estimate.of(chart, layout, federation.witnesses()));
         Optional<Instant> expectedAt = estimate.map(each -> now.plusMillis(each.remainingMillis()));
-        Optional<Instant> safeUntil = estimate.flatMap(each -> deadline.map(due -> due.minusMillis(each.takeoverMillis())));
+        Optional<Instant> safeUntil =
+                estimate.flatMap(each -> deadline.map(due -> due.minusMillis(each.takeoverMillis())));
         Verdict verdict;
         if (stall.isPresent()) {
             verdict = Verdict.STALLED;

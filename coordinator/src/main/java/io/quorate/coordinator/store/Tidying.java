@@ -1,7 +1,7 @@
 package io.quorate.coordinator.store;
 
-import com.google.common.collect.Maps;
 import com.google.common.collect.Comparators;
+import com.google.common.collect.Maps;
 import io.quorate.protocol.wire.Tidy;
 import io.quorate.store.Store;
 import java.io.IOException;
@@ -50,15 +50,21 @@ final class Tidying {
         if (deleted > 0) {
             LOG.info("deleted {} blobs, uploads and indexes that nothing has needed for {}", deleted, unused);
         }
-        store.leftovers().saveAges(Maps.transformEntries(leftOverSinceNanos, (path, sinceNanos) -> 
-                Comparators.min(Duration.ofNanos(nowNanos - sinceNanos), guard.idleFor(path))));
+        store.leftovers()
+                .saveAges(Maps.transformEntries(
+                        leftOverSinceNanos,
+                        (path, sinceNanos) ->
+                                Comparators.min(Duration.ofNanos(nowNanos - sinceNanos), guard.idleFor(path))));
         guard.forgetIdle(Comparators.max(unused, UploadGuard.BETWEEN_CALLS));
         store.deleteAbandonedDrafts(Instant.now());
     }
 
     private void inherit(Duration mostCredit, long nowNanos) throws IOException {
         if (!inherited) {
-            store.leftovers().savedAges().forEach((path, age) -> leftOverSinceNanos.put(path, nowNanos - Comparators.min(age, mostCredit).toNanos()));
+            store.leftovers()
+                    .savedAges()
+                    .forEach((path, age) -> leftOverSinceNanos.put(
+                            path, nowNanos - Comparators.min(age, mostCredit).toNanos()));
             inherited = true;
         }
     }

@@ -1,9 +1,9 @@
 package io.quorate.coordinator.store;
 
-import java.time.temporal.ChronoUnit;
 import com.google.common.util.concurrent.Striped;
 import java.io.IOException;
 import java.time.Duration;
+import java.time.temporal.ChronoUnit;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentMap;
 import java.util.concurrent.locks.Lock;

@@ -22,7 +22,14 @@ class VerdictTest {
     private static final Bound JOB = Bound.of(Fixtures.submission("night"), Optional.of(SUBMITTED));
 
     @ParameterizedTest
-    @CsvSource({"1, 10, STARTING", "7, 500, ON_TIME", "28, 500, CLOSE", "49, 1000, TIGHT", "42, 500, LATE", "101, 1000, OVERDUE"})
+    @CsvSource({
+        "1, 10, STARTING",
+        "7, 500, ON_TIME",
+        "28, 500, CLOSE",
+        "49, 1000, TIGHT",
+        "42, 500, LATE",
+        "101, 1000, OVERDUE"
+    })
     void followsFromThePaceAndTheDeadline(int minute, int maps, Verdict verdict) {
         assertThat(at(minute, running("a", 0, maps), running("b", 0, maps), standby("c"))
                         .verdict())
