@@ -53,6 +53,9 @@ public final class Main implements Callable<Integer> {
     @Option(names = "--workers", paramLabel = "N", description = "Machines in each site; 0 is embedded (0).")
     private int workers;
 
+    @Option(names = "--store", paramLabel = "KIND", defaultValue = "file", description = "file or hdfs (file).")
+    private String store;
+
     @Option(names = "--clients", paramLabel = "N", defaultValue = "8", description = "At once (8).")
     private int clients;
 
@@ -132,7 +135,7 @@ public final class Main implements Callable<Integer> {
         Run run = new Run(
                 Path.of(System.getProperty("quorate.root"), "quorate"),
                 Files.createDirectories(folder),
-                new Run.Options(seed, duration, clients, workers, largeJobs, standingFault),
+                new Run.Options(seed, duration, clients, workers, store, largeJobs, standingFault),
                 text -> {
                     if (!json) {
                         System.err.printf("%4d s  %s%n", (System.currentTimeMillis() - startMillis) / 1000, text);

@@ -1,5 +1,7 @@
 package io.quorate.check.data;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
@@ -18,21 +20,75 @@ import java.util.stream.Stream;
 public record Dataset(String name, Path folder, String manifestSha256) {
     private static final int CHUNK_BYTES = 65_536;
 
-    public static Dataset generate(String name, Path parent, long sizeBytes, Random random) throws IOException {
-        Path folder = parent.resolve(name);
-        Payments.write(folder, sizeBytes, random);
-        ByteString.Output manifest = ByteString.newOutput();
-        CodedOutputStream out = CodedOutputStream.newInstance(manifest);
-        for (Path file : files(folder)) {
-            out.writeBytes(1, entry(folder.relativize(file).toString(), Files.readAllBytes(file)));
+    public static Dataset generate(String name, Path parent, long sizeBytes, Random random) {
+        try {
+            Payments.write(parent.resolve(name), sizeBytes, random);
+            return of(name, parent.resolve(name));
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
         }
-        out.flush();
-        return new Dataset(
-                name,
-                folder,
-                Hashing.sha256()
-                        .hashBytes(manifest.toByteString().toByteArray())
-                        .toString());
+    }
+
+    /** For a job of one map, which can be slow without taking a site's every core. */
+    public static Dataset inOneFile(String name, Path parent, long sizeBytes, Random random) {
+        List<String> lines =
+                generate(name + "-apart", parent, sizeBytes, random).lines();
+        try {
+            Path folder = Files.createDirectory(parent.resolve(name));
+            Files.write(folder.resolve("all.csv"), lines, ISO_8859_1);
+            return of(name, folder);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    /** Of a download, from which it deletes all but the parts. */
+    public static Dataset ofParts(String name, Path download) {
+        try {
+            for (Path file : files(download)) {
+                if (!file.getFileName().toString().startsWith("part-")) {
+                    Files.delete(file);
+                }
+            }
+            return of(name, download);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    public static Dataset of(String name, Path folder) {
+        try {
+            ByteString.Output manifest = ByteString.newOutput();
+            CodedOutputStream out = CodedOutputStream.newInstance(manifest);
+            for (Path file : files(folder)) {
+                out.writeBytes(1, entry(folder.relativize(file).toString(), Files.readAllBytes(file)));
+            }
+            out.flush();
+            byte[] bytes = manifest.toByteString().toByteArray();
+            return new Dataset(name, folder, Hashing.sha256().hashBytes(bytes).toString());
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    public Dataset named(String otherName) {
+        return new Dataset(otherName, folder, manifestSha256);
+    }
+
+    /** Returns the file that it changed. This dataset's digest is then out of date. */
+    public Path alterOneDigit(Random random) {
+        try {
+            Path file = folder.resolve("0.csv");
+            byte[] bytes = Files.readAllBytes(file);
+            int at = random.nextInt(bytes.length);
+            while (bytes[at] < '0' || bytes[at] > '9') {
+                at = (at + 1) % bytes.length;
+            }
+            bytes[at] ^= 1;
+            return Files.write(file, bytes);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 
     /** Read back from the files, so that the oracle sees what the sites see. */

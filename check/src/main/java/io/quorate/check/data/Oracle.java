@@ -119,6 +119,16 @@ public final class Oracle {
                 .toList();
     }
 
+    static List<String> weighed(List<String> lines, long weight) {
+        Map<String, Long> sums = new HashMap<>();
+        for (String line : lines) {
+            sums.merge("k" + line.substring(0, Math.min(2, line.length())), line.length() + weight, Long::sum);
+        }
+        return sums.entrySet().stream()
+                .map(entry -> entry.getKey() + "\t" + entry.getValue())
+                .toList();
+    }
+
     static List<String> marked(List<String> lines, long salt) {
         Map<String, long[]> groups = new HashMap<>();
         for (String line : lines) {

@@ -1,10 +1,13 @@
 package io.quorate.check.data;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
 import com.google.common.hash.Hashing;
 import io.quorate.check.record.Event.Specification;
 import io.quorate.check.record.Recorder;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -31,20 +34,37 @@ public final class Specifications {
         }
     }
 
+    private static final String STREAMING = "io.quorate.hadoop.streaming.StreamingJob";
+
+    /** {@link TableJob} in awk, with the marker in every pair. It is written in halves, since sites see the commands. */
+    private static final String MAPPER = ("awk 'BEGIN { getline weight < \"%s\" }"
+                    + " { print \"k\" substr($0, 1, 2) \"\\t\" (length($0) + weight) \"\\t%s\" \"%s\" }'")
+            .formatted(
+                    TableJob.FILE_NAME,
+                    MarkedJob.marker().substring(0, 16),
+                    MarkedJob.marker().substring(16));
+
+    private static final String REDUCER =
+            "awk -F '\\t' '{ sums[$1] += $2 } END { for (key in sums) printf \"%s\\t%.0f\\n\", key, sums[key] }'";
+
     private final Recorder recorder;
+    private final Path folder;
     private final Path jar;
     private final String jarSha256;
     private final Map<String, Specification> byKey = new ConcurrentHashMap<>();
 
     public Specifications(Recorder recorder, Path folder) throws IOException {
         this.recorder = recorder;
+        this.folder = folder;
         jar = folder.resolve("marked.jar");
         try (JarOutputStream out = new JarOutputStream(Files.newOutputStream(jar))) {
-            for (Class<?> type : MarkedJob.class.getNestMembers()) {
-                String path = type.getName().replace('.', '/') + ".class";
-                out.putNextEntry(new JarEntry(path));
-                try (InputStream in = type.getResourceAsStream("/" + path)) {
-                    in.transferTo(out);
+            for (Class<?> job : List.of(MarkedJob.class, TableJob.class, HadoopTableJob.class)) {
+                for (Class<?> type : job.getNestMembers()) {
+                    String path = type.getName().replace('.', '/') + ".class";
+                    out.putNextEntry(new JarEntry(path));
+                    try (InputStream in = type.getResourceAsStream("/" + path)) {
+                        in.transferTo(out);
+                    }
                 }
             }
         }
@@ -80,6 +100,7 @@ public final class Specifications {
                     job.className,
                     null,
                     Map.of(),
+                    Map.of(),
                     partitions,
                     splitBytes,
                     Oracle.digestSorted(answer),
@@ -102,6 +123,7 @@ public final class Specifications {
                             MarkedJob.class.getName(),
                             jarSha256,
                             sorted,
+                            Map.of(),
                             partitions,
                             splitBytes,
                             sorted.containsKey("fail") ? null : Oracle.digestSorted(Oracle.marked(lines, salt)),
@@ -112,11 +134,88 @@ public final class Specifications {
                 });
     }
 
+    public Specification table(Dataset dataset, long weight) {
+        return weighed("TABLE", dataset, weight, TableJob.class.getName(), jarSha256, Map.of());
+    }
+
+    public Specification streaming(Dataset dataset, long weight) {
+        Map<String, String> commands = Map.of(
+                "stream.map.streamprocessor",
+                MAPPER,
+                "stream.reduce.streamprocessor",
+                REDUCER,
+                "stream.files",
+                TableJob.FILE_NAME);
+        return weighed("STREAMING", dataset, weight, STREAMING, null, commands);
+    }
+
+    public Specification hadoop(Dataset dataset, long weight) {
+        return weighed("HADOOP", dataset, weight, null, null, Map.of());
+    }
+
+    private Specification weighed(
+            String kind,
+            Dataset dataset,
+            long weight,
+            String className,
+            String codeSha256,
+            Map<String, String> parameters) {
+        return byKey.computeIfAbsent(
+                dataset.name() + " " + kind + " " + weight,
+                key -> recorder.add(new Specification(
+                        key,
+                        dataset.name(),
+                        dataset.manifestSha256(),
+                        className,
+                        codeSha256,
+                        parameters,
+                        Map.of(TableJob.FILE_NAME, writeWeight(weight)),
+                        3,
+                        8 << 20,
+                        Oracle.digestSorted(Oracle.weighed(dataset.lines(), weight)),
+                        false,
+                        0)));
+    }
+
+    /** Returns the file's digest. Every weight has the same file name, so that only the bytes tell two jobs apart. */
+    private synchronized String writeWeight(long weight) {
+        byte[] bytes = (weight + "\n").getBytes(US_ASCII);
+        String sha256 = Hashing.sha256().hashBytes(bytes).toString();
+        try {
+            if (!Files.exists(folder.resolve(sha256))) {
+                Files.write(Files.createDirectory(folder.resolve(sha256)).resolve(TableJob.FILE_NAME), bytes);
+            }
+            return sha256;
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    private String weightFile(Specification specification) {
+        return folder.resolve(specification.files().get(TableJob.FILE_NAME))
+                .resolve(TableJob.FILE_NAME)
+                .toString();
+    }
+
+    /** What follows the ID in {@code quorate hadoop}, up to the output's path. */
+    public List<String> hadoopWords(Specification specification) {
+        return List.of(
+                jar.toString(),
+                HadoopTableJob.class.getName(),
+                "-files",
+                weightFile(specification),
+                "quorate:/" + specification.dataset(),
+                "" + specification.partitions());
+    }
+
     /** The options of {@code quorate submit} that ask for this. */
     public List<String> options(Specification specification) {
         List<String> options = new ArrayList<>(List.of("--input", specification.dataset()));
         String className = specification.className();
-        if (specification.codeSha256() == null) {
+        boolean streams = className.equals(STREAMING);
+        if (streams) {
+            options.addAll(List.of("--mapper", MAPPER, "--reducer", REDUCER));
+        } else if (specification.codeSha256() == null) {
             String name = className.substring(className.lastIndexOf('.') + 1);
             options.addAll(List.of("--job", name.toLowerCase(Locale.ROOT)));
         } else {
@@ -124,7 +223,12 @@ public final class Specifications {
         }
         options.addAll(List.of(
                 "--partitions", "" + specification.partitions(), "--split-size", "" + specification.splitBytes()));
-        specification.parameters().forEach((name, value) -> options.addAll(List.of("-D", name + "=" + value)));
+        if (!streams) {
+            specification.parameters().forEach((name, value) -> options.addAll(List.of("-D", name + "=" + value)));
+        }
+        if (!specification.files().isEmpty()) {
+            options.addAll(List.of("--file", weightFile(specification)));
+        }
         return options;
     }
 }

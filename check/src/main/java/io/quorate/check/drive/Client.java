@@ -32,15 +32,46 @@ record Client(Session session, String name, Duration lifetime) {
     /** Beyond its own time limit, for a JVM to start and end on a crowded host. */
     private static final Duration GRACE = Duration.ofSeconds(60);
 
+    /** For commands that may have to wait for a delivery, which only their caller can repeat. */
+    private static final String BRIEF = "20s";
+
     Client dyingAfter(Duration time) {
         return new Client(session, name, time);
     }
 
+    /** Repeats a command for as long as it is told that this is safe, but for no more than twice the patience. */
+    Call insist(java.util.function.Supplier<Call> command) {
+        long deadline = System.currentTimeMillis() + 2 * session.patience().toMillis();
+        Call call = command.get();
+        while (call.exited(4) && System.currentTimeMillis() < deadline) {
+            call = command.get();
+        }
+        return call;
+    }
+
     Call submit(String id, Specification specification, Duration timeout, List<String> how) {
+        return submit(Verb.SUBMIT, id, specification, timeout, how);
+    }
+
+    Call submitLate(String id, Specification specification) {
+        return submit(Verb.SUBMIT_LATE, id, specification, session.patience(), List.of("--detach"));
+    }
+
+    Call hadoop(String id, Specification specification, List<String> how) {
+        Path folder = session.commandLine().scratch().resolve("hadoop-" + UUID.randomUUID());
+        List<String> arguments = new ArrayList<>(List.of("hadoop", "--json", "--timeout", patience()));
+        arguments.addAll(how);
+        arguments.add(id);
+        arguments.addAll(session.specifications().hadoopWords(specification));
+        arguments.add(folder.toString());
+        return call(Verb.HADOOP, id, specification.key(), arguments, folder);
+    }
+
+    private Call submit(Verb verb, String id, Specification specification, Duration timeout, List<String> how) {
         List<String> arguments = new ArrayList<>(List.of("submit", id, "--timeout", timeout.toMillis() + "ms"));
         arguments.addAll(session.specifications().options(specification));
         arguments.addAll(how);
-        return call(Verb.SUBMIT, id, specification.key(), arguments, null);
+        return call(verb, id, specification.key(), arguments, null);
     }
 
     Call await(String id, Duration timeout) {
@@ -60,8 +91,7 @@ record Client(Session session, String name, Duration lifetime) {
     }
 
     Call put(String as, Dataset files) {
-        String timeout = session.patience().toMillis() + "ms";
-        List<String> arguments = List.of("dataset", "put", as, files.folder().toString(), "--timeout", timeout);
+        List<String> arguments = List.of("dataset", "put", as, files.folder().toString(), "--timeout", patience());
         return call(Verb.PUT, as, files.manifestSha256(), arguments, null);
     }
 
@@ -69,14 +99,43 @@ record Client(Session session, String name, Duration lifetime) {
         return call(Verb.REMOVE, dataset.name(), null, List.of("dataset", "rm", dataset.name()), null);
     }
 
+    Call hash(String path) {
+        return call(Verb.HASH, path, null, List.of("dataset", "hash", path, "--timeout", BRIEF), null);
+    }
+
+    Call adopt(Dataset files, String path) {
+        List<String> arguments = List.of("dataset", "adopt", files.name(), path, "--timeout", BRIEF);
+        return call(Verb.ADOPT, files.name(), files.manifestSha256(), arguments, null);
+    }
+
+    Call fromJob(Dataset parts, String id) {
+        List<String> arguments = List.of("dataset", "from-job", parts.name(), id, "--timeout", patience());
+        return call(Verb.FROM_JOB, parts.name(), parts.manifestSha256(), arguments, null);
+    }
+
+    Call datasets() {
+        return call(Verb.DATASETS, null, null, List.of("dataset", "list"), null);
+    }
+
+    Call removeOutput(String id) {
+        return call(Verb.REMOVE_OUTPUT, id, null, List.of("output", "rm", id), null);
+    }
+
+    Call get(String id, Path folder) {
+        return call(Verb.GET, id, null, List.of("get", id, folder.toString()), folder);
+    }
+
+    private String patience() {
+        return session.patience().toMillis() + "ms";
+    }
+
     /** A client that dies in its download comes back, and repeats it into the same folder. */
     void fetch(String id, boolean alsoVerify) {
         Path folder = session.commandLine().scratch().resolve("get-" + UUID.randomUUID());
-        List<String> arguments = List.of("get", id, folder.toString());
         Client survivor = session.client(name);
-        Call call = call(Verb.GET, id, null, arguments, folder);
+        Call call = get(id, folder);
         if (call.ending() == Ending.KILLED) {
-            call = survivor.call(Verb.GET, id, null, arguments, folder);
+            call = survivor.get(id, folder);
         }
         try {
             if (alsoVerify && call.download() != null) {
@@ -105,8 +164,9 @@ record Client(Session session, String name, Duration lifetime) {
     }
 
     private Call call(Verb verb, String subject, String specification, List<String> words, Path downloadFolder) {
-        List<String> arguments =
-                Stream.concat(words.stream(), Stream.of("--json")).toList();
+        List<String> arguments = words.contains("--json")
+                ? words
+                : Stream.concat(words.stream(), Stream.of("--json")).toList();
         CommandLine.Result result = lifetime == null
                 ? session.commandLine().run(arguments, session.patience().plus(GRACE), Ending.HUNG)
                 : session.commandLine().run(arguments, lifetime, Ending.KILLED);

@@ -3,34 +3,41 @@ package io.quorate.check.drive;
 import static com.google.common.util.concurrent.Uninterruptibles.sleepUninterruptibly;
 
 import com.google.common.base.Splitter;
-import com.google.common.hash.Hashing;
+import com.google.common.collect.Lists;
+import com.google.common.collect.Maps;
 import com.google.gson.JsonElement;
 import com.google.gson.JsonObject;
 import io.quorate.check.drive.Ledger.Job;
 import io.quorate.check.record.Event.Census;
 import io.quorate.check.record.Event.Ending;
 import io.quorate.check.record.Event.Order;
+import io.quorate.check.record.Event.Remains;
 import io.quorate.check.record.Event.Struck;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.FileTime;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 
 /** Gives the lab orders, and looks at what lies outside the nodes: links, stores and taps. */
 final class Lab {
     private final Session session;
-    private final Map<String, Path> stores = new TreeMap<>();
+    private final Map<String, URI> stores = new TreeMap<>();
 
     Lab(Session session) {
         this.session = session;
-        each(status(), "sites").forEach(site -> stores.put(text(site, "name"), Path.of(text(site, "storeDir"))));
+        findStores();
     }
 
     boolean strike(String command) {
@@ -107,6 +114,72 @@ final class Lab {
         return copies(id).values().stream().flatMap(List::stream).distinct().toList();
     }
 
+    /** The last of these jobs of which the site holds some output. */
+    Optional<String> newestHeld(String site, List<Job> jobs) {
+        for (Job job : Lists.reverse(jobs)) {
+            Optional<Set<String>> copies = copiesAt(site, job.id());
+            if (copies.isEmpty() || !copies.get().isEmpty()) {
+                return copies.map(some -> job.id());
+            }
+        }
+        return Optional.empty();
+    }
+
+    /** Records who still holds output that was removed, once nobody does or patience has run out. */
+    void awaitDeletion(List<String> ids) {
+        long deadline = System.currentTimeMillis() + session.patience().toMillis();
+        while (ids.stream().anyMatch(id -> !holders(id).isEmpty()) && System.currentTimeMillis() < deadline) {
+            sleepUninterruptibly(Duration.ofSeconds(1));
+        }
+        session.recorder().add(new Remains(System.currentTimeMillis(), Maps.toMap(ids, this::holders)));
+    }
+
+    /** Kills every process, and starts the sites again with their data and these options. */
+    void restartWith(List<String> options) {
+        long startMillis = System.currentTimeMillis();
+        CommandLine.Result result = run("lab up " + String.join(" ", options));
+        long endMillis = System.currentTimeMillis();
+        session.recorder()
+                .add(new Order(Order.AWAIT_READY, false, startMillis, endMillis, result.exit(), result.errors()));
+        findStores();
+    }
+
+    /** One site at a time where need be, since a store that is down refuses. */
+    void deliver(Path folder, String path) {
+        List<String> command = List.of("lab", "deliver", folder.toString(), path);
+        if (run(command).exit() != 0) {
+            Parallel.forEach(
+                    session.sites(),
+                    session.sites().size(),
+                    site -> run(Stream.concat(command.stream(), Stream.of("--to", site))
+                            .toList()));
+        }
+    }
+
+    /** Changes a delivered file in place, and keeps its time of modification. False for stores where that is forbidden. */
+    boolean overwriteQuietly(Path folder, Path file, String path) {
+        if (!stores.values().stream().allMatch(Stores::isLocal)) {
+            return false;
+        }
+        for (URI store : stores.values()) {
+            Path copy = Path.of(store).resolve(path).resolve(folder.relativize(file));
+            try {
+                FileTime modified = Files.getLastModifiedTime(copy);
+                Files.write(copy, Files.readAllBytes(file), StandardOpenOption.WRITE);
+                Files.setLastModifiedTime(copy, modified);
+            } catch (NoSuchFileException wiped) {
+                // The site will not be among the holders.
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
+        }
+        return true;
+    }
+
+    private void findStores() {
+        each(status(), "sites").forEach(site -> stores.put(text(site, "name"), URI.create(text(site, "storeUri"))));
+    }
+
     void recordTapsAndInjections() throws IOException {
         Map<String, Integer> counts = new TreeMap<>();
         for (JsonObject site : each(status(), "sites").toList()) {
@@ -116,31 +189,25 @@ final class Lab {
         session.recorder().add(new Struck(counts));
     }
 
-    /** Parts lie at outputs/JOB/PART-SHA256-NONCE. One whose bytes belie its name is no copy. */
     private Map<String, List<String>> copies(String id) {
         Map<String, List<String>> holders = new TreeMap<>();
-        stores.forEach((site, store) -> {
-            try (Stream<Path> files = Files.list(store.resolve("outputs").resolve(id))) {
-                for (Path file : files.toList()) {
-                    List<String> name =
-                            Splitter.on('-').splitToList(file.getFileName().toString());
-                    String sha256 =
-                            Hashing.sha256().hashBytes(Files.readAllBytes(file)).toString();
-                    if (name.size() == 3 && name.get(1).equals(sha256)) {
-                        List<String> sites =
-                                holders.computeIfAbsent(name.get(0) + "-" + sha256, part -> new ArrayList<>());
-                        if (!sites.contains(site)) {
-                            sites.add(site);
-                        }
-                    }
-                }
-            } catch (NoSuchFileException absent) {
-                // The site holds nothing of this job, or is tidying up and will be looked at again.
-            } catch (IOException e) {
+        stores.forEach((site, store) -> copiesAt(site, id)
+                .orElse(Set.of())
+                .forEach(part ->
+                        holders.computeIfAbsent(part, name -> new ArrayList<>()).add(site)));
+        return holders;
+    }
+
+    /** Empty if the store is an HDFS that does not answer. */
+    private Optional<Set<String>> copiesAt(String site, String id) {
+        try {
+            return Optional.of(Stores.goodCopies(stores.get(site), id));
+        } catch (IOException e) {
+            if (Stores.isLocal(stores.get(site))) {
                 throw new UncheckedIOException(e);
             }
-        });
-        return holders;
+            return Optional.empty();
+        }
     }
 
     private boolean order(String command, boolean isFault) {
@@ -160,7 +227,11 @@ final class Lab {
     }
 
     private CommandLine.Result run(String command) {
-        return session.commandLine().run(Splitter.on(' ').splitToList(command), session.patience(), Ending.HUNG);
+        return run(Splitter.on(' ').splitToList(command));
+    }
+
+    private CommandLine.Result run(List<String> command) {
+        return session.commandLine().run(command, session.patience(), Ending.HUNG);
     }
 
     private static Stream<JsonObject> each(JsonObject parent, String field) {

@@ -109,12 +109,8 @@ record Nemesis(Session session, Lab lab, Auditor auditor, Supplier supplier) {
             return command.replace("$input", inUse.get(inUse.size() - 1).name());
         }
         if (command.contains("$output")) {
-            List<Job> held = session.ledger().jobs(Job::isCommitted).stream()
-                    .filter(job -> lab.holders(job.id()).contains(site))
-                    .toList();
-            return command.replace(
-                    "$output",
-                    held.isEmpty() ? "none" : held.get(held.size() - 1).id());
+            List<Job> committed = session.ledger().jobs(Job::isCommitted);
+            return command.replace("$output", lab.newestHeld(site, committed).orElse("none"));
         }
         return command;
     }

@@ -31,11 +31,24 @@ public final class Run {
     private static final Duration PATIENCE = Duration.ofMinutes(3);
 
     private static final Duration DATASET_INTERVAL = Duration.ofSeconds(30);
+
+    /** About what the longest errand takes. None is begun that would run on after the faults. */
+    private static final Duration ERRAND = Duration.ofSeconds(30);
+
+    /** A run fills the queue once, and once more for each of these in its duration. */
+    private static final Duration RUSH_INTERVAL = Duration.ofMinutes(3);
+
     private static final Duration LAB_START_LIMIT = Duration.ofMinutes(11);
 
     /** The standing fault, if not null, is a lab command given first, to show that the check notices. */
     public record Options(
-            long seed, Duration duration, int clients, int workers, int largeJobs, String standingFault) {}
+            long seed,
+            Duration duration,
+            int clients,
+            int workers,
+            String store,
+            int largeJobs,
+            String standingFault) {}
 
     private final Path launcher;
     private final Path folder;
@@ -43,12 +56,16 @@ public final class Run {
     private final Consumer<String> progress;
     private final Random seeds;
 
+    /** Apart from the others, so that adding an errand changes no seed's faults, data or dice. */
+    private final Random errandSeeds;
+
     public Run(Path launcher, Path folder, Options options, Consumer<String> progress) {
         this.launcher = launcher;
         this.folder = folder;
         this.options = options;
         this.progress = progress;
         seeds = new Random(new SplittableRandom(options.seed()).nextLong());
+        errandSeeds = new Random(new SplittableRandom(options.seed()).split().nextLong());
     }
 
     /** Starts a lab of its own in the folder, and takes it down again. */
@@ -58,8 +75,8 @@ public final class Run {
         Thread onInterrupt = new Thread(down);
         Runtime.getRuntime().addShutdownHook(onInterrupt);
         try (Recorder recorder = new Recorder(folder)) {
-            List<String> up =
-                    List.of("lab", "up", "--tap", "--cores", "4", "--heap", "1G", "--workers", "" + options.workers());
+            List<String> up = new ArrayList<>(List.of("lab", "up", "--tap", "--cores", "4", "--heap", "1G"));
+            up.addAll(List.of("--workers", "" + options.workers(), "--store", options.store()));
             CommandLine.Result started = commandLine.run(up, LAB_START_LIMIT, Ending.HUNG);
             if (started.exit() != 0) {
                 throw new IOException("the lab did not start: " + started.errors());
@@ -78,7 +95,9 @@ public final class Run {
         try (Recorder recorder = new Recorder(folder)) {
             Session session = open(commandLine, recorder);
             Auditor auditor = new Auditor(session, fork());
-            underLoad(session, new Supplier(session, fork()), () -> sleepUninterruptibly(options.duration()));
+            Supplier supplier = new Supplier(session, fork());
+            List<Runnable> errands = errands(session, supplier, new Removals(session));
+            underLoad(session, supplier, errands, () -> sleepUninterruptibly(options.duration()));
             auditor.demandResults();
             auditor.fetch(session.ledger().jobs(Job::isCommitted));
             recorder.add(new End(System.currentTimeMillis()));
@@ -106,7 +125,11 @@ public final class Run {
         if (!options.duration().isZero()) {
             long bytesBefore = lab.linkBytes();
             long startMillis = System.currentTimeMillis();
-            underLoad(session, supplier, () -> play(schedule, nemesis));
+            Removals removals = new Removals(session);
+            List<Runnable> errands = errands(session, supplier, removals);
+            Errands courier = new Errands(session, supplier, removals, "courier", forkForErrands());
+            errands.add(() -> courier.deliver(lab));
+            underLoad(session, supplier, errands, () -> play(schedule, nemesis));
             progress.accept("waiting for every job, then fetching each result without one of its holders");
             auditor.demandResults();
             long endMillis = System.currentTimeMillis();
@@ -115,9 +138,30 @@ public final class Run {
                             lab.linkBytes() - bytesBefore, startMillis, endMillis, meter.idleBytesPerSecond()));
             lab.awaitCopies();
             nemesis.sweep(fork());
+            closeWithShortQueue(session, lab, removals);
         }
         lab.recordTapsAndInjections();
         session.recorder().add(new End(System.currentTimeMillis()));
+    }
+
+    private List<Runnable> errands(Session session, Supplier supplier, Removals removals) {
+        return new ArrayList<>(List.of(
+                new Errands(session, supplier, removals, "author", forkForErrands())::otherKindsOfJob,
+                new Errands(session, supplier, removals, "keeper", forkForErrands())::removeAndChain));
+    }
+
+    /** The restart that shortens the queue is also the last chance for something removed to come back. */
+    private void closeWithShortQueue(Session session, Lab lab, Removals removals) {
+        progress.accept("restarting every site with a short queue, and filling it");
+        lab.restartWith(Rush.SHORT_QUEUE);
+        Rush rush = new Rush(session, lab, forkForErrands());
+        List<Runnable> actors = List.of(() -> removals.revisitAll(session.client("keeper")), () -> {
+            for (int number = 0; number <= options.duration().dividedBy(RUSH_INTERVAL); number++) {
+                rush.play(number);
+            }
+        });
+        Parallel.forEach(actors, actors.size(), Runnable::run);
+        lab.awaitDeletion(removals.ids());
     }
 
     /** However slow the host, there is one episode within f and one beyond. */
@@ -133,11 +177,13 @@ public final class Run {
         }
     }
 
-    private void underLoad(Session session, Supplier supplier, Runnable meanwhile) {
+    private void underLoad(Session session, Supplier supplier, List<Runnable> errands, Runnable meanwhile) {
         supplier.supply();
         if (session.ledger().datasetsInUse().isEmpty()) {
             throw new IllegalStateException("the first dataset was not accepted; see " + Recorder.FILE_NAME);
         }
+        long lastErrandMillis =
+                System.currentTimeMillis() + options.duration().minus(ERRAND).toMillis();
         CountDownLatch over = new CountDownLatch(1);
         List<Runnable> actors = new ArrayList<>();
         actors.add(() -> {
@@ -160,6 +206,13 @@ public final class Run {
                 }
             });
         }
+        for (Runnable errand : errands) {
+            actors.add(() -> {
+                do {
+                    errand.run();
+                } while (over.getCount() > 0 && System.currentTimeMillis() < lastErrandMillis);
+            });
+        }
         Parallel.forEach(actors, actors.size(), Runnable::run);
     }
 
@@ -180,6 +233,10 @@ public final class Run {
 
     private CommandLine commandLine(Path home) throws IOException {
         return new CommandLine(launcher, home, Files.createDirectories(folder.resolve("scratch")));
+    }
+
+    private Random forkForErrands() {
+        return new Random(errandSeeds.nextLong());
     }
 
     private Random fork() {

@@ -1,16 +1,17 @@
 package io.quorate.check.drive;
 
 import io.quorate.check.data.Dataset;
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.Random;
+import java.util.concurrent.locks.ReadWriteLock;
+import java.util.concurrent.locks.ReentrantReadWriteLock;
 
 /** The client that keeps the input fresh: it uploads new datasets, removes some old ones, and refills sites. */
 final class Supplier {
     private final Session session;
     private final Client client;
     private final Random random;
+    private final ReadWriteLock ownData = new ReentrantReadWriteLock(true);
     private int made;
     private Dataset previous;
 
@@ -42,15 +43,25 @@ final class Supplier {
     }
 
     synchronized Dataset generate(long sizeBytes) {
+        String name = session.ledger().name("data" + made++);
+        return Dataset.generate(name, session.commandLine().scratch(), sizeBytes, random);
+    }
+
+    /** For work on data that is never refilled. After a site has lost its disk, the next fault waits for such work. */
+    void withOwnData(Runnable work) {
+        ownData.readLock().lock();
         try {
-            String name = session.ledger().name("data" + made++);
-            return Dataset.generate(name, session.commandLine().scratch(), sizeBytes, random);
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
+            work.run();
+        } finally {
+            ownData.readLock().unlock();
         }
     }
 
-    synchronized void refill() {
-        Parallel.forEach(session.ledger().datasetsInUse(), 4, dataset -> client.put(dataset.name(), dataset));
+    void refill() {
+        synchronized (this) {
+            Parallel.forEach(session.ledger().datasetsInUse(), 4, dataset -> client.put(dataset.name(), dataset));
+        }
+        ownData.writeLock().lock();
+        ownData.writeLock().unlock();
     }
 }

@@ -6,6 +6,7 @@ import io.quorate.check.record.Event.Call;
 import io.quorate.check.record.Event.Setup;
 import io.quorate.check.record.Event.Specification;
 import io.quorate.check.record.Event.Stretch;
+import io.quorate.check.record.Event.Verb;
 import io.quorate.check.record.Federation;
 import java.util.ArrayList;
 import java.util.Base64;
@@ -16,6 +17,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** A record, indexed for the questions that the rules ask of it. */
 final class History {
@@ -28,6 +31,7 @@ final class History {
     final Map<String, List<Call>> jobs = new LinkedHashMap<>();
 
     private final List<Event> events;
+    private final Map<Verb, List<Call>> byVerb;
     private final Map<String, Specification> specifications = new HashMap<>();
     private final Map<String, Receipt> verified = new HashMap<>();
 
@@ -39,6 +43,7 @@ final class History {
         calls = all(Call.class).stream()
                 .sorted(Comparator.comparingLong(Call::startMillis))
                 .toList();
+        byVerb = calls.stream().collect(Collectors.groupingBy(Call::verb));
         all(Specification.class).forEach(specification -> specifications.put(specification.key(), specification));
         calls.stream()
                 .filter(call -> call.verb().concernsJob())
@@ -78,7 +83,7 @@ final class History {
     /** What some client submitted under the receipt's ID that the receipt is of. */
     Optional<Specification> asked(Receipt receipt) {
         return jobs.getOrDefault(receipt.id(), List.of()).stream()
-                .filter(call -> call.verb() == Event.Verb.SUBMIT)
+                .filter(call -> call.verb().submits())
                 .map(this::specification)
                 .filter(receipt::isOf)
                 .findFirst();
@@ -88,6 +93,15 @@ final class History {
     boolean follows(Call call, Predicate<Call> kind) {
         return jobs.get(call.name()).stream()
                 .anyMatch(earlier -> earlier.endMillis() < call.startMillis() && kind.test(earlier));
+    }
+
+    Stream<Call> calls(Verb verb, String name) {
+        return byVerb.getOrDefault(verb, List.of()).stream().filter(call -> name.equals(call.name()));
+    }
+
+    /** Whether a removal of this kind and name had been acknowledged before the call started. */
+    boolean followsRemoval(Call call, Verb removal, String name) {
+        return calls(removal, name).anyMatch(earlier -> earlier.exited(0) && earlier.endMillis() < call.startMillis());
     }
 
     boolean isWithinF(Call call) {

@@ -15,6 +15,7 @@ import java.util.EnumMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.BiConsumer;
 
 /** The verdicts on one record. They follow from the record alone, so it can be judged again anywhere. */
@@ -45,6 +46,9 @@ public final class Judgement {
             case NO_LEAK -> TrafficRules::noLeak;
             case RECOVERS -> ProgressRules::recovers;
             case COMMAND_LINE -> ProgressRules::commandLine;
+            case DATASETS -> HousekeepingRules::datasets;
+            case REMOVED -> HousekeepingRules::removed;
+            case QUEUE -> HousekeepingRules::queue;
         };
     }
 
@@ -150,6 +154,18 @@ public final class Judgement {
         return new Timeline(history).page(report());
     }
 
+    private Map<String, Integer> resultsByKind() {
+        Map<String, Integer> counts = new TreeMap<>();
+        for (String id : history.jobs.keySet()) {
+            history.receiptOf(id).flatMap(history::asked).ifPresent(asked -> {
+                String name = asked.className() == null ? "Hadoop" : asked.className();
+                String width = asked.partitions() >= 64 ? " in 64 or more partitions" : "";
+                counts.merge(name.substring(name.lastIndexOf('.') + 1) + width, 1, Integer::sum);
+            });
+        }
+        return counts;
+    }
+
     private List<String> notes() {
         List<String> notes = new ArrayList<>();
         if (!isWhole()) {
@@ -172,6 +188,7 @@ public final class Judgement {
                         .formatted(
                                 TrafficRules.netBytes(history, traffic),
                                 TrafficRules.boundUnderLoad(history, traffic))));
+        notes.add("results of each kind: " + resultsByKind());
         history.all(Struck.class).forEach(struck -> notes.add("struck: " + struck.counts()));
         history.all(Order.class).stream()
                 .filter(order -> order.exit() != 0)

@@ -32,10 +32,11 @@ final class ProgressRules {
 
     private static boolean isOwedAnAnswer(History history, Call call) {
         return switch (call.verb()) {
-            case SUBMIT, WAIT, PUT -> call.arguments().contains(history.setup.patienceMillis() + "ms");
+            case SUBMIT, SUBMIT_LATE, HADOOP, WAIT, PUT, FROM_JOB ->
+                call.arguments().contains(history.setup.patienceMillis() + "ms");
             case STATUS, CANCEL -> history.follows(call, Call::showsBinding);
-            case JOBS, REMOVE -> true;
-            case GET, VERIFY, VERIFY_SPOILT -> false;
+            case JOBS, DATASETS, REMOVE, REMOVE_OUTPUT -> true;
+            case GET, VERIFY, VERIFY_SPOILT, HASH, ADOPT -> false;
         };
     }
 
@@ -110,7 +111,9 @@ final class ProgressRules {
             case GET ->
                 call.exit() == 0 ? call.download() != null : List.of(1, 2, 4, 5).contains(call.exit());
             case PUT -> List.of(0, 3, 4).contains(call.exit());
-            case JOBS, REMOVE -> call.exit() == 0 || call.exit() == 4;
+            case JOBS, DATASETS, REMOVE, REMOVE_OUTPUT, HASH, ADOPT, FROM_JOB -> call.exit() == 0 || call.exit() == 4;
+            case SUBMIT_LATE -> call.exit() == 2 || call.exit() == 4;
+            case HADOOP -> call.exit() == 0 ? call.download() != null : call.exit() == 4;
         };
     }
 

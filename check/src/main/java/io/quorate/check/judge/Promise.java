@@ -11,7 +11,10 @@ public enum Promise {
     TRAFFIC("traffic between sites stays within its bound"),
     NO_LEAK("intermediate data never reaches a peer"),
     RECOVERS("a site that is healed catches up"),
-    COMMAND_LINE("commands end, and their exit codes mean what they say");
+    COMMAND_LINE("commands end, and their exit codes mean what they say"),
+    DATASETS("a delivery or an output becomes a dataset of exactly its bytes"),
+    REMOVED("what is removed stays removed, and its name stays taken"),
+    QUEUE("a full queue refuses with a reason, and a repeat succeeds");
 
     final String words;
 

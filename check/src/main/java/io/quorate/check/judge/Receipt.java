@@ -84,15 +84,21 @@ record Receipt(
     boolean isOf(Specification asked) {
         Map<String, String> parameters = new HashMap<>();
         specification.messages(5).forEach(parameter -> parameters.put(parameter.text(1), parameter.text(2)));
-        return specification.text(1).equals(asked.dataset())
+        Map<String, String> files = new HashMap<>();
+        specification.messages(6).forEach(file -> files.put(file.text(1), Digest.hex(file.bytes(2))));
+        boolean hasItsShape = specification.text(1).equals(asked.dataset())
                 && Digest.hex(specification.bytes(2)).equals(asked.manifestSha256())
+                && specification.packed(9).get(0) == asked.partitions();
+        if (asked.className() == null) {
+            return hasItsShape && files.values().containsAll(asked.files().values());
+        }
+        return hasItsShape
                 && (asked.codeSha256() == null
                         || Digest.hex(specification.bytes(3)).equals(asked.codeSha256()))
                 && specification.text(4).equals(asked.className())
                 && parameters.equals(asked.parameters())
-                && !specification.has(6)
-                && specification.number(7) == asked.splitBytes()
-                && specification.packed(9).get(0) == asked.partitions();
+                && files.equals(asked.files())
+                && specification.number(7) == asked.splitBytes();
     }
 
     private static ByteString specificationDigest(Wire specification) {

@@ -70,7 +70,9 @@ final class ResultRules {
             if (call.verb() == Verb.GET
                     && call.ending() != Ending.KILLED
                     && history.isWithinF(call)
-                    && history.follows(call, History::isCommit)) {
+                    && history.follows(call, History::isCommit)
+                    && history.calls(Verb.REMOVE_OUTPUT, call.name())
+                            .noneMatch(removal -> removal.startMillis() <= call.endMillis())) {
                 verdict.expect(
                         call.exited(0) && call.download() != null,
                         () -> "acknowledged, but not served: " + call.describe());

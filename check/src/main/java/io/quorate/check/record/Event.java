@@ -1,5 +1,6 @@
 package io.quorate.check.record;
 
+import com.google.gson.JsonArray;
 import com.google.gson.JsonObject;
 import java.util.List;
 import java.util.Map;
@@ -18,7 +19,9 @@ public sealed interface Event {
     /**
      * Something to compute, with the oracle's answer.
      *
-     * @param codeSha256 of the jar; null for a built-in job
+     * @param className null for a Hadoop job, whose class, parameters and splits are the adapter's own
+     * @param codeSha256 of the jar; null if the code comes with the release
+     * @param files the SHA-256 of each shipped file, by its name
      * @param answerSha256 null if the job must fail
      * @param ordered whether the answer is of the joined parts, or else of all their lines once sorted
      * @param pairBytes the keys and values that the maps emit, or 0 if only the job's author can know
@@ -30,18 +33,24 @@ public sealed interface Event {
             String className,
             String codeSha256,
             Map<String, String> parameters,
+            Map<String, String> files,
             int partitions,
             long splitBytes,
             String answerSha256,
             boolean ordered,
             long pairBytes)
-            implements Event {}
+            implements Event {
+        public Specification {
+            // Older records have no such field.
+            files = files == null ? Map.of() : files;
+        }
+    }
 
     /**
      * One run of the command line.
      *
      * @param name the job's ID, or the dataset's name
-     * @param specification the key of what a submit asked for, or the manifest digest of what a put sent
+     * @param specification the key of what a submit asked for, or the manifest digest that a dataset is meant to have
      * @param download what a get left behind, if that included _SUCCESS
      */
     record Call(
@@ -63,9 +72,20 @@ public sealed interface Event {
         }
 
         public Optional<String> text(String field) {
-            return reply != null && reply.has(field) && reply.get(field).isJsonPrimitive()
-                    ? Optional.of(reply.get(field).getAsString())
+            JsonObject answer = answer();
+            return answer != null && answer.has(field) && answer.get(field).isJsonPrimitive()
+                    ? Optional.of(answer.get(field).getAsString())
                     : Optional.empty();
+        }
+
+        /** A Hadoop driver's reply lists its jobs, and the checker's driver has one. */
+        private JsonObject answer() {
+            return verb == Verb.HADOOP
+                            && reply != null
+                            && reply.get("jobs") instanceof JsonArray jobs
+                            && !jobs.isEmpty()
+                    ? jobs.get(0).getAsJsonObject()
+                    : reply;
         }
 
         /** How this call says that its job has ended: committed, failed or cancelled. */
@@ -82,6 +102,10 @@ public sealed interface Event {
         /** Whether this call was told that its job exists. */
         public boolean showsBinding() {
             return verb.concernsJob() && (outcome().isPresent() || text("state").isPresent() || exited(3));
+        }
+
+        public boolean meetsFullQueue() {
+            return verb == Verb.SUBMIT && text("error").orElse("").contains("the queue is full");
         }
 
         public String describe() {
@@ -107,10 +131,23 @@ public sealed interface Event {
         /** A verify of a download in which the checker has flipped a bit. */
         VERIFY_SPOILT,
         PUT,
-        REMOVE;
+        REMOVE,
+        HASH,
+        ADOPT,
+        FROM_JOB,
+        DATASETS,
+        REMOVE_OUTPUT,
+        /** A submit under a new ID, on a dataset that was removed. */
+        SUBMIT_LATE,
+        /** Submits and downloads, in one command. */
+        HADOOP;
+
+        public boolean submits() {
+            return this == SUBMIT || this == HADOOP;
+        }
 
         public boolean concernsJob() {
-            return this == SUBMIT || this == WAIT || this == STATUS || this == CANCEL || this == GET;
+            return submits() || this == WAIT || this == STATUS || this == CANCEL || this == GET;
         }
     }
 
@@ -160,6 +197,9 @@ public sealed interface Event {
 
     /** The files found in the stores: for each acknowledged job, each "part-sha256", and the sites that have it. */
     record Census(long millis, Map<String, Map<String, List<String>>> holders) implements Event {}
+
+    /** For each job whose output was removed, the sites that still have some of it once patience has run out. */
+    record Remains(long millis, Map<String, List<String>> holders) implements Event {}
 
     /** The search of all that one site received from its peers. */
     record Tap(String site, long messages, long bytes, List<String> sightings) implements Event {}

@@ -1,0 +1,151 @@
+package io.quorate.check.drive;
+
+import static com.google.common.util.concurrent.Uninterruptibles.sleepUninterruptibly;
+
+import io.quorate.check.data.Dataset;
+import io.quorate.check.data.Specifications;
+import io.quorate.check.data.Specifications.BuiltIn;
+import io.quorate.check.drive.Ledger.Job;
+import io.quorate.check.record.Event.Call;
+import io.quorate.check.record.Event.Specification;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.function.BiFunction;
+
+/** A client whose tasks take several commands in a fixed order. It runs beside the others, under the same faults. */
+final class Errands {
+    /** Longer than the 16 s for which a site keeps the files of a removed dataset that no job seems to need. */
+    private static final String OUTLASTING_PAUSE_MILLIS = "18000";
+
+    /** A site does not remember the digest of a file that is younger than 2 s. */
+    private static final Duration SETTLING = Duration.ofMillis(2_500);
+
+    private final Session session;
+    private final Specifications make;
+    private final Supplier supplier;
+    private final Removals removals;
+    private final Client client;
+    private final Random random;
+    private int named;
+
+    Errands(Session session, Supplier supplier, Removals removals, String name, Random random) {
+        this.session = session;
+        this.make = session.specifications();
+        this.supplier = supplier;
+        this.removals = removals;
+        this.client = session.client(name);
+        this.random = random;
+    }
+
+    /** Jobs that differ only in a shipped file's bytes, all at once and at the same sites; and a wide settlement. */
+    void otherKindsOfJob() {
+        List<String> sites = new ArrayList<>(session.sites());
+        Collections.shuffle(sites, random);
+        List<String> together = List.of("--prefer", sites.get(0) + "," + sites.get(1));
+        atOnce(2, together, make::table);
+        atOnce(2, together, make::streaming);
+        int partitions = 64 + random.nextInt(70);
+        atOnce(1, List.of(), (dataset, unused) -> make.builtIn(dataset, BuiltIn.SETTLEMENT, partitions, 8 << 20));
+    }
+
+    /** The input, and a second name for its files, go while a job runs. Its output goes once another job has it as input. */
+    void removeAndChain() {
+        supplier.withOwnData(() -> {
+            Dataset input =
+                    Dataset.inOneFile(name("doomed"), session.commandLine().scratch(), 200_000, random);
+            Dataset alias = input.named(name("alias"));
+            client.insist(() -> client.put(alias.name(), alias));
+            client.insist(() -> client.put(input.name(), input));
+            remove(alias);
+            String id = name("source");
+            Specification slow = make.marked(input, Map.of("pause", OUTLASTING_PAUSE_MILLIS), 3, 8 << 20);
+            client.insist(() -> client.submit(id, slow, session.patience(), List.of("--detach")));
+            remove(input);
+            client.insist(() -> client.await(id, session.patience()));
+
+            Path parts = session.commandLine().scratch().resolve(id);
+            if (!client.insist(() -> client.get(id, parts)).exited(0)) {
+                return;
+            }
+            Dataset output = Dataset.ofParts(name("chained"), parts);
+            dying().fromJob(output, id);
+            boolean chained = client.insist(() -> client.fromJob(output, id)).exited(0);
+            dying().removeOutput(id);
+            client.insist(() -> client.removeOutput(id));
+            removals.add(id, input, slow);
+            if (chained) {
+                run(output, make.marked(output, Map.of(), 3, 8 << 20));
+            }
+        });
+        removals.revisitOne(client, random);
+    }
+
+    /** Between the sites' hashing and the adoption, an amount is corrected in a file that keeps its length. */
+    void deliver(Lab lab) {
+        supplier.withOwnData(() -> {
+            Dataset first =
+                    Dataset.generate(name("delivered"), session.commandLine().scratch(), 200_000, random);
+            String path = "inbox/" + first.name();
+            lab.deliver(first.folder(), path);
+            sleepUninterruptibly(SETTLING);
+            client.hash(path);
+            Path changed = first.alterOneDigit(random);
+            Dataset corrected = Dataset.of(first.name(), first.folder());
+            if (random.nextBoolean() || !lab.overwriteQuietly(first.folder(), changed, path)) {
+                lab.deliver(corrected.folder(), path);
+            }
+            Call adoption = client.insist(() -> {
+                Call call = client.adopt(corrected, path);
+                if (call.exited(4)) {
+                    // A site that has lost its disk meanwhile is sent the files again, as its operator would.
+                    lab.deliver(corrected.folder(), path);
+                }
+                return call;
+            });
+            if (adoption.exited(0)) {
+                run(corrected, make.builtIn(corrected, BuiltIn.SORT, 3, 8 << 20));
+            }
+        });
+    }
+
+    private void atOnce(int count, List<String> how, BiFunction<Dataset, Long, Specification> specify) {
+        List<Job> jobs = new ArrayList<>();
+        while (jobs.size() < count) {
+            long weight = random.nextInt(1_000);
+            jobs.add(
+                    jobs.isEmpty()
+                            ? session.ledger().newJob(random, dataset -> List.of(specify.apply(dataset, weight)))
+                            : session.ledger()
+                                    .newJob(
+                                            jobs.get(0).dataset(),
+                                            List.of(specify.apply(jobs.get(0).dataset(), weight))));
+        }
+        Parallel.forEach(jobs, count, job -> finish(job, how));
+    }
+
+    private void run(Dataset dataset, Specification specification) {
+        finish(session.ledger().newJob(dataset, List.of(specification)), List.of());
+    }
+
+    private void finish(Job job, List<String> how) {
+        client.insist(() -> client.submit(job.id(), job.specifications().get(0), session.patience(), how));
+        client.fetch(job.id(), false);
+    }
+
+    private void remove(Dataset dataset) {
+        client.insist(() -> client.remove(dataset));
+    }
+
+    private Client dying() {
+        return client.dyingAfter(Duration.ofMillis(500 + random.nextInt(2_000)));
+    }
+
+    private String name(String what) {
+        return session.ledger().name(client.name() + "-" + what + named++);
+    }
+}
