@@ -80,17 +80,40 @@ within f. Traffic and messages were not observed on these machines.
 ## What the check missed, and what it does not cover
 
 - **It missed a certified wrong answer.** On the first run's commit, jobs with the same jar shared static fields, so one could use
-  another's `--file` table. A review found it (`74dc02f`). The checker's job has no static state and ships no file, and still has neither.
+  another's `--file` table. A review found it (`74dc02f`). The checker's job had no static state and shipped no file; see [the errands](#errands).
 - A review of the checker found that no job of the first run had more than 26 maps, spilled, or was known to repeat many pairs; that
   a dead link counter would have passed; and that 3 of 11 outages struck a large job after it had ended. The second run mends these, and
   adds wandering faults, crash storms and a long outage. Nothing was loosened.
 - **Most bytes under load are not judged** (2.54 of 2.71 GB in the second run): those of episodes with a lie, lost data or the long outage, since liars, catching up and
   rescues are outside the bound and the links cannot tell them from the rest. A single wipe moved up to 86 MB, which by hand matches the
   rescue of output whose dataset had been removed.
-- Only n = 4 and f = 1; HDFS only on the separate machines; inputs of at most 160 MiB. The marker would not be seen if a leak were compressed or encrypted.
+- Only n = 4 and f = 1; HDFS, in those runs, only on the separate machines; inputs of at most 160 MiB. The marker would not be seen if a leak were compressed or encrypted.
 - Lies are those that the lab can tell. The rest is in the second table of [docs/promises.md](../docs/promises.md).
 
 Where the documents fell short: none says what `wordcount` takes for a word, or what the built-in jobs' output looks like, so the
 oracle follows an example and the data has only spaces. None said when a wiped site stops counting among the f for its *output*; the
 check waits for f+1 copies on disk, and "ready" has since been defined to mean that. A refusal beyond f named the healthy sites as
 silent too; that is mended. The verifier, written from [receipts.md](../docs/receipts.md) alone, accepted real receipts at its first try.
+
+## Errands
+
+The system then gained streaming and Hadoop jobs, chained jobs, removals, a queue and hashed deliveries. The promises were listed afresh,
+again from the documents alone, and three verdicts were added. One rule had to change: `SAVED` no longer demands a `get` of output that a
+client has asked to remove.
+
+**Errands beside the dice.** These promises are about sequences: hash, change, adopt. Eight clients that throw dice would hardly ever
+produce one, so three more clients follow scripts. They draw from a random stream of their own, which leaves every seed's faults and data as they were.
+Their datasets cannot all be refilled, since some are removed on purpose. So after a site has lost its disk, the next fault waits for
+the errands under way. That costs faults: in the first two runs, such an episode ended 17 s and 42 s after its healing, the restoring included.
+
+**A first attempt at "a removal takes nothing that a job needs" could not have failed.** It removed the dataset of a job whose one map
+slept for 18 s. The record showed the job ending 16 s after the removal, just when a site would first delete anything, and the map may have had its
+file open all along. Now the dataset of a job that *waits in the queue* is removed too, and the queue is held for 16 s more.
+
+**The queue has a phase of its own.** Filling the default 288 places would take 430 core-seconds of commands. A short queue for the whole run
+would leave the other rules unable to tell waiting from hanging. So the sites restart with three places at the end, which also gives
+removed things a chance to come back. The price is that the queue meets only six kinds of fault, all within f.
+
+**The Hadoop job runs in that phase**, since Hadoop's jars are outside the traffic bound and the links cannot tell them from the rest.
+
+The new verdicts are shown to fail on doctored records only, not on a broken build. The runs are in [docs/promises.md](../docs/promises.md).

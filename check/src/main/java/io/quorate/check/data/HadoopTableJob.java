@@ -14,6 +14,7 @@ import org.apache.hadoop.mapreduce.lib.output.FileOutputFormat;
 import org.apache.hadoop.util.GenericOptionsParser;
 
 /** {@link TableJob} as an ordinary Hadoop program. Its arguments: {@code -files WEIGHT INPUT PARTITIONS OUTPUT}. */
+@SuppressWarnings("SameNameButDifferent") // Hadoop calls both a mapper's and a reducer's context Context.
 public final class HadoopTableJob {
     private HadoopTableJob() {}
 

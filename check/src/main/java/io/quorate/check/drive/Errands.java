@@ -19,8 +19,8 @@ import java.util.function.BiFunction;
 
 /** A client whose tasks take several commands in a fixed order. It runs beside the others, under the same faults. */
 final class Errands {
-    /** Longer than the 16 s for which a site keeps the files of a removed dataset that no job seems to need. */
-    private static final String OUTLASTING_PAUSE_MILLIS = "18000";
+    /** So that the job is still running when its input goes, and may yet be taken over. */
+    private static final String PAUSE_MILLIS = "8000";
 
     /** A site does not remember the digest of a file that is younger than 2 s. */
     private static final Duration SETTLING = Duration.ofMillis(2_500);
@@ -63,7 +63,7 @@ final class Errands {
             client.insist(() -> client.put(input.name(), input));
             remove(alias);
             String id = name("source");
-            Specification slow = make.marked(input, Map.of("pause", OUTLASTING_PAUSE_MILLIS), 3, 8 << 20);
+            Specification slow = make.marked(input, Map.of("pause", PAUSE_MILLIS), 3, 8 << 20);
             client.insist(() -> client.submit(id, slow, session.patience(), List.of("--detach")));
             remove(input);
             client.insist(() -> client.await(id, session.patience()));

@@ -1,5 +1,7 @@
 package io.quorate.check.drive;
 
+import static com.google.common.util.concurrent.Uninterruptibles.sleepUninterruptibly;
+
 import io.quorate.check.data.Dataset;
 import io.quorate.check.data.Specifications;
 import io.quorate.check.data.Specifications.BuiltIn;
@@ -15,7 +17,7 @@ import java.util.Map;
 import java.util.Random;
 
 /**
- * Fills a short queue until it refuses, and lets it drain while a site fails. A Hadoop job joins in here, because its
+ * Fills a short queue until it refuses, and lets it drain while a site fails. One job loses its dataset as it waits. A Hadoop job joins in here, because its
  * jars are outside the traffic bound, and the links cannot tell them from the rest.
  */
 record Rush(Session session, Lab lab, Random random) {
@@ -30,12 +32,17 @@ record Rush(Session session, Lab lab, Random random) {
 
     private static final Duration ACCEPTANCE = Duration.ofSeconds(6);
 
+    /** After this a site deletes the files of a removed dataset, unless it knows that a job needs them. */
+    private static final Duration DELETION = Duration.ofSeconds(16);
+
     void play(int number) {
         Client client = session.client("rush");
         Specifications make = session.specifications();
         String name = session.ledger().name("rush" + number);
         Dataset dataset = Dataset.generate(name, session.commandLine().scratch(), 300_000, random);
-        client.put(name, dataset);
+        Dataset doomed =
+                Dataset.generate(name + "-doomed", session.commandLine().scratch(), 100_000, random);
+        Parallel.forEach(List.of(dataset, doomed), 2, files -> client.put(files.name(), files));
         List<String> sites = new ArrayList<>(session.sites());
         Collections.shuffle(sites, random);
         List<String> prefer = List.of("--prefer", sites.get(0) + "," + sites.get(1));
@@ -43,7 +50,10 @@ record Rush(Session session, Lab lab, Random random) {
 
         Job plug = job(dataset, make.marked(dataset, Map.of("pause", "120000"), 1, 8 << 20));
         client.submit(plug.id(), plug.specifications().get(0), session.patience(), detached);
-        List<Job> jobs = new ArrayList<>();
+        Job orphan = job(doomed, make.builtIn(doomed, BuiltIn.SORT, 2, 8 << 20));
+        client.submit(orphan.id(), orphan.specifications().get(0), session.patience(), detached);
+        long removedMillis = client.remove(doomed).endMillis();
+        List<Job> jobs = new ArrayList<>(List.of(orphan));
         for (boolean full = false; !full && jobs.size() < MOST_JOBS; ) {
             Job job = job(dataset, make.builtIn(dataset, BuiltIn.SETTLEMENT, 1 + jobs.size(), 8 << 20));
             jobs.add(job);
@@ -58,6 +68,7 @@ record Rush(Session session, Lab lab, Random random) {
                 FAULTS.get(random.nextInt(FAULTS.size())).replace("$s", sites.get(0)));
         Parallel.forEach(faults, faults.size(), lab::strike);
         long inForceMillis = System.currentTimeMillis();
+        sleepUninterruptibly(DELETION.minusMillis(inForceMillis - removedMillis));
         client.cancel(plug.id());
         Specification hadoop = make.hadoop(dataset, random.nextInt(1_000));
         List<Runnable> waiters = new ArrayList<>(List.of(() -> client.hadoop(name, hadoop, prefer)));

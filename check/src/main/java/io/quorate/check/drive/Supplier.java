@@ -3,6 +3,7 @@ package io.quorate.check.drive;
 import io.quorate.check.data.Dataset;
 import java.time.Duration;
 import java.util.Random;
+import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
 
@@ -49,19 +50,22 @@ final class Supplier {
 
     /** For work on data that is never refilled. After a site has lost its disk, the next fault waits for such work. */
     void withOwnData(Runnable work) {
-        ownData.readLock().lock();
-        try {
-            work.run();
-        } finally {
-            ownData.readLock().unlock();
-        }
+        holding(ownData.readLock(), work);
     }
 
     void refill() {
         synchronized (this) {
             Parallel.forEach(session.ledger().datasetsInUse(), 4, dataset -> client.put(dataset.name(), dataset));
         }
-        ownData.writeLock().lock();
-        ownData.writeLock().unlock();
+        holding(ownData.writeLock(), () -> {});
+    }
+
+    private static void holding(Lock lock, Runnable work) {
+        lock.lock();
+        try {
+            work.run();
+        } finally {
+            lock.unlock();
+        }
     }
 }

@@ -5,31 +5,28 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.gson.JsonArray;
 import com.google.gson.JsonObject;
 import com.google.gson.JsonParser;
-import io.quorate.check.record.Recorder;
-import java.util.ArrayList;
 import java.util.Base64;
-import java.util.List;
-import java.util.function.Predicate;
-import java.util.stream.Stream;
+import java.util.EnumSet;
 import org.junit.jupiter.api.Test;
 
 /** Each verdict can fail: one thing is changed in the record of a real run, and the judge must name it. */
-class DoctoredRecordTest {
-    private static final String OTHER_DIGEST = "0".repeat(64);
-
+class DoctoredRecordTest extends Doctoring {
     /** The large job, which is submitted, awaited, fetched and verified before any fault. */
     private static final String FIRST = "s1-job0";
 
-    private final List<JsonObject> lines = new ArrayList<>(RealRun.lines().stream()
-            .map(line -> JsonParser.parseString(line).getAsJsonObject())
-            .toList());
+    DoctoredRecordTest() {
+        super(RealRun.lines());
+    }
 
     @Test
     void theRecordAsItWasPassesEveryVerdict() {
         Judgement judgement = judge();
-        assertThat(Stream.of(Promise.values())
+        assertThat(EnumSet.range(Promise.VOTED, Promise.COMMAND_LINE).stream()
                         .map(promise -> judgement.on(promise).word()))
                 .containsOnly("held");
+        assertThat(EnumSet.range(Promise.DATASETS, Promise.QUEUE))
+                .as("what this run did not try")
+                .allMatch(promise -> judgement.on(promise).word().equals("untested"));
         assertThat(judgement.isWhole()).isTrue();
         assertThat(judgement.timeline()).contains("<svg", FIRST, "class=\"beyond\"");
     }
@@ -211,26 +208,6 @@ class DoctoredRecordTest {
         assertBroken(Promise.COMMAND_LINE, "HUNG");
     }
 
-    private void assertBroken(Promise promise, String words) {
-        Judgement judgement = judge();
-        assertThat(judgement.on(promise).violations()).anyMatch(violation -> violation.contains(words));
-        assertThat(judgement.isBroken()).isTrue();
-    }
-
-    private Judgement judge() {
-        return new Judgement(
-                Recorder.parse(lines.stream().map(JsonObject::toString).toList()));
-    }
-
-    private JsonObject first(String type, Predicate<JsonObject> filter) {
-        return lines.stream()
-                .filter(line -> line.has(type))
-                .map(line -> line.getAsJsonObject(type))
-                .filter(filter)
-                .findFirst()
-                .orElseThrow();
-    }
-
     private JsonObject call(String verb) {
         return first("Call", call -> is(call, "verb", verb) && is(call, "name", FIRST));
     }
@@ -245,25 +222,5 @@ class DoctoredRecordTest {
 
     private JsonObject beyondF() {
         return first("Stretch", stretch -> stretch.get("beyondF").getAsBoolean());
-    }
-
-    /** Adds the same call once more, ten seconds later. */
-    private JsonObject again(JsonObject call) {
-        JsonObject copy = call.deepCopy();
-        delay(copy, 10_000, "startMillis", "endMillis");
-        JsonObject line = new JsonObject();
-        line.add("Call", copy);
-        lines.add(line);
-        return copy;
-    }
-
-    private static void delay(JsonObject event, long millis, String... fields) {
-        for (String field : fields) {
-            event.addProperty(field, event.get(field).getAsLong() + millis);
-        }
-    }
-
-    private static boolean is(JsonObject object, String field, String value) {
-        return object.has(field) && object.get(field).getAsString().equals(value);
     }
 }

@@ -8,12 +8,22 @@ import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.zip.GZIPInputStream;
 
-/** The record of {@code lab check --seed 1 --duration 40s}, in which every promise held. */
+/** Records of real runs, in which every promise held. */
 final class RealRun {
     private RealRun() {}
 
+    /** Of {@code lab check --seed 1 --duration 40s}, before the check had errands. */
     static List<String> lines() {
-        try (InputStream in = new GZIPInputStream(RealRun.class.getResourceAsStream("/record.jsonl.gz"))) {
+        return read("/record.jsonl.gz");
+    }
+
+    /** Of {@code lab check --seed 501 --duration 60s}. */
+    static List<String> withErrands() {
+        return read("/errands.jsonl.gz");
+    }
+
+    private static List<String> read(String resource) {
+        try (InputStream in = new GZIPInputStream(RealRun.class.getResourceAsStream(resource))) {
             return new String(in.readAllBytes(), UTF_8).lines().toList();
         } catch (IOException e) {
             throw new UncheckedIOException(e);
