@@ -85,8 +85,9 @@ final class Errands {
         removals.revisitOne(client, random);
     }
 
-    /** Between the sites' hashing and the adoption, an amount is corrected in a file that keeps its length. */
+    /** Between the sites' hashing and the adoption, a digit is corrected in a file, which every other time keeps its date. */
     void deliver(Lab lab) {
+        boolean quietly = named % 2 == 0;
         supplier.withOwnData(() -> {
             Dataset first =
                     Dataset.generate(name("delivered"), session.commandLine().scratch(), 200_000, random);
@@ -96,7 +97,9 @@ final class Errands {
             client.hash(path);
             Path changed = first.alterOneDigit(random);
             Dataset corrected = Dataset.of(first.name(), first.folder());
-            if (random.nextBoolean() || !lab.overwriteQuietly(first.folder(), changed, path)) {
+            if (quietly) {
+                lab.overwriteQuietly(first.folder(), changed, path);
+            } else {
                 lab.deliver(corrected.folder(), path);
             }
             Call adoption = client.insist(() -> {

@@ -17,10 +17,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.URI;
 import java.nio.file.Files;
-import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
-import java.nio.file.attribute.FileTime;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -156,24 +153,15 @@ final class Lab {
         }
     }
 
-    /** Changes a delivered file in place, and keeps its time of modification. False for stores where that is forbidden. */
-    boolean overwriteQuietly(Path folder, Path file, String path) {
-        if (!stores.values().stream().allMatch(Stores::isLocal)) {
-            return false;
-        }
-        for (URI store : stores.values()) {
-            Path copy = Path.of(store).resolve(path).resolve(folder.relativize(file));
+    /** Changes a delivered file at every site that can be reached, and keeps its time of modification. */
+    void overwriteQuietly(Path folder, Path file, String path) {
+        Parallel.forEach(stores.values(), stores.size(), store -> {
             try {
-                FileTime modified = Files.getLastModifiedTime(copy);
-                Files.write(copy, Files.readAllBytes(file), StandardOpenOption.WRITE);
-                Files.setLastModifiedTime(copy, modified);
-            } catch (NoSuchFileException wiped) {
+                Stores.overwriteQuietly(store, path + "/" + folder.relativize(file), Files.readAllBytes(file));
+            } catch (IOException wipedOrDown) {
                 // The site will not be among the holders.
-            } catch (IOException e) {
-                throw new UncheckedIOException(e);
             }
-        }
-        return true;
+        });
     }
 
     private void findStores() {

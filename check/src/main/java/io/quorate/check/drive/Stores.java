@@ -5,10 +5,13 @@ import com.google.common.hash.Hashing;
 import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.OutputStream;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.FileTime;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
@@ -17,7 +20,7 @@ import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.FileStatus;
 import org.apache.hadoop.fs.FileSystem;
 
-/** Reads a site's store behind its back. Parts lie at outputs/JOB/PART-SHA256-NONCE. */
+/** Reaches into a site's store behind its back. Parts lie at outputs/JOB/PART-SHA256-NONCE. */
 final class Stores {
     private Stores() {}
 
@@ -44,6 +47,24 @@ final class Stores {
             // The site holds nothing of this job, or is tidying up and will be looked at again.
         }
         return copies;
+    }
+
+    /** Keeps the time of modification, as {@code cp -p} does, and on a local disk the inode too. */
+    static void overwriteQuietly(URI store, String path, byte[] bytes) throws IOException {
+        if (isLocal(store)) {
+            Path file = Path.of(store).resolve(path);
+            FileTime modified = Files.getLastModifiedTime(file);
+            Files.write(file, bytes, StandardOpenOption.WRITE);
+            Files.setLastModifiedTime(file, modified);
+        } else {
+            FileSystem hdfs = FileSystem.get(store, Impatient.CONFIGURATION);
+            FileStatus before = hdfs.getFileStatus(new org.apache.hadoop.fs.Path(store + "/" + path));
+            try (OutputStream out =
+                    hdfs.create(before.getPath(), true, 4096, before.getReplication(), before.getBlockSize())) {
+                out.write(bytes);
+            }
+            hdfs.setTimes(before.getPath(), before.getModificationTime(), -1);
+        }
     }
 
     static boolean isLocal(URI store) {
