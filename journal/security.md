@@ -69,3 +69,15 @@ everyone, and the master failed to start. With a random key, master and worker a
 ## Can the tests fail?
 
 Besides the run against the old code, each guard was taken out in a copy, and its test failed.
+
+## What it costs
+
+Nothing here lies on a task's path, but votes and uploads now pass other network threads and a parser that counts. Labs of the code before and after were started
+in turn, three of each (embedded, 2 cores a site, links of 4 Gbit/s, a load of 25 to 60). Seconds, from the command line; the last answer of each lab was checked:
+
+| | Before | After |
+|---|---|---|
+| The main job on 256 MiB, the median of a lab's three warm runs | 2.47, 2.44, 2.81 | 2.31, 2.33, 2.99 |
+| `put` of 200 MiB | 11.9, 12.1, 12.6 | 11.9, 12.0, 13.1 |
+
+The difference is within the noise.
