@@ -162,6 +162,22 @@ class StoreTest {
     }
 
     @Test
+    void aTaskThatWritesAPartAgainWronglyLeavesTheGoodCopyAlone() throws IOException {
+        Outputs outputs = store.outputs();
+        try (Outputs.PartWriter writer = outputs.createForTask("job", 7)) {
+            writer.write(BYTES);
+            writer.finish(sha256(BYTES));
+        }
+        Outputs.Copy good = outputs.list("job").get(0);
+        try (Outputs.PartWriter writer = outputs.createForTask("job", 7)) {
+            writer.write(new byte[BYTES.length]);
+            assertThatThrownBy(() -> writer.finish(sha256(BYTES))).isInstanceOf(WrongBytesException.class);
+        }
+        assertThat(outputs.list("job")).containsExactly(good);
+        assertThat(outputs.isIntact(good)).isTrue();
+    }
+
+    @Test
     void anUploadMustMatchItsManifestAndReplacesADamagedFile() throws IOException {
         Files.write(Files.createDirectories(folder.resolve("in")).resolve("f"), BYTES);
         ManifestFile file = store.inputs()
