@@ -28,6 +28,8 @@ No test had run a job beside a rehearsal, though that is the default in service.
   killed, one was paused, and the driver was paused and killed, each in a job of its own. Every result was right.
 - **The smaller trailers.** The segment digest that they lost was never compared with anything. What a reduce consumed is its edition, and
   a block's framing covers the job, the bundle, the partition and its own end. So a missing, stale or doubled segment is found, in a sheaf too.
+- **Parts that are named before they are read back.** Every attempt's name has a nonce, so a wrong one neither replaces nor deletes a good copy,
+  and whoever finds two copies reads both.
 
 ## Read, but not shown
 

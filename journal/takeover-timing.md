@@ -113,7 +113,7 @@ too little for a second wave of reduces that take 270 s. The votes show how long
 The third row got worse, and is the price of the last two: one reduce that is withheld looks exactly like one that waits for a free core. We took
 that trade because a liar that chooses its moment gets 2.4 runs under either rule, while a site that is a machine short is an ordinary night.
 
-Settlement's round of subtotals has since taken the fault-free night from 850 s to 762 s, and the third row to 1,828 s. The honest site that is a machine short ends at 1,028 s, and a standby that
+Settlement's round of subtotals has since taken the fault-free night from 850 s to 762 s, and the third row to 1,828 s (with 28 core-seconds for a reduce; [scale.md](../docs/scale.md) has the later figures). The honest site that is a machine short ends at 1,028 s, and a standby that
 starts then ends at 1,790 s. So a rule that spares that site and meets 1,800 s has ten seconds to aim at. It would fit the model and nothing else, and we did not try.
 
 A dispute used to earn a second allowance, so a liar that lagged and also cast one wrong vote could cost 2.8 runs. It now earns 8 s and 45%.

@@ -30,7 +30,7 @@ final class WholeNight {
     /** A reduce's input is read from its holders' disks, spilled, and read again. */
     private static final List<Cost> COSTS = List.of(
             new Cost(3_100, SPLIT_BYTES + MAP_OUTPUT_BYTES),
-            new Cost(28_000, 3 * PARTITION_BYTES),
+            new Cost(49_000, 3 * PARTITION_BYTES),
             new Cost(250, 3 * SUBTOTAL_BYTES),
             new Cost(30, 3 * TOTALS_BYTES));
 
