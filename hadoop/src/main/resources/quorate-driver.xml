@@ -2,4 +2,5 @@
 <!-- Defaults for a driver. -->
 <configuration>
   <property><name>fs.quorate.impl</name><value>io.quorate.hadoop.driver.DatasetFileSystem</value></property>
+  <property><name>fs.file.impl</name><value>io.quorate.hadoop.driver.DriverFileSystem</value></property>
 </configuration>

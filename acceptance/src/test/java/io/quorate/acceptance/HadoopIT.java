@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.parallel.ExecutionMode.CONCURRENT;
 
 import com.google.gson.JsonObject;
 import io.quorate.acceptance.hadoop.Catalogue;
+import io.quorate.acceptance.hadoop.Habits;
 import io.quorate.acceptance.hadoop.Shop;
 import io.quorate.acceptance.harness.Checkout;
 import io.quorate.acceptance.harness.Finished;
@@ -49,23 +50,38 @@ class HadoopIT {
         Shop.write(shop, 1_000_000, 1);
         stopWords = shop.resolve("stop-words") + "#stop";
         lab.run("dataset put shop %s", shop).expect(0);
+        List<String> arguments =
+                new ArrayList<>(List.of(shop.toString(), lab.file("expected").toString(), stopWords));
+        arguments.addAll(Catalogue.JOBS);
+        expectedCounters = onLocalRunner(Catalogue.class, arguments).lines().toList();
+    }
+
+    private static String onLocalRunner(Class<?> driver, List<String> arguments)
+            throws IOException, InterruptedException {
         List<String> command = new ArrayList<>(List.of(
                 Path.of(System.getProperty("java.home"), "bin", "java").toString(),
                 "-cp",
                 JAR + ":" + Checkout.ROOT.resolve("cli/target/lib/hadoop") + "/*",
-                Catalogue.class.getName(),
+                driver.getName(),
                 "-Dmapreduce.client.completion.pollinterval=20",
                 "-Dmapreduce.task.io.sort.mb=16",
                 "-Dhadoop.tmp.dir=" + lab.file("hadoop-tmp"),
-                "-Dmapreduce.jobtracker.staging.root.dir=" + lab.file("hadoop-staging"),
-                shop.toString(),
-                lab.file("expected").toString(),
-                stopWords));
-        command.addAll(Catalogue.JOBS);
-        expectedCounters = Tools.run(new ProcessBuilder(command)
-                        .directory(Files.createDirectory(lab.file("hadoop-cwd")).toFile()))
-                .lines()
-                .toList();
+                "-Dmapreduce.jobtracker.staging.root.dir=" + lab.file("hadoop-staging")));
+        command.addAll(arguments);
+        return Tools.run(new ProcessBuilder(command)
+                .directory(Files.createDirectories(lab.file("hadoop-cwd")).toFile()));
+    }
+
+    @Test
+    @Execution(CONCURRENT)
+    void aCarelessDriverPrintsWhatItDoesOnHadoop() throws IOException, InterruptedException {
+        Path input = lab.write("table", Map.of("people.csv", "name,age\nzed,1\nabe,2\n"));
+        String expected = onLocalRunner(
+                Habits.class,
+                List.of(input.toString(), lab.file("habits-expected").toString()));
+        Finished run = lab.run(
+                "hadoop --timeout 4m habits %s %s %s %s", JAR, Habits.class.getName(), input, lab.file("habits"));
+        assertThat(run.expect(0).out()).startsWith("name,age\t3,\nzed").isEqualTo(expected);
     }
 
     /** Each line is one command: whether site a corrupts, whether the input is a dataset, and the jobs. */
@@ -131,8 +147,13 @@ class HadoopIT {
     @ParameterizedTest
     @Execution(CONCURRENT)
     @CsvSource({
-        "lines, NLineInputFormat", "mapfile, MapFileOutputFormat", "compressed, compressed text output",
-        "archive, cached archive", "outputs, MultipleOutputs", "old, the old API"
+        "lines, NLineInputFormat",
+        "mapfile, MapFileOutputFormat",
+        "compressed, compressed text output",
+        "archive, cached archive",
+        "outputs, MultipleOutputs",
+        "old, the old API",
+        "side, MultipleOutputs"
     })
     void whatIsNotSupportedIsRefusedByName(String job, String name) {
         Finished run = hadoop("refused", "shop", lab.file("refused"), job).expect(2);

@@ -115,6 +115,16 @@ class OwnJobsIT {
                         .noneMatch(process -> Lab.commandLine(process).contains(marker)));
     }
 
+    /** A trial would otherwise make two, and a submitted job one for every 8 MiB. */
+    @Test
+    @Execution(CONCURRENT)
+    void aScriptJobHasOneReducerUnlessItAsksForMore() {
+        Path output = lab.file("own-total");
+        lab.run("try --input %s --mapper cat --reducer %s --output %s", lab.file("own-numbers"), "wc -l", output)
+                .expect(0);
+        assertThat(Lab.joinParts(output).lines()).hasSize(1);
+    }
+
     @Test
     @Execution(CONCURRENT)
     void aTrialShowsAScriptsFirstRecordThatDiffers() {

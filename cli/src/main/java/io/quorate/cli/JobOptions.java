@@ -78,6 +78,13 @@ final class JobOptions {
         mapper.ifPresent(command -> parameters.put(StreamingJob.MAPPER, command));
         combiner.ifPresent(command -> parameters.put(StreamingJob.COMBINER, command));
         reducer.ifPresent(command -> parameters.put(StreamingJob.REDUCER, command));
+        // Hadoop's default, on which a reducer that writes a total or a top ten relies.
+        if (mapper.isPresent()
+                && partitions.isEmpty()
+                && !reducer.equals(Optional.of("NONE"))
+                && !parameters.containsKey("mapred.reduce.tasks")) {
+            parameters.putIfAbsent("mapreduce.job.reduces", "1");
+        }
         if (mapper.isPresent() && !files.isEmpty()) {
             parameters.put(
                     StreamingJob.FILES,

@@ -33,6 +33,7 @@ public final class Misfits extends Mapper<LongWritable, Text, Text, Text> {
             case "archive" -> job.addCacheArchive(URI.create("tables.zip"));
             case "outputs" ->
                 MultipleOutputs.addNamedOutput(job, "side", TextOutputFormat.class, Text.class, Text.class);
+            case "side" -> job.setMapperClass(SideOutput.class);
             case "old" -> {
                 JobConf old = new JobConf();
                 old.setOutputFormat(org.apache.hadoop.mapred.lib.NullOutputFormat.class);
@@ -57,6 +58,16 @@ public final class Misfits extends Mapper<LongWritable, Text, Text, Text> {
             default -> throw new IllegalStateException("this job fails on purpose");
         };
         context.write(new Text("key"), new Text(value));
+    }
+
+    /** Neither its configuration nor a field gives it away. */
+    public static final class SideOutput extends Mapper<LongWritable, Text, Text, Text> {
+        @Override
+        protected void cleanup(Context context) throws IOException, InterruptedException {
+            MultipleOutputs<Text, Text> outputs = new MultipleOutputs<>(context);
+            outputs.write(new Text("key"), new Text("value"), "side");
+            outputs.close();
+        }
     }
 
     private static boolean sees(String className) {

@@ -23,6 +23,7 @@ import org.apache.hadoop.mapreduce.JobContext;
 import org.apache.hadoop.mapreduce.MRJobConfig;
 import org.apache.hadoop.mapreduce.Mapper;
 import org.apache.hadoop.mapreduce.lib.input.DelegatingInputFormat;
+import org.apache.hadoop.mapreduce.lib.input.DelegatingMapper;
 import org.apache.hadoop.mapreduce.lib.input.FileInputFormat;
 import org.apache.hadoop.mapreduce.lib.input.MultipleInputs;
 import org.apache.hadoop.mapreduce.lib.input.TextInputFormat;
@@ -47,7 +48,9 @@ final class Inputs {
         String format = job.get(MRJobConfig.INPUT_FORMAT_CLASS_ATTR, TextInputFormat.class.getName());
         String mapper = job.get(MRJobConfig.MAP_CLASS_ATTR, Mapper.class.getName());
         if (format.equals(DelegatingInputFormat.class.getName())) {
-            Map<String, String> mappers = byPath(MultipleInputs.DIR_MAPPERS);
+            // A later setMapperClass overrules the inputs' own mappers.
+            Map<String, String> mappers =
+                    mapper.equals(DelegatingMapper.class.getName()) ? byPath(MultipleInputs.DIR_MAPPERS) : Map.of();
             for (Map.Entry<String, String> each :
                     byPath(MultipleInputs.DIR_FORMATS).entrySet()) {
                 list(each.getValue(), mappers.getOrDefault(each.getKey(), mapper), new Path(each.getKey()));

@@ -18,7 +18,9 @@ final class Settings {
     /** Places, accounts and clusters; what the description says in another way; and the name, which often holds a time. */
     private static final Pattern INCIDENTAL = Pattern.compile(String.join(
             "|",
-            "(fs|dfs|yarn|ipc|mapred\\.queue|hadoop\\.(security|http))\\..*",
+            // Narrowly, since a job's own setting that is dropped would silently take its default.
+            "fs\\.(defaultFS|[^.]+\\..*)",
+            "(mapred\\.queue|hadoop\\.(security|http))\\..*",
             "hadoop\\.tmp\\.dir|tmpfiles|tmpjars",
             "mapreduce\\.(client|local|jobtracker|cluster|framework|input\\.multipleinputs)\\..*",
             "mapreduce\\.job\\.(jar|name|id|dir|maps|working\\.dir|user\\.name|submithost.*|cache\\..*|classpath\\..*)",

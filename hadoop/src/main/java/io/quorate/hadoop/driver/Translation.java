@@ -1,16 +1,18 @@
 package io.quorate.hadoop.driver;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
 import io.quorate.hadoop.launch.Program;
 import io.quorate.hadoop.launch.Step;
 import io.quorate.hadoop.task.Description;
 import io.quorate.hadoop.task.HadoopJob;
 import io.quorate.hadoop.task.ReadOnlyFileSystem;
 import java.io.IOException;
+import java.io.InputStream;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -137,7 +139,7 @@ final class Translation {
         return new Step.Dataset(place.dataset());
     }
 
-    private void refuseFeatures() throws Unsupported {
+    private void refuseFeatures() throws IOException, Unsupported {
         if (!job.get("mapreduce.multipleoutputs", "").isBlank()) {
             throw new Unsupported("MultipleOutputs");
         }
@@ -151,13 +153,20 @@ final class Translation {
         }
     }
 
-    /** A job need not declare these in its configuration, but it nearly always keeps one in a field. */
-    private static void refuseSideOutputs(Class<?> code) throws Unsupported {
+    /** A job need not declare these in its configuration, but its class file names the class. */
+    private static void refuseSideOutputs(Class<?> code) throws IOException, Unsupported {
         for (Class<?> type = code; type != null; type = type.getSuperclass()) {
-            if (Arrays.stream(type.getDeclaredFields()).anyMatch(field -> field.getType() == MultipleOutputs.class)) {
-                throw new Unsupported("MultipleOutputs, which " + code.getName() + " uses,");
+            try (InputStream file = type.getResourceAsStream("/" + inClassFile(type) + ".class")) {
+                if (file != null
+                        && new String(file.readAllBytes(), ISO_8859_1).contains(inClassFile(MultipleOutputs.class))) {
+                    throw new Unsupported("MultipleOutputs, which " + code.getName() + " uses,");
+                }
             }
         }
+    }
+
+    private static String inClassFile(Class<?> type) {
+        return type.getName().replace('.', '/');
     }
 
     private List<Description.CachedFile> shipCachedFiles() throws IOException, Unsupported {

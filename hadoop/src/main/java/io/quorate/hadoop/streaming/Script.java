@@ -49,6 +49,7 @@ final class Script implements AutoCloseable {
     private final String name;
     private final Settings settings;
     private final AdapterContext context;
+    private final LineEnds outputEnds;
     private final Lines output;
     private final ErrorOutput errors;
     private final ProcessGroup processes;
@@ -71,6 +72,7 @@ final class Script implements AutoCloseable {
         this.name = "the " + role + " `" + command.lines().findFirst().orElse("") + "`";
         this.settings = settings;
         this.context = context;
+        this.outputEnds = new LineEnds(settings.keepBytes);
         this.output = new Lines(sink);
         this.errors = new ErrorOutput(context);
         try {
@@ -169,7 +171,7 @@ final class Script implements AutoCloseable {
             return errors.accept(text.chunk());
         }
         if (event instanceof Output text) {
-            output.accept(text.chunk());
+            output.accept(outputEnds.unify(text.chunk()));
         } else if (event instanceof Unreadable stream) {
             throw context.machineTrouble(stream.cause());
         } else if (event == Signal.STREAM_ENDED) {

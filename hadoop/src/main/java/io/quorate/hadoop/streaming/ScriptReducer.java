@@ -24,16 +24,16 @@ final class ScriptReducer implements PartitionReducer {
         this.settings = settings;
     }
 
-    /** Gives the script all of the pairs, and waits for its end. */
+    /** Gives the script the pair at hand and all later ones, and waits for its end. */
     static void feed(Pairs pairs, Bytes separator, Script script) throws InterruptedException {
         BytesBuilder line = new BytesBuilder();
-        while (pairs.next()) {
+        do {
             script.write(line.clear()
                     .append(pairs.key())
                     .append(separator)
                     .append(pairs.value())
                     .append('\n'));
-        }
+        } while (pairs.next());
         script.finish();
     }
 
@@ -75,14 +75,21 @@ final class ScriptReducer implements PartitionReducer {
     }
 
     private void run(Pairs pairs, AdapterContext context, BiConsumer<Bytes, Bytes> sink) throws InterruptedException {
+        // Hadoop drops what a reducer writes for an empty partition, and scripts that end by writing their last key
+        // need that.
+        boolean hasPairs = pairs.next();
         try (Script reducer = new Script(
                 "reducer",
                 settings.reducer.orElseThrow(),
                 Map.of("mapreduce_task_ismap", "false"),
                 settings,
                 context,
-                line -> split(line, settings.reduceOutput, sink))) {
-            feed(pairs, settings.reduceInputSeparator, reducer);
+                hasPairs ? line -> split(line, settings.reduceOutput, sink) : line -> {})) {
+            if (hasPairs) {
+                feed(pairs, settings.reduceInputSeparator, reducer);
+            } else {
+                reducer.finish();
+            }
         }
     }
 

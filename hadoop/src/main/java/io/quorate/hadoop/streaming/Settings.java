@@ -27,11 +27,17 @@ final class Settings {
             "stream.reduce.input",
             "stream.reduce.output",
             "stream.recordreader.class",
+            "stream.addenvironment",
+            "stream.stderr.reporter.prefix",
             "textinputformat.record.delimiter",
+            "mapreduce.input.linerecordreader.line.maxlength",
             "mapreduce.input.lineinputformat.linespermap");
 
     private static final Set<String> ONLY_FALSE =
             Set.of("mapreduce.output.fileoutputformat.compress", "mapred.output.compress");
+
+    private static final Set<String> ONLY_TRUE =
+            Set.of("stream.map.input.ignoreKey", "stream.non.zero.exit.is.failure");
 
     final Parameters parameters;
     final String mapper;
@@ -46,6 +52,7 @@ final class Settings {
     final Optional<KeyFields> partitionFields;
     final Optional<KeyFields> sortFields;
     final boolean keepOrder;
+    final boolean keepBytes;
     final boolean allowUnreadInput;
     final long timeoutMillis;
     final long stderrLimitBytes;
@@ -74,6 +81,7 @@ final class Settings {
                 .map(options -> KeyFields.parse(options, inKey));
         // A job that asks for an order of keys wants to see it in its output.
         keepOrder = flag(MapOnly.KEEP_ORDER, sortFields.isPresent());
+        keepBytes = flag("quorate.keep.bytes", false);
         allowUnreadInput = flag(UNREAD_INPUT, false);
         timeoutMillis = number(0, TIMEOUT, "mapred.task.timeout").orElse(DEFAULT_TIMEOUT_MILLIS);
         stderrLimitBytes = number(0, STDERR_LIMIT).orElse(DEFAULT_STDERR_LIMIT_BYTES);
@@ -90,9 +98,13 @@ final class Settings {
     }
 
     private static void refuseIfUnsupported(String name, String value) {
-        boolean foreignClass = name.matches("mapred(uce)?\\..*(partitioner|comparator|format)\\.class")
+        boolean foreignClass = name.matches("mapred(uce)?\\..*(partitioner|comparator|groupfn|format)\\.class")
                 && !value.matches("org\\.apache\\.hadoop\\..*\\.(KeyFieldBased|Text)\\w+");
+        boolean classAsCommand =
+                name.endsWith(".streamprocessor") && value.matches("aggregate|org\\.apache\\.hadoop\\.\\S+");
         if (foreignClass
+                || classAsCommand
+                || (ONLY_TRUE.contains(name) && !value.equalsIgnoreCase("true"))
                 || (UNSUPPORTED.contains(name) && !value.equals("text"))
                 || (ONLY_FALSE.contains(name) && !value.equalsIgnoreCase("false"))) {
             throw new IllegalArgumentException(name + "=" + value + " is not supported; see docs/streaming.md");

@@ -20,6 +20,7 @@ import org.apache.hadoop.mapreduce.RecordReader;
 import org.apache.hadoop.mapreduce.TaskCounter;
 import org.apache.hadoop.mapreduce.TaskType;
 import org.apache.hadoop.mapreduce.lib.input.FileSplit;
+import org.apache.hadoop.mapreduce.lib.map.MultithreadedMapper;
 import org.apache.hadoop.mapreduce.lib.map.WrappedMapper;
 import org.apache.hadoop.mapreduce.lib.partition.HashPartitioner;
 import org.apache.hadoop.mapreduce.task.MapContextImpl;
@@ -45,7 +46,10 @@ final class MapTask implements SplitMapper {
         JobConf configuration = task.configuration;
         if (configuration.getNumReduceTasks() == 0) {
             PartFormat format = PartFormat.of(task);
-            MapOnly records = new MapOnly(task.context, configuration.getBoolean(MapOnly.KEEP_ORDER, false));
+            // Hadoop keeps the order, so a header stays on top. With several threads there is none to keep.
+            boolean threaded =
+                    MultithreadedMapper.class.isAssignableFrom(configuration.getClassByName(source.mapper()));
+            MapOnly records = new MapOnly(task.context, configuration.getBoolean(MapOnly.KEEP_ORDER, !threaded));
             map(task, source, split, (key, value) -> records.emit(format.encode(key, value)));
             return;
         }

@@ -1,6 +1,9 @@
 package io.quorate.hadoop.task;
 
 import java.io.File;
+import java.io.IOException;
+import org.apache.hadoop.fs.FSDataInputStream;
+import org.apache.hadoop.fs.FileStatus;
 import org.apache.hadoop.fs.LocalFileSystem;
 import org.apache.hadoop.fs.Path;
 import org.apache.hadoop.fs.RawLocalFileSystem;
@@ -9,6 +12,21 @@ import org.apache.hadoop.fs.RawLocalFileSystem;
 public final class TaskFileSystem extends LocalFileSystem {
     public TaskFileSystem() {
         super(new OwnFolder());
+    }
+
+    /** On a cluster the input is on the default file system, and record readers ask that for their file. */
+    @Override
+    public FSDataInputStream open(Path path, int bufferSize) throws IOException {
+        return isInput(path) ? path.getFileSystem(getConf()).open(path, bufferSize) : super.open(path, bufferSize);
+    }
+
+    @Override
+    public FileStatus getFileStatus(Path path) throws IOException {
+        return isInput(path) ? path.getFileSystem(getConf()).getFileStatus(path) : super.getFileStatus(path);
+    }
+
+    private static boolean isInput(Path path) {
+        return ReadOnlyFileSystem.SCHEME.equals(path.toUri().getScheme());
     }
 
     private static final class OwnFolder extends RawLocalFileSystem {

@@ -63,7 +63,46 @@ class StreamingTest {
     void everyLineIsReadOnceWhereverSplitsFall(int splitBytes) throws Exception {
         run.input("a", "one\n\ntwo\r\nx\nlast").input("empty", "").with("quorate.keep.order", "true");
         run.splitBytes = splitBytes;
-        assertThat(run.result("cat", "NONE")).isEqualTo("one\n\ntwo\r\nx\nlast\n");
+        assertThat(run.with("quorate.keep.bytes", "true").result("cat", "NONE")).isEqualTo("one\n\ntwo\r\nx\nlast\n");
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3, 5, 100})
+    void aMapperGetsHadoopsLinesWhereverSplitsFall(int splitBytes) throws Exception {
+        run.input("a", "\uFEFFa\r\n\r\nb\r\rc\n\rd\r").with("quorate.keep.order", "true");
+        run.splitBytes = splitBytes;
+        assertThat(run.result("cat -A", "NONE")).isEqualTo("a$\n$\nb$\n$\nc$\n$\nd$\n");
+    }
+
+    /** Python's csv module ends its lines like that. */
+    @Test
+    void aCommandMayEndItsLinesWithCarriageReturns() throws Exception {
+        assertThat(run.input("a", "x\n").result("cat; printf 'y\\t1\\r'; sleep 0.2; printf '\\nz\\t2\\r'", "cat -A"))
+                .isEqualTo("x^I$\ny^I1$\nz^I2$\n");
+    }
+
+    @Test
+    void hiddenFilesAreNoInput() throws Exception {
+        for (String name : List.of("_RECEIPT", ".a.crc", "day/_logs/history", "day/a_b.c")) {
+            run.input(name, name);
+        }
+        assertThat(run.result("cat", "NONE")).isEqualTo("day/a_b.c\n");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"a.bz2", "a.deflate", "a.lz4", "a.snappy", "a.zst"})
+    void aFileThatOnlyHadoopCanExpandIsNotTakenForText(String name) throws Exception {
+        run.input(name, "packed");
+        assertThatThrownBy(() -> run.result("cat", "cat")).hasMessageContainingAll(name, "not supported");
+    }
+
+    /** The usual reducer ends by writing its last key, which is then Python's None. */
+    @Test
+    void aCommandThatGotNoPairsAddsNone() throws Exception {
+        String lastKey = "awk '{ key = $1 } END { print (NR ? key : \"None\") }'";
+        run.input("a", "x\n").input("b", "skip\n").with("mapreduce.job.reduces", "3");
+        assertThat(run.with(StreamingJob.COMBINER, lastKey).result("sed /skip/d", lastKey))
+                .isEqualTo("x\n");
     }
 
     @Test
@@ -188,7 +227,13 @@ class StreamingTest {
         "stream.map.output, typedbytes",
         "mapreduce.output.fileoutputformat.compress, true",
         "mapreduce.job.partitioner.class, com.example.Mine",
-        "stream.num.map.output.key.fields, 0"
+        "stream.num.map.output.key.fields, 0",
+        "stream.map.input.ignoreKey, false",
+        "stream.addenvironment, A=b",
+        "mapred.output.value.groupfn.class, com.example.Mine",
+        "mapreduce.input.linerecordreader.line.maxlength, 80",
+        "stream.reduce.streamprocessor, aggregate",
+        "stream.reduce.streamprocessor, org.apache.hadoop.mapred.lib.IdentityReducer"
     })
     void whatIsNotSupportedIsRefusedByName(String name, String value) {
         assertThatThrownBy(

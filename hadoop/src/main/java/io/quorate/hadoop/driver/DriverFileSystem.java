@@ -1,0 +1,27 @@
+package io.quorate.hadoop.driver;
+
+import java.io.IOException;
+import java.util.Arrays;
+import org.apache.hadoop.fs.FileStatus;
+import org.apache.hadoop.fs.LocalFileSystem;
+import org.apache.hadoop.fs.Path;
+import org.apache.hadoop.fs.RawLocalFileSystem;
+
+/**
+ * The local file system as a driver sees it: without receipts in its listings. Hadoop's only extra file is empty, so
+ * many a driver reads all that an output folder holds, and would take the receipt for records.
+ */
+public final class DriverFileSystem extends LocalFileSystem {
+    public DriverFileSystem() {
+        super(new WithoutReceipts());
+    }
+
+    private static final class WithoutReceipts extends RawLocalFileSystem {
+        @Override
+        public FileStatus[] listStatus(Path path) throws IOException {
+            return Arrays.stream(super.listStatus(path))
+                    .filter(file -> !file.getPath().getName().equals("_RECEIPT"))
+                    .toArray(FileStatus[]::new);
+        }
+    }
+}

@@ -1,0 +1,37 @@
+# Where the adapters agreed with each other, and not with Hadoop
+
+## The problem
+
+A vote cannot catch a mistake in an adapter, since every site makes it. So seventeen new Hadoop jobs were run through the command
+line, and their parts compared with the local runner's byte for byte. Hadoop Streaming's jar was not available, so five script jobs were
+held against its conventions as we know them, and not against a run.
+
+Comparators, grouping, combiners, offsets, codecs and SequenceFiles all agreed. Every difference was at an edge, and each of these
+but the last was certified:
+
+| Job | Hadoop | What was committed | Now |
+|---|---|---|---|
+| The usual Python reducer, with more partitions than keys | drops its output for an empty partition | a line `None 0` for each | as Hadoop; nor is a combiner started for nothing |
+| A script on a folder with `_SUCCESS` and `.crc` files | skips them, as `try` did | their lines were counted | skipped |
+| A script on CRLF text with a byte order mark | strips both | `a` was two keys | as Hadoop |
+| A script on a `.bz2` file | expands it | the packed bytes | the job fails, and names the file |
+| A script with `stream.map.input.ignoreKey=false` | gives offsets | none | refused |
+| A Java job with a setting called `dfs.depth` | sees it | saw null | only file systems' and accounts' settings are dropped |
+| `setMapperClass` after `MultipleInputs` | runs that mapper | ran the input's | as Hadoop |
+| No reducers, a header line | keeps the order | sorted | as Hadoop |
+| A record reader that calls `FileSystem.get` | opens its file | nothing: the job failed | as Hadoop |
+
+Two more follow from what the code did. A script job got a partition for every 8 MiB, where Hadoop has one, so `wc -l` would give one
+total on a small input and several on a large one. And a driver that reads every file of its output would read the receipt.
+
+## Three choices
+
+**A carriage return** was an ordinary byte on purpose, as it is for Java jobs. But a script was written for Hadoop, and Python's `csv`
+writes CRLF. Hadoop's rule is now the default, and `quorate.keep.bytes` gives the old one. It costs one more pass over the bytes that
+go in and out, which was not measured.
+
+**One reducer** is slow for a large job. A wrong total is worse, and whoever comes from Hadoop expects to ask for reducers.
+
+**A Hadoop job without reducers** was sorted so that its order of emission could cause no dispute. But Hadoop defines that order, and
+jobs use it. If it varies, the job now gets a dispute, which `try` predicts, instead of every such job getting another file than on
+Hadoop. Scripts are still sorted: there an order that varies is common.
