@@ -44,5 +44,6 @@ the shell reads, since a JVM in the C locale garbles arguments that are not ASCI
 
 `Process.descendants` misses a child whose parent has gone, and nothing in the JVM runs when it gets SIGKILL. So the script has a
 session of its own, and a second shell holds a pipe from the JVM and kills the group when it closes. On a lab with Spark clusters,
-eight sleeping processes, half of them orphans, were gone after a cancel, and again after their sites were killed. A daemon that
-leaves both its group and its parent escapes. Catching that takes a cgroup or a PID namespace, which a site may not be allowed.
+eight sleeping processes, half of them orphans, were gone after a cancel, and again after their sites were killed. That missed
+`timeout`, which makes a group of its own: what it ran outlived a finished job, and a killed site. So the shell now kills every group
+of the session. A daemon that leaves both its session and its parent escapes. Catching that takes a cgroup or a PID namespace, which a site may not be allowed.

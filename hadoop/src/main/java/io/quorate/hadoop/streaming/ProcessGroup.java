@@ -13,7 +13,17 @@ import java.util.Objects;
  * none outlives even a JVM that is killed.
  */
 final class ProcessGroup {
-    private static final String GUARD = "read -r group || exit; read -r _; kill -KILL -- -$group";
+    /** {@code timeout} and job control make process groups of their own, so it looks for the session's other groups. */
+    private static final String GUARD = """
+            read -r session || exit
+            read -r _
+            kill -KILL -- -$session
+            for process in /proc/[0-9]*; do
+              read -r status < $process/stat || continue
+              set -- ${status##*) }
+              if [ "$4" = $session ]; then kill -KILL -- -$3; fi
+            done
+            """;
 
     /**
      * The shell exits with 0 only once everything that could write to the command's stdout has closed it. Java would

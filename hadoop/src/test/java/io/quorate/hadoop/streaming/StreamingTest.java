@@ -205,10 +205,21 @@ class StreamingTest {
     @ParameterizedTest
     @ValueSource(strings = {"cat", "exit 1", "yes >&2"})
     void noProcessIsLeftBehind(String ending) throws Exception {
+        assertEnds("", ending);
+    }
+
+    /** As {@code timeout} does with what it runs. */
+    @Test
+    @Timeout(30)
+    void norIsOneInAProcessGroupOfItsOwn() throws Exception {
+        assertEnds("set -m; ", "cat");
+    }
+
+    private void assertEnds(String preparation, String ending) throws Exception {
         Path pidFile = folder.resolve("pid");
         run.input("a", "x\n");
         try {
-            run.result("(sleep 600 >/dev/null & echo $! >" + pidFile + "); " + ending, "NONE");
+            run.result("(" + preparation + "sleep 600 >/dev/null & echo $! >" + pidFile + "); " + ending, "NONE");
             assertThat(ending).isEqualTo("cat");
         } catch (JobFailure expected) {
             assertThat(ending).isNotEqualTo("cat");
