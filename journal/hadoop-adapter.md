@@ -94,6 +94,9 @@ do not depend on the input. To see the adapter with less of that, the quick jobs
 The job without reducers gains nothing, and should not: Hadoop writes its output straight to a file, while ours is sorted, shuffled,
 hashed, stored and downloaded.
 
+Two things favour Quorate in these tables: its input was already at the sites, and Hadoop's jars too. Since they were made, a job without
+reducers keeps its order; see [same-answer-as-hadoop.md](same-answer-as-hadoop.md).
+
 ## A mistake
 
 The adapter's classes are on the command's classpath and Hadoop's are not. The step that makes the command's class archive loads every

@@ -24,6 +24,10 @@ but the last was certified:
 Two more follow from what the code did. A script job got a partition for every 8 MiB, where Hadoop has one, so `wc -l` would give one
 total on a small input and several on a large one. And a driver that reads every file of its output would read the receipt.
 
+The guide's two word counts disagreed once its input held pictures, and at first only the input was changed. The Java example was the
+wrong one: on one picture the Python and built-in jobs matched a separate count, while its `toString` made 30,428 replacement
+characters, so different words could become one. It now keeps the bytes, and the guide's test has a file that is not UTF-8.
+
 ## Three choices
 
 **A carriage return** was an ordinary byte on purpose, as it is for Java jobs. But a script was written for Hadoop, and Python's `csv`

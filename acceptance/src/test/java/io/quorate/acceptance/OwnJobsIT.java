@@ -1,5 +1,6 @@
 package io.quorate.acceptance;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.parallel.ExecutionMode.CONCURRENT;
 
@@ -49,6 +50,7 @@ class OwnJobsIT {
         for (String name : List.of("quorate", "cli")) {
             Files.createSymbolicLink(top.resolve(name), Checkout.ROOT.resolve(name));
         }
+        Files.writeString(top.resolve("docs/not-utf-8.md"), "café\r\ncafè cafè\n", ISO_8859_1);
         String guide = Files.readString(top.resolve("docs/writing-jobs.md"));
         String commands = SHELL_BLOCK
                 .matcher(guide)
@@ -71,6 +73,7 @@ class OwnJobsIT {
                 .contains("Tests run: 1, Failures: 0");
         assertThat(Lab.joinParts(top.resolve("words-python")))
                 .containsPattern("\nreducer\t\\d+\n")
+                .contains("\ncafè\t2\ncafé\t1\n")
                 .isEqualTo(Lab.joinParts(top.resolve("words-java")));
     }
 

@@ -1,7 +1,7 @@
 package com.example;
 
 import static io.quorate.api.Codecs.DECIMAL;
-import static io.quorate.api.Codecs.STRING;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import io.quorate.api.Bytes;
 import io.quorate.api.Context;
@@ -18,9 +18,10 @@ public final class CountWords implements Job {
     }
 
     private static void split(Bytes line, Context context) {
-        for (String word : line.toString().split("\\s+", -1)) {
+        // Latin-1 keeps every byte. toString() would turn all that is not UTF-8 into one and the same character.
+        for (String word : new String(line.toArray(), ISO_8859_1).split("\\s+", -1)) {
             if (!word.isEmpty()) {
-                context.emit(STRING, word, DECIMAL, 1L);
+                context.emit(Bytes.of(word.getBytes(ISO_8859_1)), DECIMAL.encode(1L));
             }
         }
     }

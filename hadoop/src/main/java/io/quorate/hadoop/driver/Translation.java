@@ -1,14 +1,11 @@
 package io.quorate.hadoop.driver;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
-
 import io.quorate.hadoop.launch.Program;
 import io.quorate.hadoop.launch.Step;
 import io.quorate.hadoop.task.Description;
 import io.quorate.hadoop.task.HadoopJob;
 import io.quorate.hadoop.task.ReadOnlyFileSystem;
 import java.io.IOException;
-import java.io.InputStream;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -25,7 +22,6 @@ import org.apache.hadoop.mapreduce.MRJobConfig;
 import org.apache.hadoop.mapreduce.lib.input.FileInputFormat;
 import org.apache.hadoop.mapreduce.lib.output.FileOutputFormat;
 import org.apache.hadoop.mapreduce.lib.output.LazyOutputFormat;
-import org.apache.hadoop.mapreduce.lib.output.MultipleOutputs;
 import org.apache.hadoop.mapreduce.lib.output.NullOutputFormat;
 import org.apache.hadoop.mapreduce.lib.output.SequenceFileOutputFormat;
 import org.apache.hadoop.mapreduce.lib.output.TextOutputFormat;
@@ -153,20 +149,10 @@ final class Translation {
         }
     }
 
-    /** A job need not declare these in its configuration, but its class file names the class. */
     private static void refuseSideOutputs(Class<?> code) throws IOException, Unsupported {
-        for (Class<?> type = code; type != null; type = type.getSuperclass()) {
-            try (InputStream file = type.getResourceAsStream("/" + inClassFile(type) + ".class")) {
-                if (file != null
-                        && new String(file.readAllBytes(), ISO_8859_1).contains(inClassFile(MultipleOutputs.class))) {
-                    throw new Unsupported("MultipleOutputs, which " + code.getName() + " uses,");
-                }
-            }
+        if (SideOutputs.areUsedBy(code)) {
+            throw new Unsupported("MultipleOutputs, which " + code.getName() + " uses,");
         }
-    }
-
-    private static String inClassFile(Class<?> type) {
-        return type.getName().replace('.', '/');
     }
 
     private List<Description.CachedFile> shipCachedFiles() throws IOException, Unsupported {
