@@ -1,5 +1,6 @@
 package io.quorate.coordinator;
 
+import java.util.function.BiConsumer;
 import io.grpc.Context;
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
@@ -31,9 +32,12 @@ final class ClientService extends ClientServiceGrpc.ClientServiceImplBase {
     private static final long LONGEST_WAIT_MILLIS = 60_000;
 
     private final CoreLoop loop;
+    private final BiConsumer<String, String> recordRelease;
 
-    ClientService(CoreLoop loop) {
+    /** @param recordRelease takes the client and the machine, on the core thread, so that it shares the release's sync */
+    ClientService(CoreLoop loop, BiConsumer<String, String> recordRelease) {
         this.loop = loop;
+        this.recordRelease = recordRelease;
     }
 
     @Override
@@ -87,14 +91,16 @@ final class ClientService extends ClientServiceGrpc.ClientServiceImplBase {
         String client = client();
         answer(
                 reply,
-                loop.callIfCaughtUp(client(), core -> core.release(request.getMachine()))
+                loop.callIfCaughtUp(client(), core -> {
+ boolean released = core.release(request.getMachine());
+ if (released) { recordRelease.accept(client, request.getMachine()); }
+ return released; })
                         .thenApply(released -> {
                             if (!released) {
                                 throw error(
                                         Status.NOT_FOUND,
                                         "no machine '" + request.getMachine() + "' is quarantined at this site");
                             }
-                            Chronicle.logRelease(client, request.getMachine());
                             return Nothing.getDefaultInstance();
                         }));
     }

@@ -4,10 +4,11 @@ import java.time.Instant;
 import java.util.Optional;
 
 /**
- * A client's request that took effect. The register holds it with the client's signature, at every site.
+ * A client's request that took effect. The register holds it with the client's signature, at every site, but for
+ * a machine's release, which only that machine's site records.
  *
  * @param action the kind of request, such as submit_job or remove_dataset
- * @param kind of the subject: job or dataset
+ * @param kind of the subject: job, dataset or machine
  */
 record AuditEntry(Optional<Instant> at, String client, String action, String kind, String subject) {
     static Optional<AuditEntry> of(Bound bound) {

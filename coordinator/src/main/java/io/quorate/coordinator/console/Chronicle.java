@@ -1,5 +1,9 @@
 package io.quorate.coordinator.console;
 
+import java.util.stream.Stream;
+import java.util.concurrent.ConcurrentHashMap;
+import io.quorate.protocol.core.Outbox;
+import com.google.protobuf.StringValue;
 import com.google.protobuf.ByteString;
 import io.quorate.protocol.core.Effects;
 import io.quorate.protocol.core.JournalKeys;
@@ -31,9 +35,13 @@ public final class Chronicle {
     private static final Logger AUDIT = LoggerFactory.getLogger("audit");
     private static final Logger JOBS = LoggerFactory.getLogger("jobs");
 
+    /** Followed by the time in milliseconds, a slash and the machine. The value is the client's name. */
+    private static final String RELEASES = "shell/release/";
+
     private final InstantSource clock;
     private final Executor reader;
     private final NavigableMap<String, Bound> byName = new ConcurrentSkipListMap<>();
+    private final Map<String, AuditEntry> releases = new ConcurrentHashMap<>();
 
     /** @param reader runs one task at a time, in order */
     public Chronicle(Recovered journal, InstantSource clock, Executor reader) {
@@ -45,6 +53,7 @@ public final class Chronicle {
         SortedMap<String, ByteString> dates = under(JournalKeys.DATES, journal);
         reader.execute(() -> decisions.forEach((name, decision) ->
                 remember(decision, Optional.ofNullable(dates.get(name)).map(Chronicle::readDate))));
+        under(RELEASES, journal).forEach(this::rememberRelease);
     }
 
     /** Adds each decision's date, which so shares the decision's transaction and needs no sync of its own. */
@@ -69,6 +78,8 @@ public final class Chronicle {
             }
             if (put.key().startsWith(JournalKeys.INCIDENTS)) {
                 reader.execute(() -> logIncident(put));
+            } else if (put.key().startsWith(RELEASES)) {
+                reader.execute(() -> log(rememberRelease(put.key().substring(RELEASES.length()), put.value())));
             } else if (put.key().startsWith(JournalKeys.DECISIONS)) {
                 decisions.put(put.key().substring(JournalKeys.DECISIONS.length()), put.value());
             } else if (put.key().startsWith(JournalKeys.DATES)) {
@@ -78,9 +89,16 @@ public final class Chronicle {
         }
     }
 
-    /** A release is one site's affair and no decision, so only the log keeps it. */
-    public static void logRelease(String client, String machine) {
-        AUDIT.info("client={} action=release_machine machine={}", client, Texts.oneLine(machine));
+    /** A release is one site's affair and no decision, so it has a record of its own. Only for the core thread. */
+    public void recordRelease(String client, String machine, Outbox outbox) {
+        outbox.save(RELEASES + clock.millis() + "/" + machine, StringValue.of(client));
+    }
+
+    /** Newest first. */
+    List<AuditEntry> auditTrail() {
+        return Stream.concat(byName.values().stream().flatMap(bound -> AuditEntry.of(bound).stream()), releases.values().stream())
+                .sorted(Comparator.comparing((AuditEntry entry) -> entry.at().orElse(Instant.EPOCH)).reversed())
+                .toList();
     }
 
     Optional<Bound> find(String name) {
@@ -101,10 +119,24 @@ public final class Chronicle {
         return bound;
     }
 
+    private AuditEntry rememberRelease(String timeAndMachine, ByteString client) {
+        int slash = timeAndMachine.indexOf('/');
+        AuditEntry entry = new AuditEntry(
+                Optional.of(Instant.ofEpochMilli(Long.parseLong(timeAndMachine.substring(0, slash)))),
+                Bound.parse(StringValue.parser(), client).getValue(),
+                "release_machine",
+                "machine",
+                timeAndMachine.substring(slash + 1));
+        releases.put(timeAndMachine, entry);
+        return entry;
+    }
+
+    private static void log(AuditEntry entry) {
+        AUDIT.info("client={} action={} {}={}", entry.client(), entry.action(), entry.kind(), Texts.oneLine(entry.subject()));
+    }
+
     private static void log(Bound bound) {
-        AuditEntry.of(bound)
-                .ifPresent(entry -> AUDIT.info(
-                        "client={} action={} {}={}", entry.client(), entry.action(), entry.kind(), entry.subject()));
+        AuditEntry.of(bound).ifPresent(Chronicle::log);
         bound.result()
                 .ifPresent(result -> JOBS.info(
                         "job={} committed as {}, on the word of {}",

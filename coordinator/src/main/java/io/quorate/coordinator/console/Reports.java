@@ -60,9 +60,7 @@ record Reports(
     }
 
     Audit audit(int limit) {
-        List<AuditEntry> entries = chronicle.startingWith("").stream()
-                .flatMap(bound -> AuditEntry.of(bound).stream())
-                .toList();
+        List<AuditEntry> entries = chronicle.auditTrail();
         return new Audit(entries.size(), entries.subList(0, Math.min(limit, entries.size())));
     }
 

@@ -1,5 +1,6 @@
 package io.quorate.coordinator.console;
 
+import io.quorate.protocol.core.Outbox;
 import static io.quorate.coordinator.console.Fixtures.SUBMITTED;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -28,10 +29,14 @@ class ChronicleTest {
         save(chronicle, Fixtures.cancellation("second"));
         save(chronicle, Fixtures.removal("night"));
         save(chronicle, Fixtures.outputRemoval("first"));
+        Outbox outbox = new Outbox();
+        chronicle.recordRelease("operator", "rack/7", outbox);
+        save(chronicle, outbox.take().journal());
 
         for (Chronicle each : List.of(chronicle, restart())) {
-            assertThat(each.startingWith("").stream().flatMap(bound -> AuditEntry.of(bound).stream()))
+            assertThat(each.auditTrail())
                     .containsExactly(
+ new AuditEntry(second(6), "operator", "release_machine", "machine", "rack/7"),
                             new AuditEntry(second(5), "operator", "remove_output", "job", "first"),
                             new AuditEntry(second(4), "operator", "remove_dataset", "dataset", "night"),
                             new AuditEntry(second(3), "operator", "cancel_job", "job", "second"),
@@ -58,8 +63,11 @@ class ChronicleTest {
 
     private void save(Chronicle chronicle, Decision decision) {
         String name = Bound.of(decision, Optional.empty()).name();
-        List<Effects.JournalChange> changes =
-                chronicle.withDates(List.of(new Effects.Put(JournalKeys.DECISIONS + name, decision.toByteString())));
+        save(chronicle, List.of(new Effects.Put(JournalKeys.DECISIONS + name, decision.toByteString())));
+    }
+
+    private void save(Chronicle chronicle, List<Effects.JournalChange> undated) {
+        List<Effects.JournalChange> changes = chronicle.withDates(undated);
         changes.stream().map(Effects.Put.class::cast).forEach(put -> journal.put(put.key(), put.value()));
         chronicle.saved(changes);
         now = now.plusSeconds(1);

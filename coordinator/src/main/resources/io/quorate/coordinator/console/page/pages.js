@@ -11,6 +11,7 @@ const ACTIONS = {
   bind_dataset: 'added dataset',
   remove_dataset: 'removed dataset',
   remove_output: 'removed the output of',
+  release_machine: 'released machine',
 };
 
 // After this, a green "Committed" on top would be last night's, and hide that tonight's job was never submitted.
@@ -126,5 +127,5 @@ export const auditPage = ({ entries, total }) => [
     table(['When', 'Who', 'What'], entries.map(({ at, client, action, kind, subject }) =>
       [time(at), client, [ACTIONS[action] ?? action.replaceAll('_', ' '), ' ', kind === 'job' ? jobLink(subject) : h('strong', subject)]])),
     more(entries.length, total),
-    note("Every site keeps each of these requests with its client's signature. The time is when this site learned of it.")),
+    note("Every site keeps each of these requests with its client's signature; only a machine's release is this site's own record. The time is when this site learned of it.")),
 ];
