@@ -156,7 +156,7 @@ final class BoundJobs {
         Sites.join(kept);
         Future<Decision> stableBinding = sites.meanwhile(() -> register.stableCopy(binding));
         Future<Decision> stableOutcome = sites.meanwhile(() -> register.stableCopy(proof));
-        try {
+        try (FolderLock unused = FolderLock.take(folder)) {
             ResultFolder.prepare(sites.notary(), folder, outcome);
             new PartFetcher(sites, outcome, folder).fetchAll();
             ResultFolder.complete(folder, Receipts.of(Sites.join(stableBinding), Sites.join(stableOutcome)));

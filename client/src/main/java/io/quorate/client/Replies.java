@@ -68,7 +68,7 @@ record Replies<T>(
         }
         return QuorateException.noAnswer("no proven answer on " + subject + ": it takes " + needed + " of the "
                 + federation.size() + " sites (" + Claims.attributed(missing())
-                + "). Bring sites back, or wait; it is safe to repeat this");
+                + "). Mend that, or wait; it is safe to repeat this");
     }
 
     private static <V> SortedMap<String, V> with(SortedMap<String, V> map, String site, V value) {

@@ -76,9 +76,8 @@ public final class ResultFolder {
         }
     }
 
-    /** Makes the folder ready for this job's output. It refuses to overwrite anything else. */
+    /** Makes the locked folder ready for this job's output. It refuses to overwrite anything else. */
     static void prepare(Notary notary, Path folder, Outcome outcome) throws IOException {
-        Files.createDirectories(folder);
         Set<String> names = names(folder);
         Set<String> ours = new HashSet<>(List.of(RECEIPT, SUCCESS));
         IntStream.range(0, outcome.parts().size()).forEach(index -> ours.add(partName(index)));

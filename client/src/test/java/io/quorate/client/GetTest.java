@@ -1,5 +1,12 @@
 package io.quorate.client;
 
+import java.util.Optional;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import java.util.concurrent.Executor;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.BlockingQueue;
 import static io.quorate.client.QuorateException.Kind.NO_ANSWER;
 import static io.quorate.client.QuorateException.Kind.NO_RESULT;
 import static io.quorate.client.QuorateException.Kind.REFUSED;
@@ -69,6 +76,28 @@ class GetTest extends WithFakeSites {
                 "site b: stalled",
                 () -> federation.client(FakeFederation.HASTY).get("job", result));
         assertThat(result.toFile().list()).containsExactlyInAnyOrder("part-r-00000", "_RECEIPT");
+    }
+
+    /** The first would otherwise verify its own download, and then publish the second's empty file of the same name. */
+    @Test
+    void twoGetsIntoOneFolderTakeTurns() throws Exception {
+        federation.client().submit(request("single"), AMPLE);
+        federation.commit("single", "whole", "");
+        BlockingQueue<Runnable> held = new LinkedBlockingQueue<>();
+        liar.download = (bytes, out) -> held.add(() -> FakeSite.stream(List.of(FakeSite.piece(bytes)), out));
+        Client client = federation.client();
+        Executor ownThread = task -> new Thread(task).start();
+        Future<?> first = CompletableFuture.runAsync(() -> client.get("single", result), ownThread);
+        Runnable firstDownload = Optional.ofNullable(held.poll(20, TimeUnit.SECONDS)).orElseThrow();
+        Future<?> second = CompletableFuture.runAsync(() -> client.get("single", result), ownThread);
+        Optional<Runnable> secondDownload = Optional.ofNullable(held.poll(500, TimeUnit.MILLISECONDS));
+
+        firstDownload.run();
+        first.get();
+        assertThat(result.resolve("part-r-00000")).hasContent("whole");
+        secondDownload.ifPresent(Runnable::run);
+        second.get();
+        assertThat(result.toFile().list()).containsExactlyInAnyOrder("part-r-00000", "part-r-00001", "_RECEIPT", "_SUCCESS");
     }
 
     @Test
