@@ -52,7 +52,7 @@ final class JobAdvice {
             case STALLED -> onStall();
             case LATE, OVERDUE -> {
                 advice.add(new Advice("Tell whoever waits for the result. Leave the job running:"
-                        + " submitting it again would begin from nothing."));
+                        + " under a new ID it would begin from nothing."));
                 onAbsences();
                 advise("To see whether a site is short of machines:", "sites");
             }

@@ -117,6 +117,7 @@ record JobSummary(
         Optional<Instant> expectedAt = estimate.map(each -> now.plusMillis(each.remainingMillis()));
         Optional<Instant> safeUntil =
                 estimate.flatMap(each -> deadline.map(due -> due.minusMillis(each.takeoverMillis())));
+        boolean quiet = seen.chart().filter(JobSummary::isQuiet).isPresent();
         Verdict verdict;
         if (stall.isPresent()) {
             verdict = Verdict.STALLED;
@@ -128,7 +129,7 @@ record JobSummary(
             verdict = Verdict.OVERDUE;
         } else if (isAfter(expectedAt, deadline)) {
             verdict = Verdict.LATE;
-        } else if (isQuiet(seen.chart().get())) {
+        } else if (quiet) {
             verdict = Verdict.QUIET;
         } else if (deadline.isEmpty()) {
             verdict = Verdict.RUNNING;
@@ -151,7 +152,8 @@ record JobSummary(
                 job.order().orElseThrow().client(),
                 submittedAt,
                 deadline,
-                expectedAt,
+                // A job that hangs near its end would be expected in a minute, all night.
+                expectedAt.filter(any -> !quiet),
                 safeUntil,
                 seen.chart().map(chart -> now.minusMillis(chart.getQuietMillis())),
                 Optional.empty(),

@@ -91,7 +91,7 @@ class VerdictTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"1, ON_TIME", "10, QUIET"})
+    @CsvSource({"1, ON_TIME", "10, QUIET", "90, OVERDUE"})
     void aJobThatHangsInItsLastTaskIsNotOnCourse(int quietMinutes, Verdict verdict) {
         int minute = 15 + quietMinutes;
         JobChart chart = JobChart.newBuilder()
@@ -101,9 +101,9 @@ class VerdictTest {
                 .addSites(running("b", 0, 1_099))
                 .build();
         var seen = new Observer.Sighting(Optional.of(JobView.getDefaultInstance()), Optional.of(chart));
-        assertThat(JobSummary.open(JOB, seen, FEDERATION, SUBMITTED.plusMillis(minute * MINUTE))
-                        .verdict())
-                .isEqualTo(verdict);
+        JobSummary job = JobSummary.open(JOB, seen, FEDERATION, SUBMITTED.plusMillis(minute * MINUTE));
+        assertThat(job.verdict()).isEqualTo(verdict);
+        assertThat(job.expectedAt().isPresent()).isEqualTo(verdict == Verdict.ON_TIME);
     }
 
     @Test

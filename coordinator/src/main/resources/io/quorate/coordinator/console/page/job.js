@@ -11,7 +11,7 @@ const VERDICTS = {
   late: ['bad', 'Will be late', 'It will miss its deadline at this pace'],
   quiet: ['warn', 'No progress', 'Running, but nothing has moved for a while'],
   close: ['warn', 'May be late', 'It may miss its deadline: too close to call'],
-  tight: ['warn', 'No slack', 'It will make it only if no other site fails'],
+  tight: ['warn', 'No slack', 'It will make it only if no site fails from now on'],
   unknown: ['idle', 'Unknown', 'This site does not know yet'],
   starting: ['busy', 'Starting', 'Running: too early for an estimate'],
   on_time: ['busy', 'On course', 'On course for its deadline'],
@@ -25,6 +25,7 @@ const VERDICTS = {
 };
 const HAPPENINGS = { note: 'idle', task: 'task', takeover: 'takeover', outage: 'bad', return: 'good' };
 const HAPPENINGS_SHOWN = 8;
+const QUIET_MILLIS = 60_000;
 const LONG_JOB_MILLIS = 20 * 60_000;
 
 export const verdictOf = (job) => VERDICTS[job.verdict];
@@ -56,9 +57,9 @@ function explanation(job, now) {
   }
   if (job.reason) return sentence(job.reason);
   if (!isOpen(job)) return job.endedAt ? `At ${clock(job.endedAt)} (${duration(Math.max(0, between(job.endedAt, now)))} ago)${margin(job, job.endedAt)}.` : '';
-  if (job.verdict === 'quiet') {
+  if (!job.expectedAt && between(job.lastVoteAt, now) >= QUIET_MILLIS) {
     return ['No site has voted for ', h('strong', duration(between(job.lastVoteAt, now))), ', so its end cannot be estimated.',
-      job.deadline && ` It is due at ${clock(job.deadline)}.`];
+      job.deadline && ` Its deadline is ${clock(job.deadline)}.`];
   }
   if (!job.expectedAt) return job.deadline ? `It is due at ${clock(job.deadline)}.` : 'It has no deadline.';
   return ['Expected at about ', h('strong', clock(job.expectedAt)), `${margin(job, job.expectedAt)}.`, !job.deadline && ' It has no deadline.'];
@@ -80,7 +81,7 @@ function meters(job, now) {
     job.progress != null && meter('Work', `${percent(job.progress)} agreed`, segment('done', 0, job.progress)),
     job.deadline && meter('Time', `${duration(since(now))} of ${duration(since(job.deadline))} used`,
       segment('used', 0, share(now)),
-      job.expectedAt && job.verdict !== 'quiet' && segment('ahead', share(now), share(job.expectedAt)),
+      job.expectedAt && segment('ahead', share(now), share(job.expectedAt)),
       h('span.due', { style: `left: ${100 * share(job.deadline)}%` }, h('span', 'deadline'))));
 }
 
