@@ -101,3 +101,10 @@ not that it is clear. The pinned digests in `GoldenDigestsTest` were computed in
 | A failed map's `reason` did not name the exception | It is the detail's first line, which held only the place in the input | That line has both |
 
 Not mended: a `plan` that calls `System.exit` ends the submitting command with that code, before anything is sent.
+
+## Two downloads into one folder
+
+`get` checks bytes as they arrive, and then renames its temporary file. That believes the name. A second `get` deleted the first one's
+file as a leftover and began its own under the same name, so the first could publish an empty part beside `_SUCCESS`, and exit 0. The
+cron example invites just that overlap. Names of their own would have kept the part right, but one of the two would still fail for no
+fault of the user's. They now take turns, by a lock that the system drops when its holder dies.

@@ -28,8 +28,10 @@ class ClusterOutvotingIT extends Outvoting {
         assertThat(Drill.quarantined(lab())).contains("a1", "b2").hasSameElementsAs(drill.struckMachines());
         lab().run("sites release a1").expect(0);
         assertThat(Drill.quarantined(lab())).doesNotContain("a1").contains("b2");
-        Lab.awaitUntil("site a's audit trail has the release", () -> Lab.read(lab().home().resolve("sites/a/logs/coordinator.log"))
-                .contains("client=client action=release_machine machine=a1"));
+        Lab.awaitUntil(
+                "site a's audit trail has the release",
+                () -> Lab.read(lab().home().resolve("sites/a/logs/coordinator.log"))
+                        .contains("client=client action=release_machine machine=a1"));
     }
 
     @Test

@@ -167,7 +167,8 @@ class ConsoleIT {
 
         assertThat(settleNight("first")).contains("is accepted");
         assertThat(settleNight("first")).isEmpty();
-        lab.run("lab deliver %s delivered/2027-01-05", lab.write("after-the-close", Map.of("late", "line\n"))).expect(0);
+        lab.run("lab deliver %s delivered/2027-01-05", lab.write("after-the-close", Map.of("late", "line\n")))
+                .expect(0);
         assertThat(settleNight("second")).contains("was submitted before");
         for (String results : List.of("first", "second")) {
             assertThat(Lab.joinParts(lab.file(results).resolve("2027-01-05")))

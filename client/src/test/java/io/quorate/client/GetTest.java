@@ -1,12 +1,5 @@
 package io.quorate.client;
 
-import java.util.Optional;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Future;
-import java.util.concurrent.Executor;
-import java.util.concurrent.LinkedBlockingQueue;
-import java.util.concurrent.BlockingQueue;
 import static io.quorate.client.QuorateException.Kind.NO_ANSWER;
 import static io.quorate.client.QuorateException.Kind.NO_RESULT;
 import static io.quorate.client.QuorateException.Kind.REFUSED;
@@ -19,6 +12,13 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Future;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -88,7 +88,8 @@ class GetTest extends WithFakeSites {
         Client client = federation.client();
         Executor ownThread = task -> new Thread(task).start();
         Future<?> first = CompletableFuture.runAsync(() -> client.get("single", result), ownThread);
-        Runnable firstDownload = Optional.ofNullable(held.poll(20, TimeUnit.SECONDS)).orElseThrow();
+        Runnable firstDownload =
+                Optional.ofNullable(held.poll(20, TimeUnit.SECONDS)).orElseThrow();
         Future<?> second = CompletableFuture.runAsync(() -> client.get("single", result), ownThread);
         Optional<Runnable> secondDownload = Optional.ofNullable(held.poll(500, TimeUnit.MILLISECONDS));
 
@@ -97,7 +98,8 @@ class GetTest extends WithFakeSites {
         assertThat(result.resolve("part-r-00000")).hasContent("whole");
         secondDownload.ifPresent(Runnable::run);
         second.get();
-        assertThat(result.toFile().list()).containsExactlyInAnyOrder("part-r-00000", "part-r-00001", "_RECEIPT", "_SUCCESS");
+        assertThat(result.toFile().list())
+                .containsExactlyInAnyOrder("part-r-00000", "part-r-00001", "_RECEIPT", "_SUCCESS");
     }
 
     @Test

@@ -1,12 +1,10 @@
 package io.quorate.coordinator;
 
-import java.util.function.BiConsumer;
 import io.grpc.Context;
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
 import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.StreamObserver;
-import io.quorate.coordinator.console.Chronicle;
 import io.quorate.coordinator.core.CoreLoop;
 import io.quorate.protocol.evidence.Authority;
 import io.quorate.protocol.site.SiteCore;
@@ -25,6 +23,7 @@ import io.quorate.transport.wire.ReleaseRequest;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
 
 /** Turns clients' calls into calls on the core thread, and the core's answers into gRPC's. */
 final class ClientService extends ClientServiceGrpc.ClientServiceImplBase {
@@ -92,9 +91,12 @@ final class ClientService extends ClientServiceGrpc.ClientServiceImplBase {
         answer(
                 reply,
                 loop.callIfCaughtUp(client(), core -> {
- boolean released = core.release(request.getMachine());
- if (released) { recordRelease.accept(client, request.getMachine()); }
- return released; })
+                            boolean released = core.release(request.getMachine());
+                            if (released) {
+                                recordRelease.accept(client, request.getMachine());
+                            }
+                            return released;
+                        })
                         .thenApply(released -> {
                             if (!released) {
                                 throw error(

@@ -88,7 +88,8 @@ final class Coordinator implements Shell {
                 .executor(handlers)
                 .addService(peers.service())
                 .addService(Servers.forClients(new DoctorService(site, new StoreProbe(files, handlers))))
-                .addService(Servers.forClients(new ClientService(loop, (client, machine) -> chronicle.recordRelease(client, machine, context.outbox()))))
+                .addService(Servers.forClients(new ClientService(
+                        loop, (client, machine) -> chronicle.recordRelease(client, machine, context.outbox()))))
                 .addService(Servers.forClients(new SiteFiles(store, signer, fileHost, site.reserveBytes())))
                 .build();
     }

@@ -1,12 +1,10 @@
 package io.quorate.coordinator.console;
 
-import java.util.stream.Stream;
-import java.util.concurrent.ConcurrentHashMap;
-import io.quorate.protocol.core.Outbox;
-import com.google.protobuf.StringValue;
 import com.google.protobuf.ByteString;
+import com.google.protobuf.StringValue;
 import io.quorate.protocol.core.Effects;
 import io.quorate.protocol.core.JournalKeys;
+import io.quorate.protocol.core.Outbox;
 import io.quorate.protocol.core.Recovered;
 import io.quorate.protocol.wire.Decision;
 import io.quorate.protocol.wire.Incident;
@@ -21,8 +19,10 @@ import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.Executor;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -96,8 +96,11 @@ public final class Chronicle {
 
     /** Newest first. */
     List<AuditEntry> auditTrail() {
-        return Stream.concat(byName.values().stream().flatMap(bound -> AuditEntry.of(bound).stream()), releases.values().stream())
-                .sorted(Comparator.comparing((AuditEntry entry) -> entry.at().orElse(Instant.EPOCH)).reversed())
+        return Stream.concat(
+                        byName.values().stream().flatMap(bound -> AuditEntry.of(bound).stream()),
+                        releases.values().stream())
+                .sorted(Comparator.comparing((AuditEntry entry) -> entry.at().orElse(Instant.EPOCH))
+                        .reversed())
                 .toList();
     }
 
@@ -132,7 +135,12 @@ public final class Chronicle {
     }
 
     private static void log(AuditEntry entry) {
-        AUDIT.info("client={} action={} {}={}", entry.client(), entry.action(), entry.kind(), Texts.oneLine(entry.subject()));
+        AUDIT.info(
+                "client={} action={} {}={}",
+                entry.client(),
+                entry.action(),
+                entry.kind(),
+                Texts.oneLine(entry.subject()));
     }
 
     private static void log(Bound bound) {

@@ -1,12 +1,12 @@
 package io.quorate.coordinator.console;
 
-import io.quorate.protocol.core.Outbox;
 import static io.quorate.coordinator.console.Fixtures.SUBMITTED;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import io.quorate.protocol.core.Effects;
 import io.quorate.protocol.core.JournalKeys;
+import io.quorate.protocol.core.Outbox;
 import io.quorate.protocol.core.Recovered;
 import io.quorate.protocol.wire.Decision;
 import java.time.Instant;
@@ -36,7 +36,7 @@ class ChronicleTest {
         for (Chronicle each : List.of(chronicle, restart())) {
             assertThat(each.auditTrail())
                     .containsExactly(
- new AuditEntry(second(6), "operator", "release_machine", "machine", "rack/7"),
+                            new AuditEntry(second(6), "operator", "release_machine", "machine", "rack/7"),
                             new AuditEntry(second(5), "operator", "remove_output", "job", "first"),
                             new AuditEntry(second(4), "operator", "remove_dataset", "dataset", "night"),
                             new AuditEntry(second(3), "operator", "cancel_job", "job", "second"),
