@@ -81,3 +81,13 @@ in turn, three of each (embedded, 2 cores a site, links of 4 Gbit/s, a load of 2
 | `put` of 200 MiB | 11.9, 12.1, 12.6 | 11.9, 12.0, 13.1 |
 
 The difference is within the noise.
+
+## Two limits that refused correct users
+
+A second reading asked of each limit whether it could cost a correct user more than time. Two could, and a test of each failed before its repair.
+
+- **The reserve refused a job's code.** A submit must get its jar to a quorum, so one dark site and one correct site with under 1 GiB free stopped every
+  job with a new jar, however little it would write. Blobs may now take three quarters of the reserve. Exempting them altogether would let a client fill the disk with jars.
+- **The 17th `get` could give up.** Each has eight downloads, a site allows a client 128, and a part was asked for again for only 15 s, which is less than large parts hold
+  their places. The refusal is now marked, and `get` goes on asking for ten minutes. A higher limit would only have moved the edge, and without an end a liar could hold
+  a `get` whose other holders are down.

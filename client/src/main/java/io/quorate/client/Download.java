@@ -26,6 +26,9 @@ final class Download implements AutoCloseable {
     private static final long LOOK_MILLIS = 50;
     private static final Duration RETRY = Duration.ofSeconds(1);
 
+    /** Ten minutes. A turn comes only when another download ends, but a liar may claim to be busy for ever. */
+    private static final int PATIENCES_FOR_A_TURN = 40;
+
     private final Sites sites;
     private final Transfer.Wanted wanted;
     private final Path target;
@@ -35,6 +38,8 @@ final class Download implements AutoCloseable {
     private final Set<String> wrong = new TreeSet<>();
     private final Map<String, Deadline> retries = new HashMap<>();
     private final Semaphore ended = new Semaphore(0);
+    private final Deadline lastTurn;
+    private Deadline lastStart;
 
     /** {@code passedOver} hears of each site that was asked and did not deliver. */
     Download(Sites sites, Transfer.Wanted wanted, Path target, Consumer<String> passedOver) {
@@ -42,12 +47,16 @@ final class Download implements AutoCloseable {
         this.wanted = wanted;
         this.target = target;
         this.passedOver = passedOver;
+        lastStart = Patience.after(sites.patience().answer());
+        // A manifest is asked of every site, and for a caller that has a deadline of its own.
+        lastTurn = wanted.request().hasPart()
+                ? Patience.after(sites.patience().answer().multipliedBy(PATIENCES_FOR_A_TURN))
+                : lastStart;
     }
 
     /** Puts the verified file at the target. The first {@code atOnce} sites race from the start. */
     void run(List<String> order, int atOnce, String subject) throws IOException {
         Duration slack = sites.patience().grace().multipliedBy(3);
-        Deadline lastStart = Patience.after(sites.patience().answer());
         for (String site : order.subList(0, atOnce)) {
             start(site);
         }
@@ -106,6 +115,9 @@ final class Download implements AutoCloseable {
                     complaints.put(site, lie.words());
                 } else if (how instanceof Transfer.Broken broken) {
                     complaints.put(site, broken.words());
+                } else if (how instanceof Transfer.TurnedAway busy) {
+                    complaints.put(site, busy.words());
+                    lastStart = Patience.after(sites.patience().answer()).minimum(lastTurn);
                 } else {
                     Files.move(over.file(), target, StandardCopyOption.ATOMIC_MOVE);
                     return true;

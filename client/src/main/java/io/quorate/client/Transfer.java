@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import io.grpc.Context;
 import io.grpc.StatusRuntimeException;
 import io.quorate.protocol.model.Hasher;
+import io.quorate.transport.Busy;
 import io.quorate.transport.wire.DownloadPiece;
 import io.quorate.transport.wire.DownloadRequest;
 import java.io.IOException;
@@ -41,6 +42,9 @@ final class Transfer implements AutoCloseable {
 
     record Broken(String words) implements End {}
 
+    /** The site says that this client has as many downloads open as it may. */
+    record TurnedAway(String words) implements End {}
+
     private final Context.CancellableContext call = Context.ROOT.withCancellation();
     private final CompletableFuture<End> end = new CompletableFuture<>();
     private final long startNanos = System.nanoTime();
@@ -59,7 +63,8 @@ final class Transfer implements AutoCloseable {
             try {
                 end.complete(receive(site, wanted));
             } catch (StatusRuntimeException e) {
-                end.complete(new Broken(Canvass.describe(e.getStatus())));
+                String words = Canvass.describe(e.getStatus());
+                end.complete(Busy.explains(e) ? new TurnedAway(words) : new Broken(words));
             } catch (IOException e) {
                 end.completeExceptionally(QuorateException.refused("write " + file, e));
             } finally {

@@ -7,7 +7,9 @@ import static io.quorate.client.QuorateException.Kind.UNVERIFIED;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import io.grpc.Status;
 import io.quorate.protocol.evidence.Receipts;
+import io.quorate.transport.Busy;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -19,6 +21,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -58,6 +61,26 @@ class GetTest extends WithFakeSites {
         liar.parts.clear();
         federation.site("b").parts.clear();
         assertGetsTheResult();
+    }
+
+    @Test
+    void waitsItsTurnAtAHolderThatIsBusyWithThisClientsOtherDownloads() {
+        liar.parts.clear();
+        FakeSite holder = federation.site("b");
+        var serving = holder.download;
+        // Each of the two parts is asked for once a second, so these outlast the client's patience.
+        AtomicInteger refusals = new AtomicInteger(8);
+        holder.download = (bytes, out) -> {
+            if (refusals.getAndDecrement() > 0) {
+                out.onError(Status.UNAVAILABLE.asException(Busy.trailers()));
+            } else {
+                serving.accept(bytes, out);
+            }
+        };
+
+        federation.client(FakeFederation.HASTY).get("job", result);
+
+        assertThat(ResultFolder.verify(federation.notary, result).job().getId()).isEqualTo("job");
     }
 
     @Test

@@ -56,7 +56,7 @@ final class Rationer extends ServerStreamTracer.Factory implements ServerInterce
         if (!places.tryAcquire()) {
             String sentence = "client %s has %s such calls open at this site, which is the most"
                     .formatted(caller.name(), rule.atOnce());
-            call.close(Status.UNAVAILABLE.withDescription(sentence), new Metadata());
+            call.close(Status.UNAVAILABLE.withDescription(sentence), Busy.trailers());
             return new ServerCall.Listener<>() {};
         }
         Tab tab = new Tab(method, share, places, () -> doorman.hangUp(caller, call.getAttributes()));

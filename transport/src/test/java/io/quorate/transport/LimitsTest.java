@@ -139,7 +139,8 @@ class LimitsTest {
         }
 
         assertThatThrownBy(() -> files(connect(flooder)).survey(SurveyRequest.getDefaultInstance()))
-                .hasMessageContaining("UNAVAILABLE: client flooder has 32 such calls open");
+                .hasMessageContaining("UNAVAILABLE: client flooder has 32 such calls open")
+                .matches(Busy::explains);
         assertThat(files(connect(teller)).survey(SurveyRequest.getDefaultInstance()))
                 .isNotNull();
     }

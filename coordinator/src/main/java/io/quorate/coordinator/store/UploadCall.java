@@ -65,17 +65,13 @@ final class UploadCall implements StreamObserver<UploadPiece> {
             return;
         }
         try {
-            bytesUntilCheck -= Math.max(piece.getData().size(), LEAST_FILE_BYTES);
-            if (bytesUntilCheck < 0) {
-                reserve.require();
-                bytesUntilCheck = Reserve.CHECK_EVERY_BYTES;
-            }
             if (piece.getTargetCase() != UploadPiece.TargetCase.TARGET_NOT_SET) {
                 finishCurrent();
                 current = Optional.of(begin(piece));
                 currentBytes = 0;
             }
             Incoming incoming = current.orElseThrow(() -> Statuses.invalid("an upload must begin by naming a file"));
+            requireRoom(incoming, piece.getData().size());
             currentBytes += piece.getData().size();
             if (incoming.blob().isPresent() && currentBytes > Custody.MAX_BLOB_BYTES) {
                 throw Statuses.invalid("a jar or shipped file may have at most %s MiB; put larger data in a dataset"
@@ -109,6 +105,19 @@ final class UploadCall implements StreamObserver<UploadPiece> {
     @Override
     public void onError(Throwable cancelled) {
         end();
+    }
+
+    private void requireRoom(Incoming incoming, int pieceBytes) throws IOException {
+        bytesUntilCheck -= Math.max(pieceBytes, LEAST_FILE_BYTES);
+        if (bytesUntilCheck >= 0) {
+            return;
+        }
+        if (incoming.blob().isPresent()) {
+            reserve.requireForBlob();
+        } else {
+            reserve.require();
+        }
+        bytesUntilCheck = Reserve.CHECK_EVERY_BYTES;
     }
 
     private Incoming begin(UploadPiece piece) throws IOException {

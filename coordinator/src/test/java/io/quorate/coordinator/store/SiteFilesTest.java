@@ -147,6 +147,23 @@ class SiteFilesTest implements SiteFiles.Host {
     }
 
     @Test
+    void aStoreThatIsShortOfItsReserveStillTakesAJobsCodeButNoDataset() throws Exception {
+        long freeBytes = store.freeBytes();
+        stop();
+        serveWithReserve(2 * freeBytes);
+        ByteString code = Digests.sha256(KEY);
+        ByteString dataset =
+                store.blobs().put(Manifests.of(List.of(fileOf("f"))).toByteString());
+
+        upload(List.of(UploadPiece.newBuilder().setBlob(code).setData(KEY)));
+
+        assertThat(store.blobs().isIntact(code)).isTrue();
+        assertThatThrownBy(() -> upload(List.of(filePiece(dataset, 0, "f"))))
+                .hasMessageContaining("less than its reserve");
+        assertThat(store.inputs().list(StorePaths.uploadRoot(dataset))).isEmpty();
+    }
+
+    @Test
     void uploadsThatAreNotWhatTheyClaimAreRefusedForGood() throws Exception {
         ByteString digest = store.blobs()
                 .put(Manifests.of(List.of(fileOf("../out"), fileOf("f"))).toByteString());
