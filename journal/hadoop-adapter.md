@@ -94,8 +94,18 @@ do not depend on the input. To see the adapter with less of that, the quick jobs
 The job without reducers gains nothing, and should not: Hadoop writes its output straight to a file, while ours is sorted, shuffled,
 hashed, stored and downloaded.
 
-Two things favour Quorate in these tables: its input was already at the sites, and Hadoop's jars too. Since they were made, a job without
-reducers keeps its order; see [same-answer-as-hadoop.md](same-answer-as-hadoop.md).
+These tables favour Quorate. Its input was already at the sites, and Hadoop's jars too, and its engines were running while the local
+runner's JVM was new. And in a prototype the local runner was four times slower until its maps were kept from asking for file statistics,
+which nothing here prevents. So they show what a user of either would wait, and not that the adapter's own work is quicker.
+
+Since they were made, a job without reducers keeps its order; see [same-answer-as-hadoop.md](same-answer-as-hadoop.md). At 5f2e325, with
+64 MiB on four sites and a load of 55 to 135, two rounds gave equal records, and Quorate was the slower in all six pairs:
+
+| Job | Local runner | Quorate |
+|---|---|---|
+| no reducers, a cached file | 3.7, 4.5 | 5.8, 7.2 |
+| regex | 3.6, 5.4 | 4.9, 6.6 |
+| secondary sort | 4.5, 6.2 | 5.8, 6.9 |
 
 ## A mistake
 
