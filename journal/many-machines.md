@@ -1,0 +1,73 @@
+# From eight machines a site to hundreds
+
+[scale.md](scale.md) ends with four sites of eight machines. This page has the decisions on the way to 250; the runs are in
+[docs/scale.md](../docs/scale.md). Machine time was rationed, so we first worked out on paper what would break, then tried one site
+alone (f = 0, a quarter of the price), and only then four. All machines are virtual, with one core, and their network is a tunnel
+that uses that core. Every figure is from a single run unless it says otherwise.
+
+## On paper
+
+The shape is 249 workers a site with 2 GB each, 90,000 maps of 5.5 MB, and 4,000 partitions.
+
+| What would grow | To | So |
+|---|---|---|
+| Shuffle blocks. A bundle holds about 25 maps, and has a block for each partition | 15 million blocks of 10 KB, each a request and a reply | Sheaves, below |
+| Connections, which Spark opens on the reduce's own thread | 248 in a row, each with 5 s to succeed, while every other machine does the same | They are opened side by side, and have 30 s. A dead holder is still given up after 6 s of silence |
+| Calls to the NameNode: each map opened its file and that file's index, and the driver asked where each split lay | 270,000 in 20 s | A bundle keeps its file open, and the splits of one 64 MiB stretch share an answer |
+| The search for a local split, 8 tasks for each machine | Only 83 files, on at most 166 of 249 machines | It looks two bundles for each machine ahead. More would let the sites' orders drift apart by more than an allowance |
+| Spark's word to every executor whenever a job's broadcast is dropped | 2 million messages | We spaced the jobs out. That became moot when assignments stopped being Spark jobs |
+
+These were changed before they were measured, so we cannot say what each would have cost.
+
+## Sheaves
+
+| Way to have fewer, larger blocks | Against it |
+|---|---|
+| One bundle for each machine | A map's vote waits for its bundle, and a bundle waits in memory |
+| Merge a machine's files after the maps, as Riffle does | A second pass over the disk, a step that all reduces wait for, and one more kind of output for the planner to lose and replace |
+| Spark's push-based shuffle | Needs YARN and Spark's own shuffle stages, which we do not use |
+| Spark's fetch of adjacent partitions | One core must then hold several reduces' input at once |
+| **The holder joins its blocks as it serves them** | Saves messages, not seeks |
+
+Only the last was built. It has no state that can be lost, and the planner does not know of it: whatever a holder leaves out is
+fetched alone, and fails there in the usual way. It plugs in as Spark's shuffle manager, so it uses Spark's port and secret.
+
+## One site of 8, then of 50
+
+That was the code of 4fe154c on the kernel and Spark scheduling of d7483b5, before assignments went by RPC.
+
+| Workers | Splits of 128 MiB, MB/s a core | Splits of 5.5 MB and 4,000 partitions |
+|---|---|---|
+| 7 | 61.7, 66.3 | 32.3, 37.9 |
+| 49 | 54.6 | 26.2 (the JVMs' first job) |
+
+Samples of each machine's processor, disk and network showed two gaps at 49.
+
+**The first maps were read from other machines:** 30 MB/s into each for the first 6 s, then nearly nothing. The planner held maps
+back until it knew where they lay, but let go at the first answer, which covers 64 maps; and a map that is not located suits every machine.
+With seven machines 64 are enough. It now waits for all that the machines will choose among, and still for a second at most.
+
+**The maps ended with 5 to 8 s of half-idle machines.** The last splits lie on busy machines, and an idle one reads them at a
+quarter of the speed. Our guess was that a cleverer choice of splits would win most of that back. A throwaway model (249 machines,
+15 maps each, speeds 1 to 1.5, a remote map 3.5 times as long; one seed) said otherwise:
+
+| Rule | The maps take, s | With 49 machines and a fast network |
+|---|---|---|
+| An idle machine takes any split, as now | 16.0 | 13.3 |
+| It waits 1.5 s first | 16.0 | 13.7 |
+| It takes one only if both holders have three more to do | 15.0 | 13.7 |
+| That, and a machine prefers the split whose other holder is furthest behind | 13.7 | 13.6 |
+
+Two new rules would win 6% of a job on these tunnels, and lose a little on a real network. Neither was built. A bundle of remote
+splits is now a quarter of the usual size, which costs one line.
+
+## Backups
+
+A round ends with its last task, and nothing bounded that but the death of its machine. Among 500 machines one is always slow, and a site
+that waits for it looks slow to its peers, who then start a whole standby. Now a bundle that is late (1.5 times the round's mean and a second)
+runs a second time once cores are idle, and the first output counts. Attempts are deterministic, so the coordinator need not know.
+
+- The loser is left to finish. It keeps its slow machine from taking more work.
+- A hot partition is late by nature, and runs twice for nothing. Hence at most one backup for every ten machines, and none in small sites.
+- The first version backed a bundle up again when its backup was lost. A task that kills its JVM could so have gone through
+  the machines without ever coming on probation. Its first test showed that.
