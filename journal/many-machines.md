@@ -71,3 +71,35 @@ runs a second time once cores are idle, and the first output counts. Attempts ar
 - A hot partition is late by nature, and runs twice for nothing. Hence at most one backup for every ten machines, and none in small sites.
 - The first version backed a bundle up again when its backup was lost. A task that kills its JVM could so have gone through
   the machines without ever coming on probation. Its first test showed that.
+
+## Four sites
+
+The first request for 32 machines was refused, and charged a third of the ration for small runs. So 8 and 50 machines a site got one sitting each, and
+the same commit then ran on 250, with no chance to tune between them. All three ran from the scripts at the first try.
+
+- **We had braced for the wrong things.** No connection, pulse or DataNode timed out in the logs that we kept (three heads, and site a's executors), and no machine failed to start.
+  All connecting to all shows only as a first quarter of reduces that took 15 s in the first job and 9 s in the second.
+- **The 70% bar got harder as the small site got faster.** One site had kept 82% of its speed from 7 to 49 workers. Half an hour later, on newer code and other
+  machines, seven workers were twice as fast, and the share was 65%. At 249 it is 62%.
+- **The slow disk hit a task that has no backup.** The last task is alone in its round, so there is no mean to be late against.
+
+## Two takeovers without a fault
+
+At 250 machines the first job was clean. In the second and third with small splits, the standby took over 14 s in: one map had a vote from one site and,
+8 s later, none from the other. Both sites were equally fast, and ended their maps within a second of each other. It had not happened at 50.
+
+We first blamed the longer search for local splits, which we had added with just this danger in mind. A model with the real planner, 249 machines and the run's task
+times (`MapOrderTest`) showed the fault only once its bundles' speeds varied, and then showed that the search was not the cause. Bundles were sized for 2 s, about 57
+maps, but a machine's memory held 41. The rest were handed back after waiting through two bundles, and queued again for a machine that holds them.
+
+| In the model; three seeds | Greatest gap between two sites' votes on a map, s | The maps take, s |
+|---|---|---|
+| As it ran | 8.4 to 9.3 | 16.7 to 17.3 |
+| Search half as far | 8.0 to 8.6 | 16.4 to 16.7 |
+| Bundles shrink to what fitted | 6.2 to 6.5 | 14.0 to 14.6 |
+| Bundles of 1 s | 4.2 to 5.2 | 14.0 to 15.3 |
+| **Both** | **4.0 to 4.8** | **14.2 to 15.3** |
+
+Bundles of 1 s for good would double the blocks of a long job, as an older test pointed out. A peer's allowance grows with the job's time, so bundles may too:
+they last 1 s for a round's first 16 s, and 2 s from 32 s on. In a round as short as ours that is a sixth more blocks, whose cost the model does not have.
+The machines had been given back by then, so none of this has run on them. The target's own maps, of 667 MB, are never bundled.

@@ -273,7 +273,9 @@ final class JobPlan implements Backlog {
         if (report instanceof Report.Ran ran) {
             ran.outcomes().forEach(outcome -> outcomes.put(outcome.task(), outcome));
             if (ran.outcomes().stream().allMatch(Outcome.Computed.class::isInstance)) {
-                rounds.get(bundle.round()).pace().measured(bundle.tasks().size(), outcomes.size(), ran.elapsedMillis(), fleet.usableCores());
+                rounds.get(bundle.round())
+                        .pace()
+                        .measured(bundle.tasks().size(), outcomes.size(), ran.elapsedMillis(), fleet.usableCores());
                 runners.measured(outcomes.size(), ran.elapsedMillis());
             }
         }

@@ -66,10 +66,12 @@ class MapOrderTest {
         private final PriorityQueue<Ending> endings =
                 new PriorityQueue<>(Comparator.comparingLong(Ending::atMillis).thenComparingLong(Ending::assignment));
         private final Random random;
-private final int mapsThatFitMemory;
-private long nowMillis;
+        private final int mapsThatFitMemory;
+        private long nowMillis;
 
-Site(Random random, int mapsThatFitMemory) { this.mapsThatFitMemory = mapsThatFitMemory; this.random = random;
+        Site(Random random, int mapsThatFitMemory) {
+            this.mapsThatFitMemory = mapsThatFitMemory;
+            this.random = random;
             for (int index = 0; index < MACHINES; index++) {
                 String name = "m" + index;
                 machines.add(new Machine(name, name, name, 0, 1));
@@ -86,10 +88,20 @@ Site(Random random, int mapsThatFitMemory) { this.mapsThatFitMemory = mapsThatFi
 
         Site run() {
             machines.forEach(planner::heardFrom);
-            Specification specification =
-                    Specification.newBuilder().setMaps(MAPS).addPartitions(4_000).build();
-            planner.open(OpenJob.newBuilder().setJobId("job").setSpecification(specification).build(), List.of());
-            planner.run(RunTasks.newBuilder().setJobId("job").addAllTasks(hosts.keySet()).build());
+            Specification specification = Specification.newBuilder()
+                    .setMaps(MAPS)
+                    .addPartitions(4_000)
+                    .build();
+            planner.open(
+                    OpenJob.newBuilder()
+                            .setJobId("job")
+                            .setSpecification(specification)
+                            .build(),
+                    List.of());
+            planner.run(RunTasks.newBuilder()
+                    .setJobId("job")
+                    .addAllTasks(hosts.keySet())
+                    .build());
             planner.located(planner.find("job").orElseThrow(), hosts);
             long tickAtMillis = Orders.PULSE_MILLIS;
             for (int votes = step(); votes < MAPS; votes += step()) {
@@ -110,7 +122,8 @@ Site(Random random, int mapsThatFitMemory) { this.mapsThatFitMemory = mapsThatFi
         private int step() {
             Planner.Step step = planner.step(true);
             step.assignments().forEach(this::start);
-            List<EngineEvent> votes = step.events().stream().filter(EngineEvent::hasAttempt).toList();
+            List<EngineEvent> votes =
+                    step.events().stream().filter(EngineEvent::hasAttempt).toList();
             votes.forEach(vote -> votedAtMillis[vote.getAttempt().getTask()] = nowMillis);
             return votes.size();
         }
@@ -120,14 +133,15 @@ Site(Random random, int mapsThatFitMemory) { this.mapsThatFitMemory = mapsThatFi
             String name = assignment.machine().name();
             List<Outcome> outcomes = new ArrayList<>();
             // Some input is in the page cache, and some cores are shared.
-double luck = random.nextDouble(0.6, 1.4);
-double millis = 0;
+            double luck = random.nextDouble(0.6, 1.4);
+            double millis = 0;
             for (int map : bundle.tasks()) {
                 if (outcomes.size() < mapsThatFitMemory && millis < bundle.timeBoxMillis()) {
                     boolean local = hosts.get(map).contains(name);
                     remoteMaps += local ? 0 : 1;
                     millis += luck * mapMillis.get(name) * (local ? 1 : REMOTE_SLOWDOWN);
-                    outcomes.add(new Outcome.Computed(Attempt.newBuilder().setTask(map).build(), new BitSet()));
+                    outcomes.add(new Outcome.Computed(
+                            Attempt.newBuilder().setTask(map).build(), new BitSet()));
                 }
             }
             long endMillis = Math.max(nowMillis, freeAtMillis.getOrDefault(name, 0L)) + (long) millis;
