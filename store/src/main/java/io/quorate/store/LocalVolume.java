@@ -101,11 +101,12 @@ final class LocalVolume implements Volume {
             return found;
         }
         // Whoever delivers files can make links, and must not get the site's own files read that way.
-        Path realBase = base.toRealPath();
+        // Nothing is delivered to the site's own folders, so an operator may link those to another disk.
+        Path boundary = (StorePaths.isReserved(folder) ? top : base).toRealPath();
         Files.walkFileTree(top, EnumSet.of(FileVisitOption.FOLLOW_LINKS), Integer.MAX_VALUE, new SimpleFileVisitor<>() {
             @Override
             public FileVisitResult preVisitDirectory(Path each, BasicFileAttributes attributes) throws IOException {
-                if (staysIn(realBase, each)) {
+                if (staysIn(boundary, each)) {
                     return FileVisitResult.CONTINUE;
                 }
                 notAFile.accept(each);
@@ -114,7 +115,7 @@ final class LocalVolume implements Volume {
 
             @Override
             public FileVisitResult visitFile(Path file, BasicFileAttributes attributes) throws IOException {
-                if (attributes.isRegularFile() && (!Files.isSymbolicLink(file) || staysIn(realBase, file))) {
+                if (attributes.isRegularFile() && (!Files.isSymbolicLink(file) || staysIn(boundary, file))) {
                     found.add(new StoredFile(
                             top.relativize(file).toString(),
                             attributes.size(),
@@ -137,9 +138,9 @@ final class LocalVolume implements Volume {
         return found;
     }
 
-    private static boolean staysIn(Path realBase, Path path) throws IOException {
+    private static boolean staysIn(Path boundary, Path path) throws IOException {
         try {
-            return path.toRealPath().startsWith(realBase);
+            return path.toRealPath().startsWith(boundary);
         } catch (NoSuchFileException justDeleted) {
             return false;
         }

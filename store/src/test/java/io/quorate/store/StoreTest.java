@@ -79,6 +79,19 @@ class StoreTest {
     }
 
     @Test
+    void outputIsFoundWhereAnOperatorHasLinkedItsFolderToAnotherDisk() throws IOException {
+        Path base = Files.createDirectories(folder.resolve("store"));
+        Files.createSymbolicLink(base.resolve("outputs"), Files.createDirectories(folder.resolve("other-disk")));
+        try (Store local = Store.open(base.toString(), Map.of())) {
+            try (Outputs.PartWriter part = local.outputs().create("job", 0)) {
+                part.write(BYTES);
+                part.finish(sha256(BYTES));
+            }
+            assertThat(local.outputs().list("job")).hasSize(1);
+        }
+    }
+
+    @Test
     void linksAreFollowedInsideTheStoreAndNeverOutOfIt() throws IOException {
         Path base = folder.resolve("store");
         Path keys = Files.write(Files.createDirectories(folder.resolve("keys")).resolve("identity"), BYTES);
