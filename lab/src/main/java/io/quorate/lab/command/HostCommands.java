@@ -27,28 +27,28 @@ final class HostCommands {
 
     @Command(
             description = "Once, on every host, before the first start of any: write the sites' first journals.",
-            footer = {"%nExamples:", "  host found node0"})
+            footer = {"%nExamples:", "  host found a-head"})
     static void found(@Parameters(paramLabel = "HOST") String host) throws IOException, InterruptedException {
         new HostRunner(setup(host)).found();
     }
 
     @Command(
             description = "Start whatever of this host's share is down.",
-            footer = {"%nExamples:", "  host start node0"})
+            footer = {"%nExamples:", "  host start a-head"})
     static void start(@Parameters(paramLabel = "HOST") String host) throws IOException, InterruptedException {
         new HostRunner(setup(host)).start();
     }
 
     @Command(
             description = "Kill this host's share. Its data stays.",
-            footer = {"%nExamples:", "  host stop node0"})
+            footer = {"%nExamples:", "  host stop a-head"})
     static void stop(@Parameters(paramLabel = "HOST") String host) throws IOException, InterruptedException {
         new HostRunner(setup(host)).stop();
     }
 
     @Command(
             description = "Show this host's processes and injected faults. Exits 0 if it is ready.",
-            footer = {"%nExamples:", "  host status node0 --wait"})
+            footer = {"%nExamples:", "  host status a-head --wait"})
     static int status(
             @Parameters(paramLabel = "HOST") String host,
             @Option(names = "--wait", description = "Until it is ready, for ten minutes at most.") boolean wait)
@@ -73,14 +73,14 @@ final class HostCommands {
 
     @Command(
             description = "Take back this host's orders to misbehave.",
-            footer = {"%nExamples:", "  host heal node0"})
+            footer = {"%nExamples:", "  host heal a-head"})
     static void heal(@Parameters(paramLabel = "HOST") String host) throws IOException {
         setup(host).faults().heal();
     }
 
     @Command(
             description = "Write this host's share of a made-up night into its site's store.",
-            footer = {"%nExamples:", "  host generate node0 --size 8G"})
+            footer = {"%nExamples:", "  host generate a-one --size 8G"})
     static void generate(
             @Parameters(paramLabel = "HOST") String host,
             @Mixin NightOptions options,
