@@ -116,4 +116,9 @@ removed things a chance to come back. The price is that the queue meets only six
 
 **The Hadoop job runs in that phase**, since Hadoop's jars are outside the traffic bound and the links cannot tell them from the rest.
 
-The new verdicts are shown to fail on doctored records only, not on a broken build. The runs are in [docs/promises.md](../docs/promises.md).
+**The check again missed a wrong answer that a review found.** On HDFS, `adopt` trusted a digest from `hash` if a file's length and time were
+the same (mended in `812e038`). The documents had told users not to do that, so the checker did it on local disks only. Now it does it on
+HDFS too. On `80b3abe`, the commit before the mending, seed 503 broke `DATASETS` at its first delivery, and the job on it stalled; that run was then cut short.
+A warning in the documents is a place to test, not one to avoid.
+
+`REMOVED` and `QUEUE` are shown to fail on doctored records only, not on a broken build. The runs are in [docs/promises.md](../docs/promises.md).
