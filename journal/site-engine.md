@@ -41,6 +41,8 @@ without dependencies, pinned to the chosen executor; a retry by Spark does nothi
 ordinary Spark shuffle file, which reducers fetch by name through Spark's transfer service. The map-output tracker, whose private
 calls crashed the scheduler in the prototype, is never involved.
 
+(The Spark tasks were later replaced by plain calls: [without-sparks-scheduler.md](without-sparks-scheduler.md).)
+
 I chose the second, and built only that. It was decided by the list above and not by a measurement: with it, every one of those
 cases stops existing, and what remains can be tested without Spark. The prices:
 
