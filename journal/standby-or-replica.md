@@ -36,3 +36,17 @@ minutes a run, these seconds do not matter.
 
 Timing a fault as a share of the last fault-free run misses when that run was slow. The count of attempts shows such runs; the
 benchmark does not yet repeat them by itself.
+
+## Measured again, in the standard setting
+
+Commit `bf90932`, three runs each (`bench/results/main-number.txt`). The site now goes dark in place of its last vote, which cannot come too late, and the benchmark sets apart any run whose fault did.
+
+| | No fault, s | No fault, core-seconds a GB | Attempts a task | Site dark, s |
+|---|---|---|---|---|
+| A standby | 7.83, 8.15, 8.69 | 6.98 | 2 | 16.9, 16.0, 16.0 |
+| A standby that has only [rehearsed](warming-up.md) | | | | 16.9, 18.4, 18.8 |
+| `--deadline` of 1.6 runs | 8.67, 8.68, 8.88 | 9.23 | 2.48 | 12.1, 13.1, 12.6 |
+| `--replicas 3` | 9.26, 9.10, 9.47 | 11.5 | 2.97 | 9.65, 8.69, 9.59 |
+
+The choice stands. The three lie on one line: each second saved in the worst case costs about 10% more CPU on every night. With the standby's head start the default
+takes about two runs, so only a shorter deadline than that buys anything.
