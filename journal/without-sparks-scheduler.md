@@ -32,7 +32,7 @@ One site of 4 cores, 8 GiB, 145 tasks, on a busy Xeon; one start each, minutes a
 
 | The driver's core-seconds | First job | Second | Third |
 |---|---|---|---|
-| Waves (the last commit with them is `d7483b5`) | 7.8 | 4.9 | 2.4 |
+| Waves (`d7483b5`) | 7.8 | 4.9 | 2.4 |
 | Calls (`484fee3`) | 1.6 | 0.9 | 0.5 |
 
 The executors' other threads went from 2.8, 1.7 and 1.2 to 0.5, 0.4 and 0.3. The code is shorter too: gone are the endless locality wait
