@@ -124,10 +124,14 @@ On two cores of the busy machine the build's seeds took 44 s, the planted bugs 4
 
 ## The million seeds
 
-Seeds 0 to 1,000,001 were run twice, each time on six virtual machines of 8 cores: 4.6 billion events in 5,200 simulated hours.
+Seeds 0 to 1,000,001 were first run twice, each time on six virtual machines of 8 cores: 4.6 billion events in 5,200 simulated hours.
 No seed gave a wrong answer or broke any other rule of safety. The failures are of completion, and [catch-up.md](catch-up.md) explains both.
 
 | Commit | Core-seconds | Failed |
 |---|---|---|
 | `6fd96e0` | 17,039 | 46356 and 148025 |
-| `4f6e6ec`, with the fix for 46356 | 15,435 | 148025, which **is still open** |
+| `4f6e6ec`, with the fix for 46356 | 15,435 | 148025 |
+
+With the fix for 148025, at `8d05d71`, **seeds 0 to 999,999 all pass**: 4.66 billion events in 5,196 simulated hours, for 27,637
+core-seconds of one busy host. So do seeds 5,000,000 to 5,099,999 with `--full`, which adds the queue, removals of output and head starts.
+A seed draws other faults once the code has changed, so this run does not replay the old 148025; a scripted scene in `CatchUpTest` does.
