@@ -269,7 +269,7 @@ public final class Site implements SiteCore {
     }
 
     /** How the three reach one another, so that none of them depends on another's class. */
-    private final class Wiring implements Register.Host, Custody.Host, Surroundings {
+    private final class Wiring implements Register.Host, Custody.Host, Jobs.Host {
         @Override
         public Verdict judge(Proposal proposal) {
             return admission.judge(proposal, clock.millis());

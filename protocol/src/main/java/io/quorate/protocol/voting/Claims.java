@@ -14,7 +14,7 @@ final class Claims {
     private final Announcer announcer;
     private final Recovery recovery;
     private final Lineup lineup;
-    private final Surroundings surroundings;
+    private final Jobs.Host host;
     private JobProgress announced = JobProgress.getDefaultInstance();
     private OptionalLong firstRunMillis = OptionalLong.empty();
     private boolean running;
@@ -29,14 +29,14 @@ final class Claims {
             Announcer announcer,
             Recovery recovery,
             Lineup lineup,
-            Surroundings surroundings) {
+            Jobs.Host host) {
         this.self = context.self();
         this.job = job;
         this.clock = clock;
         this.announcer = announcer;
         this.recovery = recovery;
         this.lineup = lineup;
-        this.surroundings = surroundings;
+        this.host = host;
         running = recovered.getRunning() || job.active().contains(self);
         attempts = recovered.getAttempts();
     }
@@ -126,6 +126,6 @@ final class Claims {
     }
 
     private Optional<String> reasonToStepAside() {
-        return surroundings.cannotServe(job.id()).or(recovery::reasonToStepAside);
+        return host.cannotServe(job.id()).or(recovery::reasonToStepAside);
     }
 }

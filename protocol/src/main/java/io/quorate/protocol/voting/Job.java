@@ -26,10 +26,8 @@ import java.util.SortedSet;
  * the engine runs, the {@link Standby} when to begin, and the {@link StatementBook} when it is over.
  */
 final class Job {
-    /** What all of a site's jobs share. */
-    record Site(Context context, Presence presence, Trust trust, History history, Surroundings surroundings) {}
 
-    private final Site site;
+    private final Surroundings site;
     private final String self;
     private final BoundJob job;
     private final TaskLayout layout;
@@ -57,7 +55,7 @@ final class Job {
     private boolean statementsChanged = true;
     private boolean hasBlobs;
 
-    Job(Site site, BoundJob job, String datasetRoot, Recovered journal, long nowMillis) {
+    Job(Surroundings site, BoundJob job, String datasetRoot, Recovered journal, long nowMillis) {
         Context context = site.context();
         this.site = site;
         this.job = job;
@@ -74,7 +72,7 @@ final class Job {
         recovery = new Recovery(job, context.federation(), clock, tally, results, engine, findings);
         statements = new StatementBook(context, job);
         announcer = new Announcer(context, job, clock, tally, log);
-        parts = new PartCheck(job, clock, site.surroundings());
+        parts = new PartCheck(job, clock, site.host());
         voter = new Voter(context, job, clock, tally, results, statements, announcer, parts);
         intake = new VoteIntake(context, job, tally, log);
         lineup = new Lineup(job, site.presence());
@@ -85,12 +83,12 @@ final class Job {
                 new RoundPace(layout, clock, context.federation().witnesses()),
                 job.specification().getSplitBytes());
         forecast = new Forecast(job, clock);
-        HeadStart headStart = new HeadStart(
-                context.timing(), clock, layout, site.surroundings().inputBytes(job.id()));
+        HeadStart headStart =
+                new HeadStart(context.timing(), clock, layout, site.host().inputBytes(job.id()));
         standby = new Standby(context, job, tally, lineup, backstop, forecast, headStart);
         diagnosis = new Diagnosis(context, job, clock, tally, site.presence(), lineup, backstop);
         disputes = new Disputes(context, job, tally, lineup, voter, recovery, standby, findings);
-        claims = new Claims(context, job, record, clock, announcer, recovery, lineup, site.surroundings());
+        claims = new Claims(context, job, record, clock, announcer, recovery, lineup, site.host());
         chart = new Chart(self, job, clock, tally, lineup, findings);
         replay(journal, record);
     }
@@ -168,7 +166,7 @@ final class Job {
         Trouble trouble = attempt.getTrouble();
         String predicate = "met trouble on machine " + attempt.getMachine() + ": " + trouble.getDescription() + ".";
         if (trouble.hasDamagedInput()) {
-            site.surroundings().inputDamaged(job.id(), trouble.getDamagedInput());
+            site.host().inputDamaged(job.id(), trouble.getDamagedInput());
         }
         if (trouble.getMachineAtFault()) {
             findings.machineAtFault(attempt.getMachine(), attempt.getTask(), predicate);
@@ -310,7 +308,7 @@ final class Job {
         }
         announcer.flush();
         exchange.askForWhatIsMissing(site.presence());
-        site.surroundings().accrued(job.id(), tally.intermediateBytes(), tally.mapsAgreed(), announcer.sentBytes());
+        site.host().accrued(job.id(), tally.intermediateBytes(), tally.mapsAgreed(), announcer.sentBytes());
         JobRecord.Builder record = claims.record();
         tally.conflict().ifPresent(record::setConflict);
         log.save(record.build());
@@ -351,7 +349,7 @@ final class Job {
         if (!claims.hasOutcome()) {
             statements.outcome(tally).ifPresent(outcome -> {
                 claims.outcomeOffered();
-                site.surroundings().offerOutcome(outcome);
+                site.host().offerOutcome(outcome);
             });
         }
     }
@@ -360,11 +358,10 @@ final class Job {
         if (!hasBlobs) {
             List<ByteString> blobs = new ArrayList<>(Jobs.codeOf(job.specification()));
             blobs.add(job.specification().getManifestDigest());
-            hasBlobs = site.surroundings().requireBlobs(blobs);
+            hasBlobs = site.host().requireBlobs(blobs);
         }
         return hasBlobs
-                && (engine.isOpened()
-                        || site.surroundings().cannotServe(job.id()).isEmpty());
+                && (engine.isOpened() || site.host().cannotServe(job.id()).isEmpty());
     }
 
     boolean contains(int task) {

@@ -6,6 +6,7 @@ import io.quorate.protocol.core.Recovered;
 import io.quorate.protocol.evidence.Requests;
 import io.quorate.protocol.model.Federation;
 import io.quorate.protocol.wire.Attempt;
+import io.quorate.protocol.wire.DamagedInput;
 import io.quorate.protocol.wire.EngineCommand;
 import io.quorate.protocol.wire.Heartbeat;
 import io.quorate.protocol.wire.JobBinding;
@@ -15,20 +16,24 @@ import io.quorate.protocol.wire.JobProgress;
 import io.quorate.protocol.wire.JobView;
 import io.quorate.protocol.wire.Mended;
 import io.quorate.protocol.wire.Proposal;
+import io.quorate.protocol.wire.Scrub;
 import io.quorate.protocol.wire.Signed;
 import io.quorate.protocol.wire.Specification;
 import io.quorate.protocol.wire.VotingMessage;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Consumer;
 
 /** A site's jobs, from their binding to their outcome, and what it remembers of them afterwards. */
 public final class Jobs {
-    private final Job.Site site;
+    private final Surroundings site;
     private final Context context;
     private final History history;
     private final Recovered votes;
@@ -37,17 +42,38 @@ public final class Jobs {
     private final JobQueue queue = new JobQueue();
     private final QueueLimits limits;
 
-    public Jobs(
-            Context context,
-            Presence presence,
-            Trust trust,
-            Surroundings surroundings,
-            QueueLimits limits,
-            Recovered journal) {
+    /** What running jobs need from the rest of the site: its files, and the register. */
+    public interface Host {
+        /** Whether all are in the store. If not, they are fetched meanwhile. */
+        boolean requireBlobs(List<ByteString> digests);
+
+        /** Why this site's copy of the job's input will not do. */
+        Optional<String> cannotServe(String jobId);
+
+        long inputBytes(String jobId);
+
+        void inputDamaged(String jobId, DamagedInput damage);
+
+        /** Agreed intermediate data earns the budget for repairs and copies. */
+        void accrued(String jobId, long intermediateBytes, int mapsAgreed, long controlBytesSent);
+
+        /** What this site sent for the job's repairs and copies. */
+        long bulkBytesSent(String jobId);
+
+        /** The ended jobs that the engine is running to restore their output. */
+        Set<String> recomputingJobs();
+
+        /** Answers later with the parts of which the store has a good copy, or with nothing if the store failed. */
+        void checkParts(Scrub parts, Consumer<Optional<BitSet>> then);
+
+        void offerOutcome(Proposal outcome);
+    }
+
+    public Jobs(Context context, Presence presence, Trust trust, Host host, QueueLimits limits, Recovered journal) {
         this.context = context;
         this.limits = limits;
         history = new History(context.outbox(), journal);
-        site = new Job.Site(context, presence, trust, history, surroundings);
+        site = new Surroundings(context, presence, trust, history, host);
         votes = new Recovered(
                 new TreeMap<>(journal.entries().subMap(VoteLog.PREFIX, VoteLog.PREFIX + Character.MAX_VALUE)));
     }
@@ -171,7 +197,7 @@ public final class Jobs {
     public void engineAttached() {
         var kept = new TreeSet<>(open.keySet());
         kept.addAll(queue.ids());
-        kept.addAll(site.surroundings().recomputingJobs());
+        kept.addAll(site.host().recomputingJobs());
         context.outbox()
                 .command(EngineCommand.newBuilder()
                         .setKeepJobs(JobIds.newBuilder().addAllIds(kept))
@@ -232,7 +258,7 @@ public final class Jobs {
                 .or(() -> queuedView(jobId))
                 .or(() -> history.lastView(jobId))
                 .map(view -> view.toBuilder()
-                        .setSentBytes(view.getSentBytes() + site.surroundings().bulkBytesSent(jobId))
+                        .setSentBytes(view.getSentBytes() + site.host().bulkBytesSent(jobId))
                         .addAllIncidents(withIncidents ? history.incidentsOf(jobId) : List.of())
                         .build());
     }

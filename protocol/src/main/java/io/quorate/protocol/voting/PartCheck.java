@@ -32,17 +32,17 @@ final class PartCheck {
 
     private final BoundJob job;
     private final JobClock clock;
-    private final Surroundings surroundings;
+    private final Jobs.Host host;
     private final int firstPart;
     private final long[] readAtMillis;
     private final Backoff retries = new Backoff(500, 30_000);
     private Optional<Answer> answer = Optional.empty();
     private boolean asking;
 
-    PartCheck(BoundJob job, JobClock clock, Surroundings surroundings) {
+    PartCheck(BoundJob job, JobClock clock, Jobs.Host host) {
         this.job = job;
         this.clock = clock;
-        this.surroundings = surroundings;
+        this.host = host;
         TaskLayout layout = job.layout();
         firstPart = layout.first(layout.lastRound());
         readAtMillis = new long[layout.tasks() - firstPart];
@@ -70,7 +70,7 @@ final class PartCheck {
             }
         }
         asking = true;
-        surroundings.checkParts(
+        host.checkParts(
                 Scrub.newBuilder()
                         .setJobId(job.id())
                         .addAllParts(parts)

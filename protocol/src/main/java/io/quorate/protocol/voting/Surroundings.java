@@ -1,38 +1,6 @@
 package io.quorate.protocol.voting;
 
-import com.google.protobuf.ByteString;
-import io.quorate.protocol.wire.DamagedInput;
-import io.quorate.protocol.wire.Proposal;
-import io.quorate.protocol.wire.Scrub;
-import java.util.BitSet;
-import java.util.List;
-import java.util.Optional;
-import java.util.Set;
-import java.util.function.Consumer;
+import io.quorate.protocol.core.Context;
 
-/** What running jobs need from the rest of the site: its files, and the register. */
-public interface Surroundings {
-    /** Whether all are in the store. If not, they are fetched meanwhile. */
-    boolean requireBlobs(List<ByteString> digests);
-
-    /** Why this site's copy of the job's input will not do. */
-    Optional<String> cannotServe(String jobId);
-
-    long inputBytes(String jobId);
-
-    void inputDamaged(String jobId, DamagedInput damage);
-
-    /** Agreed intermediate data earns the budget for repairs and copies. */
-    void accrued(String jobId, long intermediateBytes, int mapsAgreed, long controlBytesSent);
-
-    /** What this site sent for the job's repairs and copies. */
-    long bulkBytesSent(String jobId);
-
-    /** The ended jobs that the engine is running to restore their output. */
-    Set<String> recomputingJobs();
-
-    /** Answers later with the parts of which the store has a good copy, or with nothing if the store failed. */
-    void checkParts(Scrub parts, Consumer<Optional<BitSet>> then);
-
-    void offerOutcome(Proposal outcome);
-}
+/** What all of a site's jobs share. */
+record Surroundings(Context context, Presence presence, Trust trust, History history, Jobs.Host host) {}
