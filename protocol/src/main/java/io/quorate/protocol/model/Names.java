@@ -1,6 +1,7 @@
 package io.quorate.protocol.model;
 
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /** The register's names: a kind, a slash, and a dataset's name or a job's ID. */
 public final class Names {
@@ -18,6 +19,12 @@ public final class Names {
     /** Whether this may name a dataset or a job. */
     public static boolean isValid(String subject) {
         return VALID.matcher(subject).matches();
+    }
+
+    /** Whether the register could bind this name: one of the kinds above, and a valid subject. */
+    public static boolean isBindable(String name) {
+        return Stream.of(DATASET, REMOVAL, JOB, OUTCOME, OUTPUT_REMOVAL).anyMatch(name::startsWith)
+                && isValid(subjectOf(name));
     }
 
     /** The dataset's name or the job's ID in one of the register's names. */

@@ -2,6 +2,7 @@ package io.quorate.protocol.register;
 
 import com.google.common.collect.Iterables;
 import io.quorate.protocol.core.Recovered;
+import io.quorate.protocol.model.Names;
 import io.quorate.protocol.wire.RegisterMessage;
 import io.quorate.protocol.wire.RegisterMessage.OpenInstance;
 import io.quorate.protocol.wire.RegisterMessage.OpenInstances;
@@ -117,7 +118,7 @@ final class CatchUp {
         }
         for (OpenInstance instance : page.getInstancesList()) {
             String name = instance.getStanding().getName();
-            if (Vote.isName(name)) {
+            if (Names.isBindable(name)) {
                 rollbacks.judgeOwnVotesIn(instance);
                 answer.rounds.put(name, Round.open(site.notary(), name, instance.getRoundProofList()));
                 instances.onStanding(peer, instance.getStanding(), nowMillis);

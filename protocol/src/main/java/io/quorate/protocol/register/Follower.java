@@ -1,6 +1,7 @@
 package io.quorate.protocol.register;
 
 import com.google.common.collect.Iterables;
+import io.quorate.protocol.model.Names;
 import io.quorate.protocol.wire.RegisterMessage;
 import io.quorate.protocol.wire.RegisterMessage.Fetch;
 import io.quorate.protocol.wire.RegisterMessage.Listing;
@@ -84,7 +85,7 @@ final class Follower {
         // The followers start at different places, so that they share the work.
         List<String> peers = site.context().peers();
         Collections.rotate(names, names.size() * peers.indexOf(peer) / peers.size());
-        names.stream().filter(Vote::isName).forEach(missing::add);
+        names.stream().filter(Names::isBindable).forEach(missing::add);
         page = Optional.of(listing.toBuilder().clearNames().build());
         fetch(nowMillis);
     }

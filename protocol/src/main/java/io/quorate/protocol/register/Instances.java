@@ -2,6 +2,7 @@ package io.quorate.protocol.register;
 
 import io.quorate.protocol.core.Recovered;
 import io.quorate.protocol.evidence.Limits;
+import io.quorate.protocol.model.Names;
 import io.quorate.protocol.wire.Decision;
 import io.quorate.protocol.wire.RegisterDoubt;
 import io.quorate.protocol.wire.RegisterMessage.Standing;
@@ -102,7 +103,7 @@ final class Instances {
 
     void onStanding(String peer, Standing standing, long nowMillis) {
         String name = standing.getName();
-        if (!Vote.isName(name) || site.log().contains(name)) {
+        if (!Names.isBindable(name) || site.log().contains(name)) {
             return;
         }
         if (!byName.containsKey(name)) {

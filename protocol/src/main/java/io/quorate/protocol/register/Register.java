@@ -10,6 +10,7 @@ import io.quorate.protocol.core.Recovered;
 import io.quorate.protocol.evidence.Decisions;
 import io.quorate.protocol.evidence.Verdict;
 import io.quorate.protocol.model.Federation;
+import io.quorate.protocol.model.Names;
 import io.quorate.protocol.model.Unpadded;
 import io.quorate.protocol.wire.Decision;
 import io.quorate.protocol.wire.Proposal;
@@ -96,7 +97,7 @@ public final class Register {
         this.nowMillis = nowMillis;
         Optional<Value> value = Value.parse(proposal.getName(), proposal.toByteString());
         checkArgument(
-                Vote.isName(proposal.getName()) && value.isPresent(),
+                Names.isBindable(proposal.getName()) && value.isPresent(),
                 "the offer for %s is padded, too large or misnamed",
                 proposal.getName());
         if (!site.log().contains(proposal.getName())) {

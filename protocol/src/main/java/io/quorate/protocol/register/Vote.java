@@ -10,7 +10,6 @@ import io.quorate.protocol.wire.Precommit;
 import io.quorate.protocol.wire.Prevote;
 import io.quorate.protocol.wire.Signed;
 import java.util.Optional;
-import java.util.stream.Stream;
 
 /** A prevote or precommit whose signature has been checked. */
 record Vote(Step step, String name, int round, ByteString digest, long serial, Signed signed) {
@@ -66,12 +65,6 @@ record Vote(Step step, String name, int round, ByteString digest, long serial, S
         return new Vote(step, name, round, digest, serial, signer.sign(payload));
     }
 
-    static boolean isName(String name) {
-        return Stream.of(Names.DATASET, Names.REMOVAL, Names.JOB, Names.OUTCOME, Names.OUTPUT_REMOVAL)
-                        .anyMatch(name::startsWith)
-                && Names.isValid(Names.subjectOf(name));
-    }
-
     String site() {
         return signed.getSigner();
     }
@@ -86,7 +79,7 @@ record Vote(Step step, String name, int round, ByteString digest, long serial, S
                 && round <= MAX_ROUND
                 && serial >= 0
                 && (isNil() || digest.size() == Digests.BYTES)
-                && (isName(name) || name.equals(NO_NAME))
+                && (Names.isBindable(name) || name.equals(NO_NAME))
                 && signed.getUnknownFields().getSerializedSize() == 0;
     }
 }
