@@ -6,7 +6,6 @@ import com.google.errorprone.annotations.FormatMethod;
 public final class LabException extends RuntimeException {
     public static final int FAILED = 1;
     public static final int USAGE = 2;
-    public static final int CONFLICT = 3;
     public static final int TIMED_OUT = 4;
     public static final int NOT_VERIFIED = 5;
 

@@ -77,8 +77,4 @@ final class Progress implements Watcher {
     void cancel() {
         cancelled = true;
     }
-
-    boolean isCancelled() {
-        return cancelled;
-    }
 }

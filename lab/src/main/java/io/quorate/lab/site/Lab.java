@@ -42,10 +42,6 @@ public final class Lab {
         return home;
     }
 
-    public Checkout checkout() {
-        return checkout;
-    }
-
     public Processes processes() {
         return processes;
     }

@@ -32,10 +32,6 @@ public final class Mishaps {
         this.processes = lab.processes();
     }
 
-    public LabPlan plan() {
-        return plan;
-    }
-
     public Target target(String text) {
         return Target.parse(text, plan);
     }

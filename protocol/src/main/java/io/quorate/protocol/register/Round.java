@@ -41,8 +41,4 @@ record Round(int number, List<Signed> proof) {
                 .forEach(vote -> bySite.put(vote.site(), vote));
         return provenBy(notary.federation(), List.copyOf(bySite.values()));
     }
-
-    Round orLater(Round other) {
-        return other.number > number ? other : this;
-    }
 }

@@ -59,10 +59,6 @@ final class Timeline {
         trace = lines;
     }
 
-    boolean isTraced() {
-        return trace != null;
-    }
-
     /** The text must have no effect on the run, or a traced run would not be a replay. */
     void note(String who, Supplier<String> text) {
         if (trace != null) {
