@@ -3,6 +3,8 @@ package io.quorate.coordinator.engine;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
+import io.quorate.coordinator.core.CoreLoop;
+import io.quorate.protocol.core.SteadyClock;
 import io.quorate.protocol.site.Event;
 import io.quorate.protocol.wire.EngineCommand;
 import java.io.IOException;
@@ -31,7 +33,7 @@ public final class EngineSupervisor {
     private final EngineSettings settings;
     private final Function<Event, CompletableFuture<Void>> core;
     private final Counter exits;
-    private final AwakeClock clock = new AwakeClock(System::nanoTime);
+    private final SteadyClock clock = new SteadyClock(CoreLoop.nowMillis());
     private final CountDownLatch stopping = new CountDownLatch(1);
     private final Thread thread = new Thread(this::supervise, "engine-supervisor");
     private volatile Optional<EngineConnection> connection = Optional.empty();
@@ -103,10 +105,10 @@ public final class EngineSupervisor {
     }
 
     private Optional<String> watch(EngineProcess process) throws InterruptedException {
-        EngineWatch watch = new EngineWatch(clock.nowMillis());
+        EngineWatch watch = new EngineWatch(nowMillis());
         long nextPingMillis = 0;
         while (!stopsWithin(TICK_MILLIS)) {
-            long now = clock.nowMillis();
+            long now = nowMillis();
             if (connection.map(EngineConnection::isOver).orElse(true)) {
                 connection = EngineConnection.open(settings.scratch().resolve("control"), process.pid(), core);
                 connection.ifPresent(EngineConnection::start);
@@ -133,6 +135,11 @@ public final class EngineSupervisor {
             EngineLog.of(settings).rotateIfFull();
         }
         return Optional.empty();
+    }
+
+    private long nowMillis() {
+        clock.advanceTo(CoreLoop.nowMillis());
+        return clock.millis();
     }
 
     private boolean stopsWithin(long millis) throws InterruptedException {

@@ -5,7 +5,6 @@ import static io.quorate.coordinator.engine.EngineWatch.Verdict.UNRESPONSIVE;
 import static io.quorate.coordinator.engine.EngineWatch.Verdict.WELL;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 
 class EngineWatchTest {
@@ -24,17 +23,6 @@ class EngineWatchTest {
         assertThat(watch.judge(10_000, 10)).isEqualTo(WELL);
         assertThat(watch.judge(100_000, 20)).isEqualTo(UNRESPONSIVE);
         assertThat(watch.judge(120_000, 30)).isEqualTo(LOST);
-    }
-
-    @Test
-    void timeSpentFrozenIsNotCounted() {
-        AtomicLong nanos = new AtomicLong();
-        AwakeClock clock = new AwakeClock(nanos::get);
-
-        nanos.addAndGet(300_000_000L);
-        assertThat(clock.nowMillis()).isEqualTo(300);
-        nanos.addAndGet(60_000_000_000L);
-        assertThat(clock.nowMillis()).isEqualTo(1_300);
     }
 
     @Test

@@ -1,27 +1,27 @@
-package io.quorate.protocol.site;
+package io.quorate.protocol.core;
 
 /**
  * Time that stands still while this site does. After a pause of its own a site would otherwise find
- * every peer silent and every task overdue, before it had read the messages that were waiting.
+ * every peer silent, every task overdue and its engine hung, before it had read the messages that were waiting.
  */
-final class SteadyClock {
+public final class SteadyClock {
     /** Twenty ticks. A longer gap between two calls means that the process was not running. */
     private static final long MAX_STEP_MILLIS = 1_000;
 
     private long shellMillis;
     private long steadyMillis;
 
-    SteadyClock(long shellMillis) {
+    public SteadyClock(long shellMillis) {
         this.shellMillis = shellMillis;
         this.steadyMillis = shellMillis;
     }
 
-    void advanceTo(long newShellMillis) {
+    public void advanceTo(long newShellMillis) {
         steadyMillis += Math.min(newShellMillis - shellMillis, MAX_STEP_MILLIS);
         shellMillis = newShellMillis;
     }
 
-    long millis() {
+    public long millis() {
         return steadyMillis;
     }
 }
