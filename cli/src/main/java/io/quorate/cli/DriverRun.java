@@ -44,7 +44,7 @@ abstract class DriverRun implements Backend {
         try {
             scratch = Files.createTempDirectory("quorate-hadoop");
         } catch (IOException e) {
-            throw refusal("cannot make a temporary folder: " + e);
+            throw QuorateException.refused("cannot make a temporary folder: " + e);
         }
         Runtime.getRuntime().addShutdownHook(new Thread(() -> {
             if (finish() && problem.isPresent()) {
@@ -56,9 +56,9 @@ abstract class DriverRun implements Backend {
         try {
             Launcher.run(jar, words, splitBytes.map(OptionalLong::of).orElse(OptionalLong.empty()), scratch, this);
         } catch (IllegalArgumentException e) {
-            note(refusal(e.getMessage()));
+            note(QuorateException.refused(e.getMessage()));
         } catch (IOException e) {
-            note(refusal("cannot read the jar " + jar + ": " + e));
+            note(QuorateException.refused("cannot read the jar " + jar + ": " + e));
         } catch (InvocationTargetException e) {
             if (problem.isEmpty()) {
                 e.getCause().printStackTrace(terminal.err());
@@ -101,15 +101,11 @@ abstract class DriverRun implements Backend {
 
     @Override
     public final void refuse(String reason) {
-        note(refusal(reason));
+        note(QuorateException.refused(reason));
     }
 
     final Path newFolder() throws IOException {
         return Files.createTempDirectory(scratch, "files");
-    }
-
-    static QuorateException refusal(String reason) {
-        return new QuorateException(QuorateException.Kind.REFUSED, reason);
     }
 
     static boolean isOccupied(Path folder) {

@@ -65,7 +65,7 @@ final class FederationCommand {
         @Override
         FederationFile next(Main main) {
             if (Files.exists(main.home().resolve(FederationFile.NAME))) {
-                throw refused(
+                throw QuorateException.refused(
                         main.home() + " has a federation already, whose receipts need its file; use another home");
             }
             return FederationFile.create(
@@ -109,7 +109,7 @@ final class FederationCommand {
         @Override
         FederationFile next(Main main) {
             if (!List.of("read", "submit", "operate").contains(role)) {
-                throw refused("--role must be read, submit or operate");
+                throw QuorateException.refused("--role must be read, submit or operate");
             }
             return Client.readFederation(main.home())
                     .withClient(PublicHalf.read(half).asClient(), ClientRole.parse(role));
@@ -130,7 +130,8 @@ final class FederationCommand {
             Member client = file.clients().stream()
                     .filter(each -> each.name().equals(name))
                     .findFirst()
-                    .orElseThrow(() -> refused("there is no client '" + name + "'; see `quorate federation show`"));
+                    .orElseThrow(() -> QuorateException.refused(
+                            "there is no client '" + name + "'; see `quorate federation show`"));
             return file.withClient(client, ClientRole.REVOKED);
         }
     }
@@ -187,9 +188,5 @@ final class FederationCommand {
                         "clients",
                         clients),
                 lines);
-    }
-
-    private static QuorateException refused(String message) {
-        return new QuorateException(QuorateException.Kind.REFUSED, message);
     }
 }

@@ -100,7 +100,7 @@ final class HadoopCommand implements Callable<Integer> {
 
     @Override
     public Integer call() {
-        Main main = (Main) command.root().userObject();
+        Main main = Main.of(command);
         // Hadoop takes as long to start as the connections do.
         CompletableFuture<Client> connecting = CompletableFuture.supplyAsync(main::connect);
         // Any question will do to make them, and nobody waits for the answer.
@@ -143,14 +143,13 @@ final class HadoopCommand implements Callable<Integer> {
             if (step.output().orElse(null) instanceof Step.Folder folder
                     && isOccupied(folder.path())
                     && !isBound(jobId)) {
-                throw refusal("the output folder " + folder.path() + " already exists");
+                throw QuorateException.refused("the output folder " + folder.path() + " already exists");
             }
             Accepted accepted = client().submit(request(jobId, step), BINDING_PATIENCE);
             accepted.warnings().forEach(terminal::warn);
             terminal.note("job " + jobId + (accepted.repeated() ? " was submitted before" : " is accepted"));
             Outcome outcome = await(jobId)
-                    .orElseThrow(() -> new QuorateException(
-                            QuorateException.Kind.NO_ANSWER,
+                    .orElseThrow(() -> QuorateException.noAnswer(
                             "job " + jobId + " has not ended yet; the same command waits on"));
             if (outcome.state() != JobState.COMMITTED) {
                 JobStatus status = client().status(jobId);

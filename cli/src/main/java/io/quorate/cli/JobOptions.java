@@ -68,8 +68,7 @@ final class JobOptions {
         if (mapper.isPresent() && builtIn.isEmpty() && jar.isEmpty() && className.isEmpty()) {
             return JobCode.onClassPath(StreamingJob.class.getName());
         }
-        throw new QuorateException(
-                QuorateException.Kind.REFUSED,
+        throw QuorateException.refused(
                 "say what to run: either --job NAME, or --jar FILE with --class NAME, or --mapper CMD with --reducer CMD");
     }
 

@@ -47,7 +47,7 @@ final class KeysCommand {
             try {
                 parsed = Settings.address(address);
             } catch (IllegalArgumentException e) {
-                throw new QuorateException(QuorateException.Kind.REFUSED, "--address is wrong: " + e.getMessage());
+                throw QuorateException.refused("--address is wrong: " + e.getMessage());
             }
             create(Main.of(command).terminal(), folder, name, Optional.of(parsed));
         }

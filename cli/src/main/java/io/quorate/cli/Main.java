@@ -145,14 +145,13 @@ public final class Main {
         }
         json = List.of(arguments).contains("--json");
         String command = problem.getCommandLine().getCommandSpec().qualifiedName();
-        return failed(new QuorateException(
-                QuorateException.Kind.REFUSED,
-                Untrusted.line(problem.getMessage()) + "; see `" + command + " --help`"));
+        return failed(
+                QuorateException.refused(Untrusted.line(problem.getMessage()) + "; see `" + command + " --help`"));
     }
 
     private int failed(Exception problem) {
         if (problem instanceof ConfigurationException mistake) {
-            return failed(new QuorateException(QuorateException.Kind.REFUSED, mistake.getMessage()));
+            return failed(QuorateException.refused(mistake.getMessage()));
         }
         if (problem instanceof QuorateException known) {
             terminal().error(known.getMessage(), known.kind().exitCode());

@@ -183,13 +183,11 @@ final class SitesCommand extends Subcommand {
                 return owners.get(0);
             }
             if (owners.isEmpty() && !report.unreachable().isEmpty()) {
-                throw new QuorateException(
-                        QuorateException.Kind.NO_ANSWER,
+                throw QuorateException.noAnswer(
                         "no site that answers has " + machine + " in quarantine, and these do not answer: "
                                 + String.join(", ", report.unreachable().keySet()));
             }
-            throw new QuorateException(
-                    QuorateException.Kind.REFUSED,
+            throw QuorateException.refused(
                     owners.isEmpty()
                             ? "no site has " + machine + " in quarantine; `quorate sites` shows the machines that are"
                             : "sites " + String.join(", ", owners) + " each have " + machine

@@ -67,12 +67,12 @@ final class TryCommand implements Callable<Integer> {
 
     @Override
     public Integer call() {
-        Terminal terminal = ((Main) command.root().userObject()).terminal();
+        Terminal terminal = Main.of(command).terminal();
         if (hadoop && !words.isEmpty() && job.namesNoCode() && input.isEmpty() && output.isEmpty()) {
             return new Here(terminal).launch(Path.of(words.get(0)), words.subList(1, words.size()), job.splitBytes);
         }
         if (hadoop || !words.isEmpty() || input.isEmpty()) {
-            throw DriverRun.refusal(
+            throw QuorateException.refused(
                     "give --input PATH and a job as for submit, or else --hadoop JAR CLASS ARGUMENTS...");
         }
         JobCode code = job.code();
@@ -95,7 +95,7 @@ final class TryCommand implements Callable<Integer> {
 
     private Verdict judge(Path jar, String className, Optional<Path> folder, Preparation preparation) {
         if (folder.filter(DriverRun::isOccupied).isPresent()) {
-            throw DriverRun.refusal("the output folder " + folder.get() + " already exists");
+            throw QuorateException.refused("the output folder " + folder.get() + " already exists");
         }
         try {
             Trial trial = Trial.of(existing(jar), className).sampleBytes(sampleBytes);
@@ -104,15 +104,15 @@ final class TryCommand implements Callable<Integer> {
             preparation.apply(trial);
             return trial.run();
         } catch (InvalidJobException | IllegalArgumentException e) {
-            throw DriverRun.refusal(Untrusted.line(e.getMessage()));
+            throw QuorateException.refused(Untrusted.line(e.getMessage()));
         } catch (IOException e) {
-            throw DriverRun.refusal("cannot try the job on this machine: " + e);
+            throw QuorateException.refused("cannot try the job on this machine: " + e);
         }
     }
 
     private static Path existing(Path path) {
         if (!Files.exists(path)) {
-            throw DriverRun.refusal("there is no file or folder " + path);
+            throw QuorateException.refused("there is no file or folder " + path);
         }
         return path;
     }
@@ -139,14 +139,14 @@ final class TryCommand implements Callable<Integer> {
 
         @Override
         SortedMap<String, Long> list(String dataset) {
-            throw refusal("a trial has no datasets");
+            throw QuorateException.refused("a trial has no datasets");
         }
 
         @Override
         Result runStep(Step step) {
             if (!(step.input() instanceof Step.LocalFiles local)
                     || step.output().orElse(null) instanceof Step.Dataset) {
-                throw refusal("a trial has no datasets; give the driver local paths");
+                throw QuorateException.refused("a trial has no datasets; give the driver local paths");
             }
             Optional<Path> folder = step.output().map(place -> ((Step.Folder) place).path());
             Verdict verdict = judge(step.jar(), step.className(), folder, trial -> {

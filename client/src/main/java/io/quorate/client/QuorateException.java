@@ -44,7 +44,7 @@ public final class QuorateException extends RuntimeException {
         return kind;
     }
 
-    static QuorateException refused(String message) {
+    public static QuorateException refused(String message) {
         return new QuorateException(Kind.REFUSED, message);
     }
 
@@ -71,7 +71,7 @@ public final class QuorateException extends RuntimeException {
         return cause.getMessage();
     }
 
-    static QuorateException noAnswer(String message) {
+    public static QuorateException noAnswer(String message) {
         return new QuorateException(Kind.NO_ANSWER, message);
     }
 
