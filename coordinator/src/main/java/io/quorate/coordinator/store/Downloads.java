@@ -1,0 +1,87 @@
+package io.quorate.coordinator.store;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import io.grpc.Status;
+import io.grpc.stub.ServerCallStreamObserver;
+import io.quorate.protocol.model.Digests;
+import io.quorate.protocol.model.Names;
+import io.quorate.protocol.wire.Decision;
+import io.quorate.protocol.wire.JobResult;
+import io.quorate.protocol.wire.Proposal;
+import io.quorate.store.Blobs;
+import io.quorate.store.Outputs;
+import io.quorate.store.StoreHook;
+import io.quorate.transport.wire.DownloadPiece;
+import io.quorate.transport.wire.DownloadRequest;
+import io.quorate.transport.wire.PartOfJob;
+import java.io.IOException;
+import java.util.List;
+import java.util.Optional;
+
+/** Finds a good copy of the blob or part that a client asks for. Thread-safe. */
+final class Downloads {
+    private final StoreWorker worker;
+    private final SiteFiles.Host host;
+    private final Cache<String, JobResult> results =
+            CacheBuilder.newBuilder().maximumSize(16).build();
+
+    Downloads(StoreWorker worker, SiteFiles.Host host) {
+        this.worker = worker;
+        this.host = host;
+    }
+
+    DownloadCall open(DownloadRequest request, ServerCallStreamObserver<DownloadPiece> reply) throws IOException {
+        return request.hasPart() ? partCall(request.getPart(), reply) : blobCall(request.getBlob(), reply);
+    }
+
+    private DownloadCall blobCall(ByteString digest, ServerCallStreamObserver<DownloadPiece> reply) throws IOException {
+        Blobs blobs = worker.store().blobs();
+        if (!blobs.isIntact(digest)) {
+            throw Statuses.notFound("this site has no good copy of blob " + Digests.hex(digest));
+        }
+        return new DownloadCall(reply, blobs.open(digest), List.of(), () -> {});
+    }
+
+    private DownloadCall partCall(PartOfJob wanted, ServerCallStreamObserver<DownloadPiece> reply) throws IOException {
+        String jobId = wanted.getJobId();
+        JobResult result = resultOf(jobId);
+        checkArgument(
+                wanted.getIndex() >= 0 && wanted.getIndex() < result.getPartsCount(),
+                "job %s has %s parts",
+                jobId,
+                result.getPartsCount());
+        Outputs outputs = worker.store().outputs();
+        Optional<Outputs.Copy> copy = outputs.findIntact(jobId, wanted.getIndex(), result.getParts(wanted.getIndex()));
+        if (copy.isEmpty()) {
+            worker.reportBadCopy(jobId);
+            throw Statuses.notFound(
+                    "this site has no good copy of part %s of job %s".formatted(wanted.getIndex(), jobId));
+        }
+        return new DownloadCall(
+                reply, outputs.open(copy.get()), StoreHook.INSTALLED, () -> worker.reportBadCopy(jobId));
+    }
+
+    private JobResult resultOf(String jobId) throws InvalidProtocolBufferException {
+        checkArgument(Names.isValid(jobId), "a job's ID is %s", Names.RULE);
+        JobResult cached = results.getIfPresent(jobId);
+        if (cached != null) {
+            return cached;
+        }
+        Decision decision = host.decision(Names.OUTCOME + jobId)
+                .join()
+                .orElseThrow(() -> Status.UNAVAILABLE
+                        .withDescription("this site knows of no outcome of job " + jobId)
+                        .asRuntimeException());
+        Proposal outcome = Proposal.parseFrom(decision.getProposal());
+        if (!outcome.hasCommitted()) {
+            throw Statuses.notFound("job " + jobId + " failed or was cancelled, so it has no output");
+        }
+        results.put(jobId, outcome.getCommitted().getResult());
+        return outcome.getCommitted().getResult();
+    }
+}
