@@ -44,7 +44,8 @@ final class Pace {
         coreMillisSoFar += elapsedMillis;
         long allowedMillis = coreMillisSoFar / Math.max(1, cores) / TIME_SO_FAR_IN_BUNDLES;
         targetMillis = Math.min(wantedMillis, Math.max(LONGEST_EARLY_BUNDLE_MILLIS, allowedMillis));
-        tasks = (int) Math.max(1, Math.min(fittingTasks, targetMillis * finishedTasks / Math.max(1, elapsedMillis)));
+        long tasksInTime = targetMillis * finishedTasks / Math.max(1, elapsedMillis);
+        tasks = (int) Math.max(1, Math.min((long) fittingTasks, tasksInTime));
     }
 
     /** Never so many that other cores go without. */

@@ -35,7 +35,9 @@ class SheafTest {
 
     private byte[] tied() {
         ByteBuffer tied = catalogue.tie(SHEAF);
-        return Arrays.copyOf(tied.array(), tied.limit());
+        byte[] bytes = new byte[tied.remaining()];
+        tied.get(bytes);
+        return bytes;
     }
 
     private static Map<Long, String> untied(byte[] bytes) throws IOException {
