@@ -1,7 +1,5 @@
 package io.quorate.bench.data;
 
-import static com.google.common.base.Preconditions.checkState;
-
 import io.quorate.generator.Night;
 import io.quorate.generator.NightKind;
 import java.io.IOException;
@@ -48,9 +46,13 @@ public record Workload(String name, String job, Path folder, long sizeBytes, Lin
     /** Peers are excused from ordering the settlement report, which would cost them another stage. */
     public void check(Path output, String contender, boolean isPeer) throws IOException {
         Lines lines = Lines.under(output);
-        checkState(lines.sameAs(answer), "%s gave a wrong answer for %s: see %s", contender, name, output);
+        if (!lines.sameAs(answer)) {
+            throw new WrongAnswer(contender + " gave a wrong answer for " + name, output);
+        }
         boolean mustBeSorted = job.equals(SORT) || (job.equals(SETTLEMENT) && !isPeer);
-        checkState(lines.sorted() || !mustBeSorted, "%s did not sort %s: see %s", contender, name, output);
+        if (mustBeSorted && !lines.sorted()) {
+            throw new WrongAnswer(contender + " did not sort " + name, output);
+        }
     }
 
     public double gigabytes() {

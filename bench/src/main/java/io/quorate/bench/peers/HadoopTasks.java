@@ -32,7 +32,7 @@ final class HadoopTasks {
 
     static final class MapTask extends Mapper<LongWritable, Text, Text, Text> {
         @Override
-        public void run(Context task) throws IOException {
+        public void run(Mapper<LongWritable, Text, Text, Text>.Context task) throws IOException {
             io.quorate.api.Mapper mapper = current.plan().mapper().get();
             Emitter emitter = emitterOf(task);
             Bytes line = new Bytes();
@@ -49,7 +49,7 @@ final class HadoopTasks {
 
     static final class CombineTask extends Reducer<Text, Text, Text, Text> {
         @Override
-        public void run(Context task) throws IOException {
+        public void run(Reducer<Text, Text, Text, Text>.Context task) throws IOException {
             Combiner combiner =
                     roundOf(task.getConfiguration()).combiner().orElseThrow().get();
             BytesBuilder combined = new BytesBuilder();
@@ -62,7 +62,7 @@ final class HadoopTasks {
 
     static final class ReduceTask extends Reducer<Text, Text, Text, Text> {
         @Override
-        public void run(Context task) throws IOException {
+        public void run(Reducer<Text, Text, Text, Text>.Context task) throws IOException {
             reduceAll(task, roundOf(task.getConfiguration()).reducer().get());
         }
     }

@@ -45,8 +45,9 @@ final class Bars {
         double hadoop = least("ordinary/hadoop-by-\\w+", CPU);
         add("CPU of all sites: 0.75 x Hadoop's (core-s/GB)", "ordinary/quorate", CPU, 0.75 * hadoop);
         add("CPU of all sites: 20 core-s/GB", "ordinary/quorate", CPU, 20);
-        time("Quarter-end: 1.2 x ordinary", "quarter-end/quorate", 1.2 * seconds("ordinary/quorate"));
-        time("Storm: 1.2 x ordinary", "storm/quorate", 1.2 * seconds("ordinary/quorate"));
+        double ordinary = seconds("nights/ordinary/quorate");
+        time("Quarter-end: 1.2 x ordinary", "nights/quarter-end/quorate", 1.2 * ordinary);
+        time("Storm: 1.2 x ordinary", "nights/storm/quorate", 1.2 * ordinary);
         add("No fault: f+1 attempts a task", "ordinary/quorate", ATTEMPTS, 2);
         add("No fault: links under 1% (%)", "ordinary/quorate", LINKS, 1);
     }

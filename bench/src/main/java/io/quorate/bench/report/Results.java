@@ -5,6 +5,7 @@ import java.math.BigDecimal;
 import java.math.MathContext;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -28,6 +29,7 @@ public final class Results {
     public static final String LINKS = "links";
 
     private final Map<String, Map<String, List<Double>>> series = new LinkedHashMap<>();
+    private final List<String> remarks = new ArrayList<>();
 
     public static Results read(Path file) throws IOException {
         Results results = new Results();
@@ -52,8 +54,14 @@ public final class Results {
                 .add(value);
     }
 
+    public synchronized void remark(String line) {
+        remarks.add(line);
+    }
+
+    /** Replaces the file in one step, so that a full disk leaves the earlier figures in it. */
     public synchronized void write(Path file) throws IOException {
         StringBuilder text = new StringBuilder();
+        remarks.forEach(line -> text.append("# ").append(line).append('\n'));
         series.forEach((name, measures) -> {
             text.append(name);
             measures.forEach((measure, values) -> text.append(
@@ -61,7 +69,8 @@ public final class Results {
             text.append('\n');
         });
         Files.createDirectories(file.toAbsolutePath().getParent());
-        Files.writeString(file, text);
+        Path draft = Files.writeString(file.resolveSibling(file.getFileName() + ".new"), text);
+        Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
     }
 
     Set<String> names() {

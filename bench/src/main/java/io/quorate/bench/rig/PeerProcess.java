@@ -71,7 +71,7 @@ public final class PeerProcess implements AutoCloseable {
         if (!name.equals("floor")) {
             workload.check(output, name, true);
         }
-        Workbench.delete(output);
+        WorkFolder.delete(output);
         // Untimed, it deletes its shuffle files, which would otherwise be written out during another's run.
         orders.write("\n");
         orders.flush();
@@ -80,7 +80,7 @@ public final class PeerProcess implements AutoCloseable {
     }
 
     private void awaitReply() throws IOException {
-        checkState(replies.readLine() != null, "%s died: see %s", name, folder.resolve("peer.log"));
+        checkState(replies.readLine() != null, "the peer %s died; see its peer.log", name);
     }
 
     @Override

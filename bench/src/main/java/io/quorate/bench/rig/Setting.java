@@ -12,28 +12,44 @@ import picocli.CommandLine.Option;
 
 /** What the figures depend on. The defaults are the setting in which the bars are judged, and need 32 cores. */
 public final class Setting {
-    @Option(names = "--size", description = "Of a night. Word count and sort get an eighth.")
+    @Option(names = "--size", description = "Of a night (${DEFAULT-VALUE}). Word count and sort get an eighth.")
     private String size = "16G";
 
-    @Option(names = "--runs", description = "Timed runs of each contender.")
+    @Option(names = "--runs", description = "Timed runs of each contender (${DEFAULT-VALUE}).")
     private int runs = 3;
 
-    @Option(names = "--cores", description = "Of each of the four sites, and of a peer.")
+    @Option(names = "--cores", description = "Of each of the four sites, and of a peer (${DEFAULT-VALUE}).")
     private int cores = 8;
 
     @Option(names = "--seed", description = "Of the data; new every time unless given.")
     private long seed = System.currentTimeMillis() / 1000;
 
-    @Option(names = "--work", description = "Where a temporary folder is made, of about three times the size.")
+    @Option(
+            names = "--work",
+            paramLabel = "DIR",
+            description =
+                    "Where the data is kept meanwhile (${DEFAULT-VALUE}). It needs three times the size and 2 GiB.")
     private Path work = Path.of(System.getProperty("java.io.tmpdir"));
 
-    @Option(names = "--against", description = "Another built checkout, for the scenario versions.")
+    @Option(
+            names = "--against",
+            paramLabel = "CHECKOUT",
+            description = "Another built checkout, for the scenario versions.")
     private List<Path> against = new ArrayList<>();
 
-    @Option(names = "--peers", split = ",", description = "The peers to run; by default, all in both keyings.")
+    @Option(
+            names = "--peers",
+            split = ",",
+            paramLabel = "PEER",
+            description = "Of hadoop, rdd, sql and floor (all). For a night, name the first three with a keying, as in"
+                    + " rdd-by-set or rdd-by-payment.")
     private List<String> peers = new ArrayList<>();
 
-    @Option(names = "--nights", split = ",", description = "The kinds of night for nights and peers.")
+    @Option(
+            names = "--nights",
+            split = ",",
+            paramLabel = "KIND",
+            description = "For the scenarios nights and peers (storm, quarter-end, ordinary). Peers get no storm.")
     private List<String> nights = List.of("storm", "quarter-end", "ordinary");
 
     @Option(
@@ -42,10 +58,10 @@ public final class Setting {
             description = "A lab with more options of lab up, which takes turns with the usual one.")
     private Map<String, String> versus = new LinkedHashMap<>();
 
-    @Option(names = "--skip", description = "A regular expression for the runs with faults that are to be left out.")
+    @Option(names = "--skip", paramLabel = "REGEX", description = "The runs with faults that are to be left out.")
     private String skip = "";
 
-    @Option(names = "--workers", description = "Machines in each site; 0 is the embedded engine.")
+    @Option(names = "--workers", description = "Machines in each site; 0 is the embedded engine (${DEFAULT-VALUE}).")
     private int workers = 2;
 
     @Option(names = "--split", description = "The split size for nights, peers and jobs; by default the client's.")

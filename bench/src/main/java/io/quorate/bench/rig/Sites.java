@@ -2,6 +2,7 @@ package io.quorate.bench.rig;
 
 import static com.google.common.base.Preconditions.checkState;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import io.quorate.bench.data.Lines;
 import io.quorate.bench.data.Workload;
 import io.quorate.client.Client;
@@ -42,7 +43,7 @@ public final class Sites implements AutoCloseable {
     private final Client client;
     private final AtomicInteger jobs = new AtomicInteger();
     private volatile int lastRound;
-    private final Thread downOnInterrupt = new Thread(this::down);
+    private volatile boolean cold = true;
 
     /** What happens to the sites while a job runs. It starts when the job is submitted. */
     public interface Mishap {
@@ -54,7 +55,6 @@ public final class Sites implements AutoCloseable {
     Sites(Path checkout, Path home, String options) throws IOException, InterruptedException {
         this.checkout = checkout;
         this.home = home;
-        Runtime.getRuntime().addShutdownHook(downOnInterrupt);
         launch("up " + options);
         this.client = Client.open(home);
         awaitQuiet();
@@ -64,10 +64,16 @@ public final class Sites implements AutoCloseable {
         return client;
     }
 
-    /** Starts every process anew, with the same data, so that the next job is their first. */
-    public void restart() throws IOException, InterruptedException {
+    /** Makes the next job the first of every process, by starting them anew if need be. The data stays. */
+    public void makeCold() throws IOException, InterruptedException {
+        if (cold) {
+            return;
+        }
         launch("up");
+        cold = true;
+        long deadlineNanos = System.nanoTime() + PATIENCE.toNanos();
         while (client.sites().ready().size() < status().sites().size()) {
+            checkState(System.nanoTime() - deadlineNanos < 0, "the sites do not get ready again");
             Thread.sleep(100);
         }
         awaitQuiet();
@@ -117,14 +123,19 @@ public final class Sites implements AutoCloseable {
         Thread striker = new Thread(happening, "mishap");
         striker.start();
         long startNanos = System.nanoTime();
-        String id = commit(request);
-        double seconds = (System.nanoTime() - startNanos) / 1e9;
-        boolean inTime = happening.isDone();
+        String id;
+        double seconds;
+        boolean inTime;
+        try {
+            id = commit(request);
+            seconds = (System.nanoTime() - startNanos) / 1e9;
+            inTime = happening.isDone();
+        } finally {
+            striker.interrupt();
+            Uninterruptibles.joinUninterruptibly(striker, PATIENCE);
+        }
         if (inTime) {
             happening.get();
-        } else {
-            striker.interrupt();
-            striker.join();
         }
         Thread.sleep(AFTERMATH_MILLIS);
         LabStatus after = status();
@@ -146,6 +157,7 @@ public final class Sites implements AutoCloseable {
 
     /** Returns the job's ID once its receipt is verified. */
     public String commit(JobRequest request) {
+        cold = false;
         SubmitJob job = client.submit(request, PATIENCE).job();
         String id = job.getId();
         lastRound = job.getSpecification().getPartitionsCount();
@@ -162,7 +174,7 @@ public final class Sites implements AutoCloseable {
         Path output = home.resolve(id);
         client.get(id, output);
         workload.check(output, "Quorate", false);
-        Workbench.delete(output);
+        WorkFolder.delete(output);
     }
 
     /** Ends all faults and quarantines, and waits until the sites hear each other and have all their machines. */
@@ -211,7 +223,7 @@ public final class Sites implements AutoCloseable {
     void remove(Workload workload) throws IOException {
         client.remove(datasetOf(workload));
         for (LabStatus.Site site : status().sites()) {
-            Workbench.delete(folderOf(workload, site));
+            WorkFolder.delete(folderOf(workload, site));
         }
     }
 
@@ -222,8 +234,7 @@ public final class Sites implements AutoCloseable {
     @Override
     public void close() throws IOException {
         client.close();
-        down();
-        Runtime.getRuntime().removeShutdownHook(downOnInterrupt);
+        lab("down");
     }
 
     Path home() {
@@ -249,10 +260,6 @@ public final class Sites implements AutoCloseable {
                 .toList();
     }
 
-    private void down() {
-        lab("down");
-    }
-
     private void launch(String command) throws IOException, InterruptedException {
         List<String> line = new ArrayList<>(List.of(checkout.resolve("quorate").toString()));
         line.addAll(words(command));
@@ -263,7 +270,7 @@ public final class Sites implements AutoCloseable {
         if (!process.waitFor(START_SECONDS, TimeUnit.SECONDS)) {
             process.destroy();
         }
-        checkState(process.waitFor() == 0, "%s failed; see the logs in that home", line);
+        checkState(process.waitFor() == 0, "lab %s failed, or took over %s s", command, START_SECONDS);
     }
 
     private List<String> words(String command) {

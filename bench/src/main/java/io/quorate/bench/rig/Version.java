@@ -16,7 +16,7 @@ import java.util.regex.Pattern;
  * A lab of any built checkout, driven through that checkout's own command line, since this one's client need not speak
  * its protocol. So its times include the start of the client's JVM.
  */
-public final class Version implements AutoCloseable {
+public final class Version {
     private static final Pattern PID = Pattern.compile("\"pid\": *(\\d+)");
     private static final Pattern STORE = Pattern.compile("\"storeDir\": *\"([^\"]+)\"");
     private static final String DATASET = "input";
@@ -27,14 +27,12 @@ public final class Version implements AutoCloseable {
     private final Path checkout;
     private final Path home;
     private final Workload workload;
-    private final Thread downOnInterrupt = new Thread(this::down);
     private int jobs;
 
     Version(Path checkout, Path home, String options, Workload workload) throws IOException, InterruptedException {
         this.checkout = checkout;
         this.home = home;
         this.workload = workload;
-        Runtime.getRuntime().addShutdownHook(downOnInterrupt);
         quorate("lab up " + options);
         for (String store : inStatus(STORE)) {
             Path folder = Files.createDirectories(Path.of(store, DATASET));
@@ -59,8 +57,13 @@ public final class Version implements AutoCloseable {
         Path output = home.resolve(id);
         quorate("get " + id + " " + output);
         workload.check(output, checkout.toString(), false);
-        Workbench.delete(output);
+        WorkFolder.delete(output);
         return new Cost(seconds, cpuSeconds / workload.gigabytes());
+    }
+
+    public void discard() throws IOException, InterruptedException {
+        quorate("lab down");
+        WorkFolder.delete(home);
     }
 
     private List<Long> pids() throws IOException, InterruptedException {
@@ -82,21 +85,7 @@ public final class Version implements AutoCloseable {
         builder.environment().put("QUORATE_HOME", home.toString());
         Process process = builder.start();
         String printed = new String(process.getInputStream().readAllBytes(), UTF_8);
-        checkState(process.waitFor() == 0, "%s failed; see the logs in %s", line, home);
+        checkState(process.waitFor() == 0, "quorate %s failed in %s", command, checkout);
         return printed;
-    }
-
-    private void down() {
-        try {
-            quorate("lab down");
-        } catch (IOException | InterruptedException e) {
-            throw new IllegalStateException("the lab in " + home + " may still be running", e);
-        }
-    }
-
-    @Override
-    public void close() {
-        down();
-        Runtime.getRuntime().removeShutdownHook(downOnInterrupt);
     }
 }

@@ -1,11 +1,9 @@
 package io.quorate.bench.rig;
 
-import com.google.common.io.MoreFiles;
-import com.google.common.io.RecursiveDeleteOption;
 import io.quorate.bench.data.Workload;
 import io.quorate.bench.report.Results;
+import io.quorate.transport.Units;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -13,11 +11,11 @@ import java.util.Map;
 import java.util.Set;
 
 /** What scenarios share: one input at a time, the labs and peers that are running, and the figures so far. */
-public final class Workbench implements AutoCloseable {
+public final class Workbench {
     private final Setting setting;
     private final Path resultsFile;
     private final Path folder;
-    private final Results results = new Results();
+    private final Results results;
     private final Map<String, Sites> labs = new LinkedHashMap<>();
     private final Map<String, PeerProcess> peers = new LinkedHashMap<>();
     private final Set<Sites> holders = new HashSet<>();
@@ -25,14 +23,13 @@ public final class Workbench implements AutoCloseable {
     private Workload warmed;
     private long workloadSizeBytes;
     private int serial;
-    private boolean failed = true;
 
-    public Workbench(Setting setting, Path resultsFile) throws IOException {
+    /** Whoever owns the folder ends the labs and peers that are left running in it. */
+    public Workbench(Setting setting, Path folder, Results results, Path resultsFile) {
         this.setting = setting;
+        this.folder = folder;
+        this.results = results;
         this.resultsFile = resultsFile;
-        this.folder =
-                Files.createTempDirectory(setting.work(), "quorate-bench-").toRealPath();
-        System.err.println("seed " + setting.seed() + ", in " + folder);
     }
 
     public Setting setting() {
@@ -53,11 +50,13 @@ public final class Workbench implements AutoCloseable {
                 holder.remove(workload);
             }
             holders.clear();
-            delete(workload.folder());
+            WorkFolder.delete(workload.folder());
         }
         serial++;
         workloadSizeBytes = sizeBytes;
+        log("generating " + Units.describeBytes(sizeBytes) + " of " + name);
         workload = Workload.generate(name, sizeBytes, setting.seed() + serial, folder.resolve(name + "-" + serial));
+        log("generated");
         return workload;
     }
 
@@ -82,7 +81,7 @@ public final class Workbench implements AutoCloseable {
         return sites;
     }
 
-    /** A new lab of that checkout, holding the current input. The caller closes it. */
+    /** A new lab of that checkout, holding the current input. The caller discards it. */
     public Version version(Path checkout) throws IOException, InterruptedException {
         return new Version(checkout, folder.resolve("lab-" + ++serial), setting.labOptions(), workload);
     }
@@ -100,8 +99,9 @@ public final class Workbench implements AutoCloseable {
     public void discard(Sites sites) throws IOException {
         labs.values().remove(sites);
         holders.remove(sites);
+        warmed = null;
         sites.close();
-        delete(sites.home());
+        WorkFolder.delete(sites.home());
     }
 
     public PeerProcess peer(String name) throws IOException {
@@ -111,14 +111,17 @@ public final class Workbench implements AutoCloseable {
         return peers.get(name);
     }
 
-    public void stopPeers() {
-        peers.values().forEach(PeerProcess::close);
+    public void stopPeers() throws IOException {
+        for (Map.Entry<String, PeerProcess> peer : peers.entrySet()) {
+            peer.getValue().close();
+            WorkFolder.delete(folder.resolve(peer.getKey()));
+        }
         peers.clear();
     }
 
     /** Saved at once, so that a failure later loses nothing. */
     public void note(String series, String measure, double value) throws IOException {
-        System.err.printf("%tT %s %s %.3f%n", System.currentTimeMillis(), series, measure, value);
+        log("%s %s %.3f".formatted(series, measure, value));
         results.add(series, measure, value);
         results.write(resultsFile);
     }
@@ -140,25 +143,7 @@ public final class Workbench implements AutoCloseable {
         note(series, Results.LINKS, sample.linkPercent());
     }
 
-    /** Until this is called, closing leaves the logs and the data for inspection. */
-    public void succeeded() {
-        failed = false;
-    }
-
-    @Override
-    public void close() throws IOException {
-        stopPeers();
-        for (Sites sites : labs.values()) {
-            sites.close();
-        }
-        if (!failed) {
-            delete(folder);
-        }
-    }
-
-    static void delete(Path path) throws IOException {
-        if (Files.exists(path)) {
-            MoreFiles.deleteRecursively(path, RecursiveDeleteOption.ALLOW_INSECURE);
-        }
+    private static void log(String line) {
+        System.err.printf("%tT %s%n", System.currentTimeMillis(), line);
     }
 }

@@ -18,16 +18,32 @@ final class Contests {
     /** Word count and sort cost several times as much for each byte as the settlement job. */
     private static final int OTHER_JOBS_SHARE = 8;
 
+    private static final int WARM_UPS = 2;
+
     private interface Contender {
         void run(String series) throws Exception;
     }
 
     private Contests() {}
 
+    /** The kinds take turns with one night on disk at a time, so every run has new data. The first has a warm-up. */
     static void nights(Workbench bench) throws Exception {
-        for (String night : bench.setting().nights()) {
-            Workload workload = bench.workload(night, bench.setting().sizeBytes());
-            hold(bench, workload, contendingLabs(bench, workload));
+        int warmUps = WARM_UPS;
+        for (int run = 0; run < bench.setting().runs(); run++) {
+            for (String night : bench.setting().nights()) {
+                Workload workload = bench.workload(night, bench.setting().sizeBytes());
+                Map<String, Contender> labs = contendingLabs(bench, workload);
+                for (; warmUps > 0; warmUps--) {
+                    runEach(labs, "nights/warm-up/");
+                }
+                runEach(labs, "nights/" + night + "/");
+            }
+        }
+    }
+
+    private static void runEach(Map<String, Contender> contenders, String prefix) throws Exception {
+        for (Map.Entry<String, Contender> each : contenders.entrySet()) {
+            each.getValue().run(prefix + each.getKey());
         }
     }
 
@@ -35,7 +51,7 @@ final class Contests {
         Workload night = bench.ordinaryNight();
         for (int run = 0; run < bench.setting().runs(); run++) {
             for (Map.Entry<String, Sites> lab : labs(bench).entrySet()) {
-                lab.getValue().restart();
+                lab.getValue().makeCold();
                 bench.note("cold/" + lab.getKey(), lab.getValue().run(night));
             }
             for (String peer : PEERS) {
@@ -51,20 +67,19 @@ final class Contests {
     static void versions(Workbench bench) throws Exception {
         bench.ordinaryNight();
         Map<String, Version> versions = new LinkedHashMap<>();
-        try {
-            for (Path checkout : bench.setting().against()) {
-                versions.put(checkout.getFileName().toString(), bench.version(checkout.toAbsolutePath()));
+        for (Path checkout : bench.setting().against()) {
+            versions.put(checkout.getFileName().toString(), bench.version(checkout.toAbsolutePath()));
+        }
+        versions.put("this", bench.version(bench.setting().checkout()));
+        for (int run = 0; run <= bench.setting().runs(); run++) {
+            for (Map.Entry<String, Version> each : versions.entrySet()) {
+                bench.note(
+                        "command-line/" + each.getKey() + (run == 0 ? "/first" : ""),
+                        each.getValue().run());
             }
-            versions.put("this", bench.version(bench.setting().checkout()));
-            for (int run = 0; run <= bench.setting().runs(); run++) {
-                for (Map.Entry<String, Version> each : versions.entrySet()) {
-                    bench.note(
-                            "command-line/" + each.getKey() + (run == 0 ? "/first" : ""),
-                            each.getValue().run());
-                }
-            }
-        } finally {
-            versions.values().forEach(Version::close);
+        }
+        for (Version version : versions.values()) {
+            version.discard();
         }
     }
 
@@ -82,6 +97,10 @@ final class Contests {
             againstPeers(bench, bench.workload(job, bench.setting().sizeBytes() / OTHER_JOBS_SHARE), List.of(""));
         }
         bench.stopPeers();
+        // The sites keep every sort's output, which is as large as its input.
+        for (Sites sites : labs(bench).values()) {
+            bench.discard(sites);
+        }
     }
 
     private static void againstPeers(Workbench bench, Workload workload, List<String> keyings) throws Exception {

@@ -32,7 +32,6 @@ final class Faults {
     private static final int MID_SHUFFLE_MOMENT = 70;
 
     private static final UnaryOperator<JobRequest> PLAIN = UnaryOperator.identity();
-    private static final UnaryOperator<JobRequest> THREE_REPLICAS = request -> request.replicas(3);
 
     private final Workbench bench;
     private final Workload night;
@@ -93,9 +92,9 @@ final class Faults {
 
     void standbys() throws Exception {
         inRounds("standby", () -> {
-            strike("standby/replicas-3", THREE_REPLICAS, () -> Mishap.NONE);
-            strike("standby/replicas-3/dark", THREE_REPLICAS, this::darkAtLastVote);
-            strike("standby/replicas-3/garbage", THREE_REPLICAS, this::garbageInLastTask);
+            strike("standby/replicas-3", Faults::threeReplicas, () -> Mishap.NONE);
+            strike("standby/replicas-3/dark", Faults::threeReplicas, this::darkAtLastVote);
+            strike("standby/replicas-3/garbage", Faults::threeReplicas, this::garbageInLastTask);
             Duration deadline = Duration.ofMillis((long) (DEADLINE_RUNS * 1000 * faultFreeSeconds));
             strike("standby/deadline", request -> request.deadline(deadline), () -> Mishap.NONE);
             strike("standby/deadline/dark", request -> request.deadline(deadline), this::darkAtLastVote);
@@ -106,6 +105,10 @@ final class Faults {
                 return darkAtLastVote();
             });
         });
+    }
+
+    private static JobRequest threeReplicas(JobRequest request) {
+        return request.replicas(3);
     }
 
     private void inRounds(String scenario, Round round) throws Exception {

@@ -64,9 +64,7 @@ final class Overheads {
             for (int lab = 0; lab < labs.size(); lab++) {
                 Sample sample = labs.get(lab).run(workload, options, Sites.Mishap.NONE);
                 // Two runs warm up, since the other lab is new and the standard one may not be.
-                if (run > 0) {
-                    bench.note(prefix + names.get(lab), sample);
-                }
+                bench.note(prefix + names.get(lab) + (run > 0 ? "" : "/warm-up"), sample);
             }
         }
     }

@@ -1,10 +1,11 @@
 package io.quorate.bench.scenario;
 
 import io.quorate.bench.rig.Workbench;
+import java.util.Locale;
 
 /** The things to measure, in an order that seldom needs new input. */
 public enum Scenario {
-    /** Each kind of night without faults. */
+    /** Each kind of night in turn, without faults. */
     NIGHTS(Contests::nights),
     /** An ordinary night on sites and peers that have never run a job. The sites have had time to rehearse. */
     COLD(Contests::cold),
@@ -12,8 +13,6 @@ public enum Scenario {
     VERSIONS(Contests::versions),
     /** An ordinary and a quarter-end night, against the peers. */
     PEERS(Contests::peers),
-    /** Word count and sort, against the peers. */
-    JOBS(Contests::jobs),
     /** Links of 0 ms against links of 80 ms. */
     LATENCY(Overheads::latency),
     /** Four voting sites against one alone. */
@@ -29,7 +28,9 @@ public enum Scenario {
     /** A standby, warm or new, a deadline and a third replica, in time and in cost. */
     STANDBY(bench -> new Faults(bench).standbys()),
     /** The latency of very small jobs. */
-    TINY(TinyJobs::run);
+    TINY(TinyJobs::run),
+    /** Word count and sort, against the peers. */
+    JOBS(Contests::jobs);
 
     private interface Body {
         void run(Workbench bench) throws Exception;
@@ -44,5 +45,11 @@ public enum Scenario {
 
     public void run(Workbench bench) throws Exception {
         body.run(bench);
+    }
+
+    /** As it is written on the command line. */
+    @Override
+    public String toString() {
+        return name().toLowerCase(Locale.ROOT);
     }
 }

@@ -30,7 +30,7 @@ class WorkloadTest {
     @ValueSource(strings = {"a\nb\n|c\n", "a\nb\n|b\nb\nc\n", "a\nb\n|b\nd\n", "b\na\n|b\nc\n", "b\nc\n|a\nb\n"})
     void aDroppedDoubledChangedOrMisplacedLineFails(String parts) throws IOException {
         write(parts);
-        assertThatThrownBy(() -> sort.check(output, "it", true)).isInstanceOf(IllegalStateException.class);
+        assertThatThrownBy(() -> sort.check(output, "it", true)).isInstanceOf(WrongAnswer.class);
     }
 
     private void write(String parts) throws IOException {
