@@ -1,6 +1,6 @@
 package io.quorate.cli;
 
-import io.quorate.client.Happening;
+import io.quorate.client.Incident;
 import io.quorate.client.JobStatus;
 import io.quorate.transport.Units;
 import java.util.ArrayList;
@@ -14,7 +14,7 @@ import picocli.CommandLine.Command;
 final class ExplainCommand extends LogsCommand {
 
     @Override
-    List<String> lines(JobStatus status, List<Happening> incidents) {
+    List<String> lines(JobStatus status, List<Incident> incidents) {
         List<String> lines = new ArrayList<>(List.of(verdict(status), work(status)));
         if (!incidents.isEmpty()) {
             lines.add("What happened, in the words of the sites in brackets:");

@@ -2,7 +2,7 @@ package io.quorate.cli;
 
 import com.google.gson.JsonObject;
 import io.quorate.client.Client;
-import io.quorate.client.Happening;
+import io.quorate.client.Incident;
 import io.quorate.client.JobStatus;
 import io.quorate.transport.Units;
 import java.util.ArrayList;
@@ -21,7 +21,7 @@ class LogsCommand extends Subcommand {
     @Override
     final int run(Client client, Terminal terminal) {
         JobStatus status = client.status(id);
-        List<Happening> incidents = client.incidents(id);
+        List<Incident> incidents = client.incidents(id);
         JsonObject document = StatusReport.document(status);
         document.add(
                 "incidents",
@@ -33,7 +33,7 @@ class LogsCommand extends Subcommand {
         return DONE;
     }
 
-    List<String> lines(JobStatus status, List<Happening> incidents) {
+    List<String> lines(JobStatus status, List<Incident> incidents) {
         List<String> lines = new ArrayList<>(timeline(incidents));
         lines.add("job " + id + ": " + status.state()
                 + status.reason().map(reason -> ": " + reason).orElse(""));
@@ -41,7 +41,7 @@ class LogsCommand extends Subcommand {
         return lines;
     }
 
-    static List<String> timeline(List<Happening> incidents) {
+    static List<String> timeline(List<Incident> incidents) {
         Table table = new Table();
         incidents.forEach(each -> table.row(
                 Units.describeSeconds(each.after()), "[" + String.join(",", each.sites()) + "]", each.text()));

@@ -23,7 +23,7 @@ import picocli.CommandLine.ScopeType;
 @Command(
         name = "quorate",
         description = "Runs map-reduce jobs at several providers, and returns only what f+1 of them computed alike.",
-        versionProvider = Release.class,
+        versionProvider = VersionText.class,
         synopsisSubcommandLabel = "COMMAND",
         footer = {
             "  site     Runs one provider's site: see `quorate site --help`.",

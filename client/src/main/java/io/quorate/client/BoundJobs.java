@@ -75,9 +75,9 @@ final class BoundJobs {
                 .merge(outcome.map(proof -> Outcome.of(sites.notary(), binding, proof)));
     }
 
-    List<Happening> incidents(String id) {
+    List<Incident> incidents(String id) {
         find(id, Patience.after(sites.patience().answer()));
-        return Happening.merge(views(id, true).answers());
+        return Incident.merge(views(id, true).answers());
     }
 
     List<JobSummary> list(Deadline deadline) {

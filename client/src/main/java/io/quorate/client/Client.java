@@ -183,7 +183,7 @@ public final class Client implements AutoCloseable {
     }
 
     /** What went wrong during the job, and what was done about it, oldest first. */
-    public List<Happening> incidents(String id) {
+    public List<Incident> incidents(String id) {
         return jobs.incidents(jobId(id));
     }
 

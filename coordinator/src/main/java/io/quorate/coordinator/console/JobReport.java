@@ -27,7 +27,7 @@ record JobReport(
         List<Advice> advice,
         List<Round> rounds,
         Optional<Votes> votes,
-        List<Happening> timeline,
+        List<TimelineEntry> timeline,
         List<Failure> failures,
         Optional<Traffic> traffic,
         Map<String, Long> counters,
@@ -53,7 +53,7 @@ record JobReport(
         TAKEOVER
     }
 
-    record Happening(long afterMillis, Incident.Kind kind, String text) {}
+    record TimelineEntry(long afterMillis, Incident.Kind kind, String text) {}
 
     /** One site's word on the task that failed. */
     record Failure(String site, String input, String log) {}
@@ -122,10 +122,10 @@ record JobReport(
         return new Votes(agreed, chart.getDisputedList(), sites);
     }
 
-    private static List<Happening> timeline(JobView view, JobChart chart) {
+    private static List<TimelineEntry> timeline(JobView view, JobChart chart) {
         return Stream.concat(chart.getChangesList().stream(), view.getIncidentsList().stream())
-                .map(incident -> new Happening(incident.getAfterMillis(), incident.getKind(), incident.getText()))
-                .sorted(Comparator.comparingLong(Happening::afterMillis))
+                .map(incident -> new TimelineEntry(incident.getAfterMillis(), incident.getKind(), incident.getText()))
+                .sorted(Comparator.comparingLong(TimelineEntry::afterMillis))
                 .toList();
     }
 }

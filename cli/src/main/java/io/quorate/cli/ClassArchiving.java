@@ -19,19 +19,19 @@ import java.util.function.Function;
  * Loads what a command loads, so that the launcher can have the JVM archive those classes. It runs one
  * command against a site of its own, on the loopback interface, that does nothing but shake hands.
  */
-public final class Rehearsal {
+public final class ClassArchiving {
     private static final String LOOPBACK = "127.0.0.1";
 
-    private Rehearsal() {}
+    private ClassArchiving() {}
 
     public static void main(String[] unused) throws IOException, ClassNotFoundException {
-        Path home = Files.createTempDirectory("quorate-rehearsal");
+        Path home = Files.createTempDirectory("quorate-archiving");
         try {
-            rehearse(home);
+            runOneCommand(home);
         } finally {
             MoreFiles.deleteRecursively(home, RecursiveDeleteOption.ALLOW_INSECURE);
         }
-        ClassLoader loader = Rehearsal.class.getClassLoader();
+        ClassLoader loader = ClassArchiving.class.getClassLoader();
         for (ClassPath.ClassInfo each : ClassPath.from(loader).getAllClasses()) {
             // The adapter's classes need Hadoop's, which are not on this classpath.
             if (each.getName().startsWith("io.quorate.") && !each.getName().startsWith("io.quorate.hadoop.")) {
@@ -41,7 +41,7 @@ public final class Rehearsal {
         System.exit(0);
     }
 
-    private static void rehearse(Path home) throws IOException {
+    private static void runOneCommand(Path home) throws IOException {
         Identity site = Identity.create(home.resolve("site"), "site");
         Identity client = Identity.create(home.resolve(Identity.CLIENT_FOLDER), "client");
         Function<HostAndPort, FederationFile> federationAt = address ->

@@ -10,7 +10,7 @@ import java.nio.file.Path;
 import picocli.CommandLine.IVersionProvider;
 
 /** What {@code --version} prints. The built-in jobs' digest is part of each such job's identity. */
-final class Release implements IVersionProvider {
+final class VersionText implements IVersionProvider {
     @Override
     public String[] getVersion() throws IOException {
         Path jar = JobCode.builtIn("settlement").jar();

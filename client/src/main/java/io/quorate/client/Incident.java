@@ -15,12 +15,12 @@ import java.util.TreeMap;
  *
  * @param after the time since the first of those sites learned of the job
  */
-public record Happening(Duration after, List<String> sites, String text) {
+public record Incident(Duration after, List<String> sites, String text) {
     /** Far more than a person reads, and a bound on what a liar can make us print. */
     private static final int MAX_PER_SITE = 1_000;
 
     /** Oldest first, with equal words merged. */
-    static List<Happening> merge(SortedMap<String, JobView> views) {
+    static List<Incident> merge(SortedMap<String, JobView> views) {
         Map<String, SortedMap<String, Long>> timesByText = new LinkedHashMap<>();
         views.forEach((site, view) -> view.getIncidentsList().stream()
                 .limit(MAX_PER_SITE)
@@ -28,11 +28,11 @@ public record Happening(Duration after, List<String> sites, String text) {
                         .computeIfAbsent(Untrusted.line(incident.getText()), unused -> new TreeMap<>())
                         .putIfAbsent(site, Math.max(0, incident.getAfterMillis()))));
         return timesByText.entrySet().stream()
-                .map(each -> new Happening(
+                .map(each -> new Incident(
                         Duration.ofMillis(Collections.min(each.getValue().values())),
                         List.copyOf(each.getValue().keySet()),
                         each.getKey()))
-                .sorted(Comparator.comparing(Happening::after))
+                .sorted(Comparator.comparing(Incident::after))
                 .toList();
     }
 }
