@@ -5,7 +5,6 @@ import static com.google.common.base.Preconditions.checkArgument;
 import com.google.protobuf.ByteString;
 import io.quorate.protocol.model.Digests;
 import io.quorate.protocol.model.Hasher;
-import io.quorate.protocol.model.Manifests;
 import java.io.Serializable;
 import java.nio.ByteBuffer;
 import java.security.MessageDigest;
@@ -37,10 +36,6 @@ public final class ChunkSums implements Serializable {
             all.addSum(sum, 0);
         }
         return all;
-    }
-
-    static long chunksIn(long lengthBytes) {
-        return (lengthBytes + Manifests.CHUNK_BYTES - 1) / Manifests.CHUNK_BYTES;
     }
 
     static int crc(byte[] bytes, int offset, int length) {

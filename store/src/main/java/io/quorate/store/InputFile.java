@@ -5,6 +5,7 @@ import static io.quorate.protocol.model.Manifests.CHUNK_BYTES;
 import com.google.common.util.concurrent.Striped;
 import com.google.protobuf.ByteString;
 import io.quorate.protocol.model.Digests;
+import io.quorate.protocol.model.Manifests;
 import io.quorate.protocol.wire.ManifestFile;
 import java.io.Closeable;
 import java.io.FileNotFoundException;
@@ -46,7 +47,7 @@ public final class InputFile implements Closeable {
     }
 
     public long chunks() {
-        return ChunkSums.chunksIn(file.getLengthBytes());
+        return Manifests.countChunks(file.getLengthBytes());
     }
 
     /**
@@ -114,7 +115,7 @@ public final class InputFile implements Closeable {
     }
 
     private int lengthOf(long chunk) {
-        return (int) Math.min(CHUNK_BYTES, lengthBytes() - chunk * CHUNK_BYTES);
+        return (int) Manifests.chunkBytes(lengthBytes(), chunk);
     }
 
     private void hold(long chunk) throws IOException {

@@ -5,6 +5,7 @@ import static io.quorate.protocol.model.Manifests.CHUNK_BYTES;
 
 import com.google.protobuf.ByteString;
 import io.quorate.protocol.model.Digests;
+import io.quorate.protocol.model.Manifests;
 import io.quorate.protocol.wire.ManifestFile;
 import java.io.FileNotFoundException;
 import java.io.IOException;
@@ -85,7 +86,7 @@ public final class Inputs {
         ChunkSums sums = new ChunkSums();
         ranges.forEach(sums::addAll);
         checkArgument(
-                sums.size() == ChunkSums.chunksIn(lengthBytes),
+                sums.size() == Manifests.countChunks(lengthBytes),
                 "%s chunks cannot make the %s bytes of %s",
                 sums.size(),
                 lengthBytes,
@@ -103,7 +104,7 @@ public final class Inputs {
      * manifest cannot vouch for a peer's; the file is checked by SHA-256 until it is hashed again.
      */
     public void restoreIndex(ManifestFile file, ByteString chunkDigests) throws IOException {
-        if (chunkDigests.size() != ChunkSums.chunksIn(file.getLengthBytes()) * Digests.BYTES
+        if (chunkDigests.size() != Manifests.countChunks(file.getLengthBytes()) * Digests.BYTES
                 || !Digests.sha256(chunkDigests).equals(file.getDigest())) {
             throw new WrongBytesException("the digests sent for " + file.getPath() + " are not those of its chunks");
         }

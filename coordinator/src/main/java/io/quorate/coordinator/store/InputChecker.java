@@ -3,6 +3,7 @@ package io.quorate.coordinator.store;
 import static io.quorate.protocol.model.Manifests.CHUNK_BYTES;
 
 import com.google.protobuf.ByteString;
+import io.quorate.protocol.model.Manifests;
 import io.quorate.protocol.wire.CheckInput;
 import io.quorate.protocol.wire.DamagedFile;
 import io.quorate.protocol.wire.DamagedInput;
@@ -84,7 +85,7 @@ final class InputChecker {
             long missing = file.getLengthBytes() - firstChunk * CHUNK_BYTES;
             for (long chunk :
                     repairs.getOrDefault(file.getDigest(), new TreeSet<>()).tailSet(firstChunk)) {
-                missing -= Math.max(0, Math.min(CHUNK_BYTES, file.getLengthBytes() - chunk * CHUNK_BYTES));
+                missing -= Math.max(0, Manifests.chunkBytes(file.getLengthBytes(), chunk));
             }
             if (missing > 0) {
                 found.setMissingBytes(found.getMissingBytes() + missing).setMissingPath(file.getPath());

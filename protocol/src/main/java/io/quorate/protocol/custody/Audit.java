@@ -110,7 +110,7 @@ final class Audit {
             return;
         }
         output.heldPart(challenge.getParts(sample)).ifPresent(part -> {
-            long pieces = Math.max(0, part.getPart().getLengthBytes() - 1) / CHUNK_BYTES + 1;
+            long pieces = Transfer.countPieces(part.getPart().getLengthBytes());
             ReadPiece.Builder read = ReadPiece.newBuilder()
                     .setItem(StoredItem.newBuilder().setPart(part))
                     .setOffsetBytes(draw(challenge.getNonce(), "piece " + sample, pieces) * CHUNK_BYTES);

@@ -4,6 +4,7 @@ import static io.quorate.protocol.model.Manifests.CHUNK_BYTES;
 
 import io.quorate.protocol.core.Backoff;
 import io.quorate.protocol.model.Digests;
+import io.quorate.protocol.model.Manifests;
 import io.quorate.protocol.wire.DamagedFile;
 import io.quorate.protocol.wire.DamagedInput;
 import io.quorate.protocol.wire.Fetch;
@@ -69,7 +70,7 @@ final class InputRepair {
         for (DamagedFile file : damage) {
             bytes += file.getDigestsLost() ? digestBytes(file) + CHUNK_BYTES : 0;
             for (long chunk : file.getChunksList()) {
-                bytes += chunkBytes(file, chunk);
+                bytes += Manifests.chunkBytes(file.getLengthBytes(), chunk);
             }
         }
         return bytes;
@@ -95,11 +96,7 @@ final class InputRepair {
     }
 
     private static long digestBytes(DamagedFile file) {
-        return (file.getLengthBytes() + CHUNK_BYTES - 1) / CHUNK_BYTES * Digests.BYTES;
-    }
-
-    private static long chunkBytes(DamagedFile file, long chunk) {
-        return Math.min(CHUNK_BYTES, file.getLengthBytes() - chunk * CHUNK_BYTES);
+        return Manifests.countChunks(file.getLengthBytes()) * Digests.BYTES;
     }
 
     private void enqueue(DamagedFile file) {
@@ -117,7 +114,7 @@ final class InputRepair {
                                     .setFile(file.getFile())
                                     .setChunk(chunk)),
                     StoredItem.newBuilder().setChunk(dataset.chunk(file.getFile(), chunk)),
-                    chunkBytes(file, chunk));
+                    Manifests.chunkBytes(file.getLengthBytes(), chunk));
         }
     }
 

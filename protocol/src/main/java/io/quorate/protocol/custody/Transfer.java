@@ -62,6 +62,11 @@ final class Transfer {
         this.deadline = site.agenda().timer(() -> fail(End.TOO_SLOW));
     }
 
+    /** An empty item has one too. */
+    static long countPieces(long lengthBytes) {
+        return Math.max(0, lengthBytes - 1) / CHUNK_BYTES + 1;
+    }
+
     long id() {
         return id;
     }
@@ -132,9 +137,8 @@ final class Transfer {
         deadline.cancel();
     }
 
-    /** An empty item has one too. */
     private long pieces() {
-        return Math.max(0, lengthBytes.orElseThrow() - 1) / CHUNK_BYTES + 1;
+        return countPieces(lengthBytes.orElseThrow());
     }
 
     private static int plainBytesOf(FetchedPiece piece) {

@@ -28,6 +28,16 @@ public final class Manifests {
         return Manifest.newBuilder().addAllFiles(sorted).build();
     }
 
+    /** An empty file has none. */
+    public static long countChunks(long fileBytes) {
+        return (fileBytes + CHUNK_BYTES - 1) / CHUNK_BYTES;
+    }
+
+    /** Only a file's last chunk is shorter than {@link #CHUNK_BYTES}. */
+    public static long chunkBytes(long fileBytes, long chunk) {
+        return Math.min(CHUNK_BYTES, fileBytes - chunk * CHUNK_BYTES);
+    }
+
     public static long countSplits(Manifest manifest, long splitBytes) {
         return manifest.getFilesList().stream()
                 .mapToLong(file -> countSplits(file, splitBytes))
