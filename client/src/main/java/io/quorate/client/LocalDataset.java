@@ -60,7 +60,7 @@ record LocalDataset(Path folder, Manifest manifest, ByteString manifestDigest) {
     }
 
     String root() {
-        return RequestRules.UPLOADS + Digests.hex(manifestDigest);
+        return RequestRules.uploadRoot(manifestDigest);
     }
 
     long totalBytes() {

@@ -92,7 +92,7 @@ final class ViewMerger {
         return outcome.map(Outcome::witnesses)
                 .filter(witnesses -> !witnesses.isEmpty())
                 .orElseGet(() -> binding.getOrderList().stream()
-                        .limit(Math.max(job.getReplicas(), federation.witnesses()))
+                        .limit(Requests.replicasOf(job, federation))
                         .sorted()
                         .toList());
     }

@@ -194,9 +194,7 @@ final class FakeSite {
                     .orElseThrow()
                     .getFilesList();
             List<String> held = roots
-                    .getOrDefault(
-                            RequestRules.UPLOADS + Digests.hex(request.getManifestDigest()),
-                            Manifest.getDefaultInstance())
+                    .getOrDefault(RequestRules.uploadRoot(request.getManifestDigest()), Manifest.getDefaultInstance())
                     .getFilesList()
                     .stream()
                     .map(ManifestFile::getPath)
@@ -225,7 +223,7 @@ final class FakeSite {
                         ManifestFile file = Unpadded.parse(blobs.get(digest), Manifest.getDefaultInstance())
                                 .orElseThrow()
                                 .getFiles(piece.getDatasetFile().getFile());
-                        String root = RequestRules.UPLOADS + Digests.hex(digest);
+                        String root = RequestRules.uploadRoot(digest);
                         List<ManifestFile> files =
                                 new ArrayList<>(roots.getOrDefault(root, Manifest.getDefaultInstance())
                                         .getFilesList());

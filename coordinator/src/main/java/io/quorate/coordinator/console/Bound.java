@@ -2,8 +2,8 @@ package io.quorate.coordinator.console;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
-import com.google.protobuf.Message;
 import com.google.protobuf.Parser;
+import io.quorate.protocol.evidence.Authority;
 import io.quorate.protocol.model.Digests;
 import io.quorate.protocol.model.Names;
 import io.quorate.protocol.wire.Committed;
@@ -17,7 +17,6 @@ import io.quorate.protocol.wire.Signed;
 import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
-import java.util.stream.Stream;
 
 /**
  * One of the register's decisions, without its bulk.
@@ -42,7 +41,7 @@ record Bound(
 
     static Bound of(Decision decision, Optional<Instant> at) {
         Proposal proposal = parse(Proposal.parser(), decision.getProposal());
-        Optional<Order> order = requestIn(proposal)
+        Optional<Order> order = Authority.requestIn(proposal)
                 .map(signed -> new Order(signed.getSigner(), parse(Request.parser(), signed.getPayload())));
         List<Account> failures = proposal.getFailed().getStatementsList().stream()
                 .map(signed -> new Account(signed.getSigner(), parse(FailureStatement.parser(), signed.getPayload())))
@@ -67,15 +66,6 @@ record Bound(
         } catch (InvalidProtocolBufferException e) {
             throw new IllegalStateException("the journal holds a value that was never checked", e);
         }
-    }
-
-    /** Found by its type, so that a new kind of request cannot be missing from the audit trail. */
-    private static Optional<Signed> requestIn(Message message) {
-        return message.getAllFields().values().stream()
-                .filter(Message.class::isInstance)
-                .map(Message.class::cast)
-                .flatMap(field -> field instanceof Signed signed ? Stream.of(signed) : requestIn(field).stream())
-                .findFirst();
     }
 
     private static Result result(Committed committed, Decision decision) {

@@ -1,5 +1,6 @@
 package io.quorate.coordinator.console;
 
+import io.quorate.protocol.evidence.Requests;
 import io.quorate.protocol.model.Federation;
 import io.quorate.protocol.model.TaskLayout;
 import io.quorate.protocol.model.TrafficBound;
@@ -77,13 +78,14 @@ record JobReport(
         JobView view = seen.view().orElse(JobView.getDefaultInstance());
         Map<String, Long> counters = new TreeMap<>();
         view.getCountersList().forEach(counter -> counters.put(counter.getName(), counter.getValue()));
+        int replicas = Requests.replicasOf(job.request().getSubmitJob(), federation);
         return new JobReport(
                 summary,
                 JobAdvice.on(summary, seen.chart(), site, federation),
                 IntStream.rangeClosed(0, layout.lastRound())
                         .mapToObj(round -> new Round(layout.first(round), layout.size(round)))
                         .toList(),
-                seen.chart().map(chart -> votes(chart, view, summary, layout, replicasOf(job, federation))),
+                seen.chart().map(chart -> votes(chart, view, summary, layout, replicas)),
                 timeline(view, seen.chart().orElse(JobChart.getDefaultInstance())),
                 // Only from the outcome: until then a failure is a sealed vote, whose text would give its digest away.
                 outcome.stream()
@@ -96,10 +98,6 @@ record JobReport(
                 seen.view().map(known -> Traffic.of(known, layout, federation)),
                 counters,
                 outcome.flatMap(Bound::result));
-    }
-
-    private static int replicasOf(Bound job, Federation federation) {
-        return Math.max(federation.witnesses(), job.request().getSubmitJob().getReplicas());
     }
 
     private static Votes votes(JobChart chart, JobView view, JobSummary summary, TaskLayout layout, int replicas) {

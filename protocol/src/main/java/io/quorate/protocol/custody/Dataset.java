@@ -3,7 +3,6 @@ package io.quorate.protocol.custody;
 import com.google.protobuf.ByteString;
 import io.quorate.protocol.evidence.RequestRules;
 import io.quorate.protocol.evidence.Requests;
-import io.quorate.protocol.model.Digests;
 import io.quorate.protocol.wire.BindDataset;
 import io.quorate.protocol.wire.DatasetBinding;
 import io.quorate.protocol.wire.InputChunk;
@@ -49,7 +48,7 @@ final class Dataset {
     }
 
     boolean isUploaded() {
-        return root().equals(RequestRules.UPLOADS + Digests.hex(manifestDigest()));
+        return root().equals(RequestRules.uploadRoot(manifestDigest()));
     }
 
     InputChunk chunk(int file, long chunk) {

@@ -20,10 +20,15 @@ import java.util.Set;
 
 /** What a client may ask for. A client checks these itself first, to spare a round trip. */
 public final class RequestRules {
-    /** The root of an uploaded dataset is this and its manifest's digest in hex. */
-    public static final String UPLOADS = "uploads/";
+
+    private static final String UPLOADS = "uploads/";
 
     private RequestRules() {}
+
+    /** Where in a store the files of an uploaded dataset lie. */
+    public static String uploadRoot(ByteString manifestDigest) {
+        return UPLOADS + Digests.hex(manifestDigest);
+    }
 
     /** Why no site would bind this job, whatever its dataset holds. */
     public static Optional<String> objectionTo(SubmitJob job, Federation federation) {
@@ -49,7 +54,7 @@ public final class RequestRules {
         require(dataset.getManifestDigest().size() == Digests.BYTES, "the manifest's digest is malformed");
         require(
                 !(dataset.getRoot() + "/").startsWith(UPLOADS)
-                        || dataset.getRoot().equals(UPLOADS + Digests.hex(dataset.getManifestDigest())),
+                        || dataset.getRoot().equals(uploadRoot(dataset.getManifestDigest())),
                 "%s is kept for uploaded datasets, each under its manifest's digest",
                 UPLOADS);
         require(

@@ -1,6 +1,7 @@
 package io.quorate.protocol.evidence;
 
 import com.google.protobuf.InvalidProtocolBufferException;
+import io.quorate.protocol.model.Federation;
 import io.quorate.protocol.wire.BindDataset;
 import io.quorate.protocol.wire.DatasetBinding;
 import io.quorate.protocol.wire.JobBinding;
@@ -18,6 +19,11 @@ public final class Requests {
 
     public static BindDataset datasetOf(DatasetBinding binding) {
         return read(binding.getRequest()).getBindDataset();
+    }
+
+    /** How many sites are active from the start. */
+    public static int replicasOf(SubmitJob job, Federation federation) {
+        return Math.max(job.getReplicas(), federation.witnesses());
     }
 
     private static Request read(Signed request) {

@@ -33,7 +33,7 @@ record BoundJob(
                 Digests.jobKey(submit.getId(), digest),
                 new TaskLayout(submit.getSpecification()),
                 ImmutableList.copyOf(binding.getOrderList()),
-                Math.max(submit.getReplicas(), federation.witnesses()),
+                Requests.replicasOf(submit, federation),
                 submit.getDeadlineMillis());
     }
 
