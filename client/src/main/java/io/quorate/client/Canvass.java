@@ -7,6 +7,7 @@ import io.grpc.Context;
 import io.grpc.Deadline;
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
+import io.quorate.protocol.core.Backoff;
 import java.net.ConnectException;
 import java.time.Duration;
 import java.util.List;
@@ -95,18 +96,16 @@ final class Canvass<T> implements AutoCloseable {
     }
 
     private void pursue(Site site, Function<Site, T> errand) {
-        long pauseMillis = FIRST_PAUSE_MILLIS;
+        Backoff pauses = new Backoff(FIRST_PAUSE_MILLIS, LONGEST_PAUSE_MILLIS);
         try {
             while (true) {
-                // Counted from the call's start, so that a long poll is renewed at once, yet a liar cannot make us
-                // spin.
-                Deadline next = Deadline.after(pauseMillis, TimeUnit.MILLISECONDS);
+                // Counted from the call's start: a long poll is renewed at once, yet a liar cannot make us spin.
+                Deadline next = Deadline.after(pauses.nextMillis(), TimeUnit.MILLISECONDS);
                 if (attempt(site, errand)
                         || closed.await(next.timeRemaining(TimeUnit.NANOSECONDS), TimeUnit.NANOSECONDS)) {
                     return;
                 }
                 site.channel().resetConnectBackoff();
-                pauseMillis = Math.min(2 * pauseMillis, LONGEST_PAUSE_MILLIS);
             }
         } catch (InterruptedException clientClosed) {
             fail(QuorateException.interrupted());

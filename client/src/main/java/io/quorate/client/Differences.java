@@ -1,15 +1,22 @@
 package io.quorate.client;
 
+import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
+import com.google.protobuf.ByteString;
 import io.quorate.protocol.wire.Manifest;
 import io.quorate.protocol.wire.ManifestFile;
 import java.util.BitSet;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -17,6 +24,38 @@ import java.util.stream.Stream;
 record Differences(Manifest right, Manifest copy) {
     /** Enough to see a pattern, such as one bank's files, in one line of a terminal or a log. */
     private static final int NAMED_OF_EACH_KIND = 10;
+
+    /** For each site whose copy is not the most common one, the files that make it differ, by its own word. */
+    static SortedMap<String, String> among(Sites sites, Replies<Surveys.Survey> replies) {
+        SortedMap<String, ByteString> digests = Surveys.digestsIn(replies);
+        ByteString common = Collections.max(
+                digests.values(), Comparator.comparingInt(digest -> Collections.frequency(digests.values(), digest)));
+        if (digests.values().stream().allMatch(common::equals)) {
+            return new TreeMap<>();
+        }
+        List<String> majority =
+                List.copyOf(Maps.filterValues(digests, common::equals).keySet());
+        long files = replies.answers().get(majority.get(0)).reply().getFiles();
+        Replies<Optional<Manifest>> manifests;
+        try (Canvass<Optional<Manifest>> canvass =
+                sites.canvass(digests.keySet(), site -> ManifestAtSite.read(site, digests.get(site.name()), files))) {
+            manifests = canvass.await(
+                    Replies::allHeard, Patience.after(sites.patience().answer()));
+        }
+        Function<String, Optional<Manifest>> manifestOf =
+                site -> manifests.answers().getOrDefault(site, Optional.empty());
+        Optional<Manifest> right =
+                majority.stream().map(manifestOf).flatMap(Optional::stream).findFirst();
+        SortedMap<String, String> differences = new TreeMap<>();
+        for (String site : Sets.difference(digests.keySet(), Set.copyOf(majority))) {
+            differences.put(
+                    site,
+                    right.flatMap(theirs ->
+                                    manifestOf.apply(site).map(copy -> new Differences(theirs, copy).describe()))
+                            .orElse("which ones differ could not be found out"));
+        }
+        return differences;
+    }
 
     /** Of the right manifest's files that the copy lacks, or has with other bytes. */
     BitSet positions() {

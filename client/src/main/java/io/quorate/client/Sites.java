@@ -1,6 +1,7 @@
 package io.quorate.client;
 
 import com.google.common.base.Throwables;
+import com.google.common.util.concurrent.ThreadFactoryBuilder;
 import io.grpc.ManagedChannel;
 import io.quorate.protocol.model.Federation;
 import io.quorate.protocol.model.Notary;
@@ -21,11 +22,10 @@ final class Sites implements AutoCloseable {
     private final Notary notary;
     private final Patience patience;
     private final SortedMap<String, Site> sites = new TreeMap<>();
-    private final ExecutorService threads = Executors.newCachedThreadPool(work -> {
-        Thread thread = new Thread(work, "quorate-client");
-        thread.setDaemon(true);
-        return thread;
-    });
+    private final ExecutorService threads = Executors.newCachedThreadPool(new ThreadFactoryBuilder()
+            .setNameFormat("quorate-client")
+            .setDaemon(true)
+            .build());
 
     Sites(Notary notary, Patience patience, Function<String, ManagedChannel> connect) {
         this.notary = notary;

@@ -2,22 +2,18 @@ package io.quorate.client;
 
 import com.google.common.collect.Comparators;
 import com.google.common.collect.Maps;
-import com.google.common.collect.Sets;
 import com.google.protobuf.ByteString;
 import io.grpc.Deadline;
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
 import io.quorate.protocol.model.Digests;
 import io.quorate.protocol.wire.HoldingStatement;
-import io.quorate.protocol.wire.Manifest;
 import io.quorate.protocol.wire.Signed;
 import io.quorate.protocol.wire.SiteView;
 import io.quorate.transport.wire.Nothing;
 import io.quorate.transport.wire.SurveyReply;
 import io.quorate.transport.wire.SurveyRequest;
 import java.time.Duration;
-import java.util.Collections;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -100,7 +96,7 @@ final class Surveys {
         if (replies.answers().isEmpty()) {
             throw replies.shortfall("the folder " + root, 1, sites.federation());
         }
-        SortedMap<String, String> differences = differences(replies);
+        SortedMap<String, String> differences = Differences.among(sites, replies);
         SortedMap<String, Hashing.Copy> copies = new TreeMap<>();
         replies.answers()
                 .forEach((site, survey) -> copies.put(
@@ -195,7 +191,7 @@ final class Surveys {
                 || Claims.sharedBy(digestsIn(replies), needed - (int) open).isPresent();
     }
 
-    private static SortedMap<String, ByteString> digestsIn(Replies<Survey> replies) {
+    static SortedMap<String, ByteString> digestsIn(Replies<Survey> replies) {
         return Maps.transformValues(replies.answers(), Survey::manifestDigest);
     }
 
@@ -210,7 +206,7 @@ final class Surveys {
                         site, List.of(survey.reply().getFiles(), survey.reply().getTotalBytes()));
             }
         });
-        differences(replies)
+        Differences.among(sites, replies)
                 .forEach((site, difference) -> others.put(
                         site, "holds other files: " + describe(replies.answers().get(site)) + ": " + difference));
         List<Long> size = Claims.sharedBy(sizes, sites.federation().witnesses())
@@ -224,41 +220,10 @@ final class Surveys {
         }
         SortedMap<String, String> found = replies.missing();
         replies.answers().forEach((site, survey) -> found.put(site, describe(survey)));
-        differences(replies).forEach((site, difference) -> found.put(site, found.get(site) + ": " + difference));
+        Differences.among(sites, replies)
+                .forEach((site, difference) -> found.put(site, found.get(site) + ": " + difference));
         return QuorateException.refused(subject + " is refused: " + needed + " sites must hold the same files under "
                 + root + " (" + Claims.attributed(found) + "). Deliver the same files to each, then repeat this");
-    }
-
-    /** For each site whose copy is not the most common one, the files that make it differ, by its own word. */
-    private SortedMap<String, String> differences(Replies<Survey> replies) {
-        SortedMap<String, ByteString> digests = digestsIn(replies);
-        ByteString common = Collections.max(
-                digests.values(), Comparator.comparingInt(digest -> Collections.frequency(digests.values(), digest)));
-        if (digests.values().stream().allMatch(common::equals)) {
-            return new TreeMap<>();
-        }
-        List<String> majority =
-                List.copyOf(Maps.filterValues(digests, common::equals).keySet());
-        long files = replies.answers().get(majority.get(0)).reply().getFiles();
-        Replies<Optional<Manifest>> manifests;
-        try (Canvass<Optional<Manifest>> canvass =
-                sites.canvass(digests.keySet(), site -> ManifestAtSite.read(site, digests.get(site.name()), files))) {
-            manifests = canvass.await(
-                    Replies::allHeard, Patience.after(sites.patience().answer()));
-        }
-        Function<String, Optional<Manifest>> manifestOf =
-                site -> manifests.answers().getOrDefault(site, Optional.empty());
-        Optional<Manifest> right =
-                majority.stream().map(manifestOf).flatMap(Optional::stream).findFirst();
-        SortedMap<String, String> differences = new TreeMap<>();
-        for (String site : Sets.difference(digests.keySet(), Set.copyOf(majority))) {
-            differences.put(
-                    site,
-                    right.flatMap(theirs ->
-                                    manifestOf.apply(site).map(copy -> new Differences(theirs, copy).describe()))
-                            .orElse("which ones differ could not be found out"));
-        }
-        return differences;
     }
 
     private static String describe(Survey survey) {
