@@ -6,6 +6,7 @@ import com.google.protobuf.ByteString;
 import io.quorate.protocol.model.Federation;
 import io.quorate.protocol.model.Hasher;
 import io.quorate.protocol.wire.Decision;
+import io.quorate.protocol.wire.Signed;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
@@ -77,6 +78,11 @@ final class Consensus {
         return site.federation()
                 .sites()
                 .get((firstProposer + round.number()) % site.federation().size());
+    }
+
+    /** This site's latest vote of the step, as it signed it. */
+    Optional<Signed> ownVote(Vote.Step step) {
+        return votes.latest(step, site.self()).map(Vote::signed);
     }
 
     int firstSupportedRound() {

@@ -285,12 +285,8 @@ final class Instance {
     private Standing.Builder standing() {
         Standing.Builder standing = Standing.newBuilder().setName(name);
         Optional<Vote> prevote = consensus.votes.latest(Vote.Step.PREVOTE, site.self());
-        prevote.map(Vote::signed).ifPresent(standing::setPrevote);
-        consensus
-                .votes
-                .latest(Vote.Step.PRECOMMIT, site.self())
-                .map(Vote::signed)
-                .ifPresent(standing::setPrecommit);
+        consensus.ownVote(Vote.Step.PREVOTE).ifPresent(standing::setPrevote);
+        consensus.ownVote(Vote.Step.PRECOMMIT).ifPresent(standing::setPrecommit);
         consensus
                 .locks
                 .latest()

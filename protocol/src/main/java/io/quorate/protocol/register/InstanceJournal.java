@@ -75,12 +75,8 @@ final class InstanceJournal {
                 .setRound(consensus.round().number())
                 .addAllRoundProof(consensus.round().proof())
                 .setFirstSupportedRound(consensus.firstSupportedRound());
-        consensus.votes.latest(Vote.Step.PREVOTE, site.self()).map(Vote::signed).ifPresent(builder::setPrevote);
-        consensus
-                .votes
-                .latest(Vote.Step.PRECOMMIT, site.self())
-                .map(Vote::signed)
-                .ifPresent(builder::setPrecommit);
+        consensus.ownVote(Vote.Step.PREVOTE).ifPresent(builder::setPrevote);
+        consensus.ownVote(Vote.Step.PRECOMMIT).ifPresent(builder::setPrecommit);
         consensus.locks.lock().ifPresent(lock -> builder.addAllLock(lock.polka().signatures()));
         consensus.locks.rival().ifPresent(rival -> builder.addAllRival(rival.signatures()));
         consensus
