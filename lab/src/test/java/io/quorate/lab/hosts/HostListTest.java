@@ -3,8 +3,8 @@ package io.quorate.lab.hosts;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.net.InetAddresses;
 import java.io.IOException;
-import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.file.Path;
 import java.util.List;
@@ -38,7 +38,7 @@ class HostListTest {
     void anEmptyHeadGetsNoFirstJournalWhileAnotherSiteRuns(@TempDir Path folder) throws IOException {
         String folders = (" " + folder).repeat(3);
         HostList list = HostList.parse(List.of("a 127.0.0.2 1" + folders, "b 127.0.0.1 1" + folders));
-        try (ServerSocket other = new ServerSocket(0, 1, InetAddress.getByName("127.0.0.1"))) {
+        try (ServerSocket other = new ServerSocket(0, 1, InetAddresses.forString("127.0.0.1"))) {
             BundlePlan plan = new BundlePlan(list, 0, other.getLocalPort(), false, Map.of());
             HostSetup setup = new HostSetup(new Bundle(folder), plan, list.head("a"));
 

@@ -29,17 +29,13 @@ class CunningLiarScenarioTest {
     @ParameterizedTest
     @ValueSource(ints = {1_000, 10_000, 50_000})
     void aSiteThatUsesUpTheAllowanceOfEveryRoundCostsNoMoreThanTrickling(int millisPerTask) {
-        Scenario plain = new Scenario();
-        long faultFreeMillis = plain.run(plain.job("night").taking(millisPerTask));
-        scenario.site("a").turnByzantine().boasts = true;
-        scenario.afflictAll("a", Defect.NEVER_FINISHES);
+        long faultFreeMillis = faultFreeMillis(millisPerTask);
+        boastWithoutComputing("a");
         FakeJob job = scenario.submit(scenario.job("night").taking(millisPerTask));
         long submittedAtMillis = scenario.nowMillis();
         scenario.world.oracle().onSigning = (node, signed) -> {
             if (node.site().equals("b") && signed instanceof VoteBatch batch) {
-                long delayMillis = Math.max(7_500, (scenario.nowMillis() - submittedAtMillis) * 38 / 100);
-                VotingMessage.Builder late = message(job).addBatches(votes("a", job, batch.getTasksList(), job::truth));
-                scenario.world.timeline().after(delayMillis, () -> sendToAll("a", late));
+                voteAfter(nearlyAnAllowance(submittedAtMillis), job, batch.getTasksList(), job::truth);
             }
         };
 
@@ -51,10 +47,8 @@ class CunningLiarScenarioTest {
     @ParameterizedTest
     @ValueSource(ints = {1_000, 10_000, 50_000})
     void aSiteThatAlsoCastsOneWrongVoteCostsNoMoreThanTrickling(int millisPerTask) {
-        Scenario plain = new Scenario();
-        long faultFreeMillis = plain.run(plain.job("night").taking(millisPerTask));
-        scenario.site("a").turnByzantine().boasts = true;
-        scenario.afflictAll("a", Defect.NEVER_FINISHES);
+        long faultFreeMillis = faultFreeMillis(millisPerTask);
+        boastWithoutComputing("a");
         FakeJob job = scenario.submit(scenario.job("night").taking(millisPerTask));
         long submittedAtMillis = scenario.nowMillis();
         scenario.pass(500);
@@ -63,9 +57,7 @@ class CunningLiarScenarioTest {
             if (node.site().equals("b")
                     && signed instanceof VoteBatch batch
                     && batch.getTasks(0) < Scenario.FIRST_FINAL) {
-                long delayMillis = Math.max(7_500, (scenario.nowMillis() - submittedAtMillis) * 38 / 100);
-                VotingMessage.Builder late = message(job).addBatches(votes("a", job, batch.getTasksList(), job::truth));
-                scenario.world.timeline().after(delayMillis, () -> sendToAll("a", late));
+                voteAfter(nearlyAnAllowance(submittedAtMillis), job, batch.getTasksList(), job::truth);
             }
         };
 
@@ -79,8 +71,7 @@ class CunningLiarScenarioTest {
         int millisPerTask = 50_000;
         Scenario plain = new Scenario();
         long faultFreeMillis = plain.run(withTwoWavesOfReduces(plain).taking(millisPerTask));
-        scenario.site("a").turnByzantine().boasts = true;
-        scenario.afflictAll("a", Defect.NEVER_FINISHES);
+        boastWithoutComputing("a");
         FakeJob job = scenario.submit(withTwoWavesOfReduces(scenario).taking(millisPerTask));
         scenario.world.oracle().onSigning = (node, signed) -> {
             if (node.site().equals("b") && signed instanceof VoteBatch batch && !job.isLast(batch.getTasks(0))) {
@@ -92,8 +83,22 @@ class CunningLiarScenarioTest {
             }
         };
 
-        assertThat(scenario.awaitCommit(job)).isLessThanOrEqualTo((faultFreeMillis + 2 * millisPerTask) * 5 / 2);
+        assertThat(scenario.awaitCommit(job)).isLessThanOrEqualTo((faultFreeMillis + 2L * millisPerTask) * 5 / 2);
         assertThat(scenario.tasksRunAt("b")).hasSize(job.layout().tasks() + 8);
+    }
+
+    private static long faultFreeMillis(int millisPerTask) {
+        Scenario plain = new Scenario();
+        return plain.run(plain.job("night").taking(millisPerTask));
+    }
+
+    private void boastWithoutComputing(String liar) {
+        scenario.site(liar).turnByzantine().boasts = true;
+        scenario.afflictAll(liar, Defect.NEVER_FINISHES);
+    }
+
+    private long nearlyAnAllowance(long submittedAtMillis) {
+        return Math.max(7_500, (scenario.nowMillis() - submittedAtMillis) * 38 / 100);
     }
 
     private static FakeJob withTwoWavesOfReduces(Scenario scenario) {
@@ -129,8 +134,7 @@ class CunningLiarScenarioTest {
     @ParameterizedTest
     @ValueSource(ints = {0, FIRST_REDUCE})
     void aStandbyThatReplacesALiarIsHeededWhenItContradictsTheOtherActiveSite(int task) {
-        scenario.site("a").turnByzantine().boasts = true;
-        scenario.afflictAll("a", Defect.NEVER_FINISHES);
+        boastWithoutComputing("a");
         scenario.afflictAll("d", Defect.NEVER_FINISHES);
         scenario.strikeOnce("b", task, Defect.FLIPS_BITS);
         scenario.run(scenario.job("night"));
