@@ -3,8 +3,8 @@ package io.quorate.kernel;
 import java.io.IOException;
 
 /**
- * Lets fault injection change real bytes. An engine finds an implementation with {@link
- * java.util.ServiceLoader}; a production classpath has none. Tasks call it from their own threads.
+ * Lets fault injection change real bytes. The engine hands one to each task, which in production
+ * changes nothing. Tasks call it from their own threads.
  */
 public interface Tamper {
     Tamper NONE = new Tamper() {
