@@ -1,5 +1,6 @@
 package io.quorate.coordinator;
 
+import com.google.common.util.concurrent.MoreExecutors;
 import com.google.common.util.concurrent.ThreadFactoryBuilder;
 import io.grpc.Server;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
@@ -31,10 +32,12 @@ import io.quorate.transport.Servers;
 import io.quorate.transport.Versions;
 import java.io.IOException;
 import java.security.SecureRandom;
+import java.time.Duration;
 import java.time.InstantSource;
 import java.util.List;
 import java.util.ServiceLoader;
 import java.util.concurrent.Executor;
+import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ThreadFactory;
 import org.slf4j.Logger;
@@ -49,6 +52,7 @@ final class Coordinator implements Shell {
     private final List<CoordinatorHook> hooks = ServiceLoader.load(CoordinatorHook.class).stream()
             .map(ServiceLoader.Provider::get)
             .toList();
+    private final ExecutorService chronicler = Executors.newSingleThreadExecutor(daemons("chronicle"));
     private final SiteConfiguration site;
     private final Journal journal;
     private final Chronicle chronicle;
@@ -63,11 +67,16 @@ final class Coordinator implements Shell {
         this.journal = journal;
         Notary notary = site.federation().notary();
         Signer signer = site.identity().signer(notary);
-        Context context =
-                new Context(site.name(), new SecureRandom().nextLong(), notary, signer, site.timing(), new Outbox());
+        Context context = new Context(
+                site.name(),
+                new SecureRandom().nextLong(),
+                notary,
+                signer,
+                site.timing(),
+                new Outbox(),
+                journal.reader());
         Recovered recovered = journal.recover();
-        chronicle = new Chronicle(
-                recovered, InstantSource.system(), Executors.newSingleThreadExecutor(daemons("chronicle")));
+        chronicle = new Chronicle(journal.openReader(), InstantSource.system(), chronicler);
         loop = new CoreLoop(recoverCore(context, recovered), handlers, metrics);
         peers = new Peers(site.identity(), site.peers(), loop::post, metrics);
         FileHost fileHost = new FileHost(loop, this::command);
@@ -114,6 +123,8 @@ final class Coordinator implements Shell {
     /** Makes the calling thread the core thread, until {@link #stop}. */
     void run() throws IOException, InterruptedException {
         loop.run(this);
+        // It reads the journal, which is about to be closed.
+        MoreExecutors.shutdownAndAwaitTermination(chronicler, Duration.ofSeconds(2));
     }
 
     /** Nothing needs saving: whatever left this process was synced first. */

@@ -1,11 +1,14 @@
 package io.quorate.coordinator.console;
 
+import static java.util.Comparator.naturalOrder;
+
 import com.google.protobuf.ByteString;
 import com.google.protobuf.StringValue;
 import io.quorate.protocol.core.Effects;
 import io.quorate.protocol.core.JournalKeys;
+import io.quorate.protocol.core.JournalReader;
 import io.quorate.protocol.core.Outbox;
-import io.quorate.protocol.core.Recovered;
+import io.quorate.protocol.model.Names;
 import io.quorate.protocol.wire.Decision;
 import io.quorate.protocol.wire.Incident;
 import java.time.Instant;
@@ -15,13 +18,13 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
 import java.util.Optional;
-import java.util.SortedMap;
-import java.util.TreeMap;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -29,7 +32,8 @@ import org.slf4j.LoggerFactory;
 /**
  * Follows the journal, to log what happens and to know every decision with its date. The core
  * thread only hands it changes; they are read on another, so the list of jobs and the audit trail
- * cost the core nothing however long they grow.
+ * cost the core nothing however long they grow. It remembers only counts and the open jobs, and
+ * reads the rest from the journal when it is asked.
  */
 public final class Chronicle {
     private static final Logger AUDIT = LoggerFactory.getLogger("audit");
@@ -40,20 +44,30 @@ public final class Chronicle {
 
     private final InstantSource clock;
     private final Executor reader;
-    private final NavigableMap<String, Bound> byName = new ConcurrentSkipListMap<>();
-    private final Map<String, AuditEntry> releases = new ConcurrentHashMap<>();
+    private final JournalReader journal;
+    private final Set<String> openJobs = new ConcurrentSkipListSet<>();
+    private final Map<JobSummary.State, Endings> endings = new ConcurrentHashMap<>();
+    private final AtomicInteger auditEntries = new AtomicInteger();
+
+    /** How many jobs have ended in one state, and when the last did. */
+    record Endings(int count, Optional<Instant> lastAt) {
+        static final Endings NONE = new Endings(0, Optional.empty());
+
+        Endings plus(Endings other) {
+            return new Endings(
+                    count + other.count,
+                    Stream.concat(lastAt.stream(), other.lastAt.stream()).max(naturalOrder()));
+        }
+    }
 
     /** @param reader runs one task at a time, in order */
-    public Chronicle(Recovered journal, InstantSource clock, Executor reader) {
+    public Chronicle(JournalReader journal, InstantSource clock, Executor reader) {
+        this.journal = journal;
         this.clock = clock;
         this.reader = reader;
-        // Backwards, so that outcomes come before their jobs and no job that has ended is ever listed as open.
-        SortedMap<String, ByteString> decisions =
-                under(JournalKeys.DECISIONS, journal).descendingMap();
-        SortedMap<String, ByteString> dates = under(JournalKeys.DATES, journal);
-        reader.execute(() -> decisions.forEach((name, decision) ->
-                remember(decision, Optional.ofNullable(dates.get(name)).map(Chronicle::readDate))));
-        under(RELEASES, journal).forEach(this::rememberRelease);
+        auditEntries.set(journal.keysUnder(RELEASES).size());
+        journal.keysUnder(JournalKeys.DECISIONS)
+                .forEach(name -> reader.execute(() -> count(find(name).orElseThrow())));
     }
 
     /** Adds each decision's date, which so shares the decision's transaction and needs no sync of its own. */
@@ -79,12 +93,17 @@ public final class Chronicle {
             if (put.key().startsWith(JournalKeys.INCIDENTS)) {
                 reader.execute(() -> logIncident(put));
             } else if (put.key().startsWith(RELEASES)) {
-                reader.execute(() -> log(rememberRelease(put.key().substring(RELEASES.length()), put.value())));
+                auditEntries.incrementAndGet();
+                reader.execute(() -> log(release(put.key().substring(RELEASES.length()), put.value())));
             } else if (put.key().startsWith(JournalKeys.DECISIONS)) {
                 decisions.put(put.key().substring(JournalKeys.DECISIONS.length()), put.value());
             } else if (put.key().startsWith(JournalKeys.DATES)) {
                 ByteString decision = decisions.get(put.key().substring(JournalKeys.DATES.length()));
-                reader.execute(() -> log(remember(decision, Optional.of(readDate(put.value())))));
+                reader.execute(() -> {
+                    Bound bound = bound(decision, Optional.of(put.value()));
+                    count(bound);
+                    log(bound);
+                });
             }
         }
     }
@@ -94,44 +113,78 @@ public final class Chronicle {
         outbox.save(RELEASES + clock.millis() + "/" + machine, StringValue.of(client));
     }
 
+    int auditEntries() {
+        return auditEntries.get();
+    }
+
     /** Newest first. */
-    List<AuditEntry> auditTrail() {
-        return Stream.concat(
-                        byName.values().stream().flatMap(bound -> AuditEntry.of(bound).stream()),
-                        releases.values().stream())
+    List<AuditEntry> auditTrail(int limit) {
+        List<AuditEntry> entries = new ArrayList<>(newest("", AuditEntry::of, limit));
+        journal.forEachUnder(RELEASES, (key, client) -> entries.add(release(key, client)));
+        return entries.stream()
                 .sorted(Comparator.comparing((AuditEntry entry) -> entry.at().orElse(Instant.EPOCH))
                         .reversed())
+                .limit(limit)
                 .toList();
     }
 
     Optional<Bound> find(String name) {
-        return Optional.ofNullable(byName.get(name));
+        return journal.get(JournalKeys.DECISIONS + name)
+                .map(decision -> bound(decision, journal.get(JournalKeys.DATES + name)));
     }
 
-    /** Newest first. */
-    List<Bound> startingWith(String prefix) {
-        return byName.subMap(prefix, prefix + Character.MAX_VALUE).values().stream()
+    /** Their bindings, newest first. */
+    List<Bound> openJobs() {
+        return openJobs.stream()
+                .map(id -> find(Names.JOB + id).orElseThrow())
                 .sorted(Comparator.comparing((Bound bound) -> bound.at().orElse(Instant.EPOCH))
                         .reversed())
                 .toList();
     }
 
-    private Bound remember(ByteString decision, Optional<Instant> at) {
-        Bound bound = Bound.of(Bound.parse(Decision.parser(), decision), at);
-        byName.put(bound.name(), bound);
-        return bound;
+    Endings endings(JobSummary.State state) {
+        return endings.getOrDefault(state, Endings.NONE);
     }
 
-    private AuditEntry rememberRelease(String timeAndMachine, ByteString client) {
+    /**
+     * What the newest decisions under the prefix give, of those that give anything. It sorts all of their dates, so
+     * one caller at a time does that.
+     */
+    synchronized <T> List<T> newest(String prefix, Function<Bound, Optional<T>> summary, int limit) {
+        Map<String, Instant> dates = new HashMap<>();
+        journal.forEachUnder(JournalKeys.DATES + prefix, (subject, date) -> dates.put(subject, readDate(date)));
+        return journal.keysUnder(JournalKeys.DECISIONS + prefix).stream()
+                .sorted(Comparator.comparing((String subject) -> dates.getOrDefault(subject, Instant.EPOCH))
+                        .reversed())
+                .flatMap(subject -> find(prefix + subject).flatMap(summary).stream())
+                .limit(limit)
+                .toList();
+    }
+
+    private void count(Bound bound) {
+        auditEntries.addAndGet(bound.order().isPresent() ? 1 : 0);
+        if (bound.name().startsWith(Names.OUTCOME)) {
+            openJobs.remove(bound.subject());
+            endings.merge(JobSummary.stateOf(bound), new Endings(1, bound.at()), Endings::plus);
+        } else if (bound.name().startsWith(Names.JOB)
+                && journal.get(JournalKeys.DECISIONS + Names.OUTCOME + bound.subject())
+                        .isEmpty()) {
+            openJobs.add(bound.subject());
+        }
+    }
+
+    private static Bound bound(ByteString decision, Optional<ByteString> date) {
+        return Bound.of(Bound.parse(Decision.parser(), decision), date.map(Chronicle::readDate));
+    }
+
+    private static AuditEntry release(String timeAndMachine, ByteString client) {
         int slash = timeAndMachine.indexOf('/');
-        AuditEntry entry = new AuditEntry(
+        return new AuditEntry(
                 Optional.of(Instant.ofEpochMilli(Long.parseLong(timeAndMachine.substring(0, slash)))),
                 Bound.parse(StringValue.parser(), client).getValue(),
                 "release_machine",
                 "machine",
                 timeAndMachine.substring(slash + 1));
-        releases.put(timeAndMachine, entry);
-        return entry;
     }
 
     private static void log(AuditEntry entry) {
@@ -173,13 +226,5 @@ public final class Chronicle {
 
     private static Instant readDate(ByteString millis) {
         return Instant.ofEpochMilli(Long.parseLong(millis.toStringUtf8()));
-    }
-
-    private static NavigableMap<String, ByteString> under(String prefix, Recovered journal) {
-        NavigableMap<String, ByteString> found = new TreeMap<>();
-        journal.entries()
-                .subMap(prefix, prefix + Character.MAX_VALUE)
-                .forEach((key, value) -> found.put(key.substring(prefix.length()), value));
-        return found;
     }
 }

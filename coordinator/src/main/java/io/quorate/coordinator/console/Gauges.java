@@ -12,7 +12,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
-import java.util.stream.Stream;
 
 /** The console's facts as metrics, taken when Prometheus asks. Only open jobs have series of their own. */
 final class Gauges {
@@ -45,7 +44,7 @@ final class Gauges {
         Family answers = family("core.answers", "1 if the core thread answered this scrape");
         try {
             ofSite(reports.site(PATIENCE));
-            ofJobs(reports.open(), reports.ended());
+            ofJobs(reports.open());
             answers.add(true);
         } catch (Observer.NoAnswer e) {
             answers.add(false);
@@ -54,7 +53,7 @@ final class Gauges {
         return registry.scrape();
     }
 
-    /** Every job's records stay in memory, at all sites alike, so all would run out on the same night. */
+    /** A little of every job stays in memory, at all sites alike, so all would run out on the same night. */
     private static double keptShareOfHeap() {
         return ManagementFactory.getMemoryPoolMXBeans().stream()
                 .filter(pool -> pool.getType() == MemoryType.HEAP && pool.isUsageThresholdSupported())
@@ -89,15 +88,15 @@ final class Gauges {
                 .add(site.shortOutputs().size());
     }
 
-    private void ofJobs(List<JobReport> open, List<JobSummary> ended) {
-        List<JobSummary> all =
-                Stream.concat(open.stream().map(JobReport::job), ended.stream()).toList();
+    private void ofJobs(List<JobReport> open) {
         for (JobSummary.State state : JobSummary.State.values()) {
-            family("jobs", "Jobs, by state").add(count(all, job -> job.state() == state), "state", Texts.label(state));
-            ended.stream()
-                    .filter(job -> job.state() == state)
-                    .findFirst()
-                    .flatMap(JobSummary::endedAt)
+            Chronicle.Endings ended = reports.chronicle().endings(state);
+            family("jobs", "Jobs, by state")
+                    .add(
+                            ended.count() + count(open, report -> report.job().state() == state),
+                            "state",
+                            Texts.label(state));
+            ended.lastAt()
                     .ifPresent(at -> family("last.end.timestamp.seconds", "When a job last ended in this state")
                             .add((double) at.getEpochSecond(), "state", Texts.label(state)));
         }

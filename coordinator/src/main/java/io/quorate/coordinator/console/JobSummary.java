@@ -77,9 +77,7 @@ record JobSummary(
 
     static JobSummary ended(Bound job, Bound outcome, Optional<Bound> removal) {
         Optional<Instant> deadline = deadline(job, job.at());
-        State state = outcome.result().isPresent()
-                ? State.COMMITTED
-                : outcome.failures().isEmpty() ? State.CANCELLED : State.FAILED;
+        State state = stateOf(outcome);
         Verdict verdict = state == State.COMMITTED && isAfter(outcome.at(), deadline)
                 ? Verdict.COMMITTED_LATE
                 : Verdict.valueOf(state.name());
@@ -103,6 +101,12 @@ record JobSummary(
                 Optional.empty(),
                 outcome.at(),
                 Optional.empty());
+    }
+
+    static State stateOf(Bound outcome) {
+        return outcome.result().isPresent()
+                ? State.COMMITTED
+                : outcome.failures().isEmpty() ? State.CANCELLED : State.FAILED;
     }
 
     static JobSummary open(Bound job, Observer.Sighting seen, Federation federation, Instant now) {

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Joins what the register has bound, from the {@link Chronicle}, to what the core sees now. */
 record Reports(
@@ -31,26 +32,23 @@ record Reports(
         List<JobSummary> jobs =
                 new ArrayList<>(open().stream().map(JobReport::job).toList());
         Set<String> listed = jobs.stream().map(JobSummary::id).collect(Collectors.toSet());
-        List<JobSummary> ended =
-                ended().stream().filter(job -> !listed.contains(job.id())).toList();
-        jobs.addAll(ended.subList(0, Math.min(limit, ended.size())));
-        return new Jobs(listed.size() + ended.size(), jobs);
+        jobs.addAll(chronicle.newest(
+                Names.OUTCOME,
+                outcome -> chronicle
+                        .find(Names.JOB + outcome.subject())
+                        .filter(job -> !listed.contains(job.subject()))
+                        .map(job -> summaryOf(job, outcome)),
+                limit));
+        int ended = Stream.of(JobSummary.State.values())
+                .mapToInt(state -> chronicle.endings(state).count())
+                .sum();
+        return new Jobs(Math.max(jobs.size(), listed.size() + ended), jobs);
     }
 
     List<JobReport> open() throws Observer.NoAnswer {
-        List<JobReport> reports = reportsOn(chronicle.startingWith(Names.JOB).stream()
-                .filter(job -> outcomeOf(job).isEmpty())
-                .toList());
-        return reports.stream()
+        return reportsOn(chronicle.openJobs()).stream()
                 .filter(report -> report.job().isOpen())
                 .sorted(Comparator.comparing(report -> report.job().verdict()))
-                .toList();
-    }
-
-    List<JobSummary> ended() {
-        return chronicle.startingWith(Names.OUTCOME).stream()
-                .flatMap(outcome ->
-                        chronicle.find(Names.JOB + outcome.subject()).map(job -> summaryOf(job, outcome)).stream())
                 .toList();
     }
 
@@ -60,8 +58,7 @@ record Reports(
     }
 
     Audit audit(int limit) {
-        List<AuditEntry> entries = chronicle.auditTrail();
-        return new Audit(entries.size(), entries.subList(0, Math.min(limit, entries.size())));
+        return new Audit(chronicle.auditEntries(), chronicle.auditTrail(limit));
     }
 
     private List<JobReport> reportsOn(List<Bound> jobs) throws Observer.NoAnswer {

@@ -4,6 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.protobuf.ByteString;
 import io.quorate.protocol.core.Effects;
+import io.quorate.protocol.core.JournalKeys;
+import io.quorate.protocol.core.JournalReader;
 import io.quorate.protocol.core.Recovered;
 import io.quorate.transport.Versions;
 import java.io.IOException;
@@ -13,6 +15,7 @@ import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SortedMap;
@@ -29,12 +32,15 @@ public final class Journal implements AutoCloseable {
     private final Connection connection;
     private final PreparedStatement put;
     private final PreparedStatement erase;
+    private final JournalReader reader;
+    private final List<Connection> otherConnections = new ArrayList<>();
 
     private Journal(Path file, Connection connection) throws SQLException {
         this.file = file;
         this.connection = connection;
         put = connection.prepareStatement("INSERT OR REPLACE INTO entries VALUES (?, ?, ?)");
         erase = connection.prepareStatement("DELETE FROM entries WHERE key >= ? AND key < ?");
+        reader = new JournalTable(file, connection);
     }
 
     /**
@@ -62,6 +68,23 @@ public final class Journal implements AutoCloseable {
         }
     }
 
+    /** For the thread that commits. */
+    public JournalReader reader() {
+        return reader;
+    }
+
+    /** For other threads. It never holds up a commit, and is closed with the journal. */
+    public JournalReader openReader() throws IOException {
+        try {
+            Connection other = new SQLiteConfig().createConnection("jdbc:sqlite:" + file.toUri());
+            otherConnections.add(other);
+            return new JournalTable(file, other);
+        } catch (SQLException e) {
+            throw unreadable(file, e.getMessage());
+        }
+    }
+
+    /** Checks every entry, so that damage stops the start, but leaves the archive's on disk. */
     public Recovered recover() throws IOException {
         SortedMap<String, ByteString> entries = new TreeMap<>();
         try (Statement statement = connection.createStatement();
@@ -72,7 +95,10 @@ public final class Journal implements AutoCloseable {
                 if (checksum(key, value) != rows.getLong(3)) {
                     throw unreadable(file, "entry " + new String(key, UTF_8) + " is damaged");
                 }
-                entries.put(new String(key, UTF_8), ByteString.copyFrom(value));
+                String text = new String(key, UTF_8);
+                if (!JournalKeys.isArchived(text)) {
+                    entries.put(text, ByteString.copyFrom(value));
+                }
             }
         } catch (SQLException e) {
             throw unreadable(file, e.getMessage());
@@ -99,6 +125,9 @@ public final class Journal implements AutoCloseable {
     @Override
     public void close() throws IOException {
         try {
+            for (Connection other : otherConnections) {
+                other.close();
+            }
             connection.close();
         } catch (SQLException e) {
             throw new IOException("cannot close " + file + ": " + e.getMessage(), e);
@@ -113,16 +142,20 @@ public final class Journal implements AutoCloseable {
     }
 
     private void erase(byte[] prefix) throws SQLException {
-        // 0xFF is in no UTF-8 text, so this sorts after every key with the prefix and before all later ones.
-        byte[] end = Arrays.copyOf(prefix, prefix.length + 1);
-        end[prefix.length] = (byte) 0xFF;
         erase.setBytes(1, prefix);
-        erase.setBytes(2, end);
+        erase.setBytes(2, endOf(prefix));
         erase.executeUpdate();
     }
 
+    /** 0xFF is in no UTF-8 text, so this sorts after every key with the prefix and before all later ones. */
+    static byte[] endOf(byte[] prefix) {
+        byte[] end = Arrays.copyOf(prefix, prefix.length + 1);
+        end[prefix.length] = (byte) 0xFF;
+        return end;
+    }
+
     /** SQLite does not check its pages, and a flipped bit in a saved vote would make this site a liar. */
-    private static long checksum(byte[] key, byte[] value) {
+    static long checksum(byte[] key, byte[] value) {
         CRC32C crc = new CRC32C();
         crc.update(key);
         crc.update(0xFF);
@@ -166,7 +199,7 @@ public final class Journal implements AutoCloseable {
         }
     }
 
-    private static IOException unreadable(Path file, String reason) {
+    static IOException unreadable(Path file, String reason) {
         return new IOException("cannot read " + file + " (" + reason + "). If the disk is sound and has room, move "
                 + file.getFileName() + "* away and start again: the site will catch up from its peers");
     }

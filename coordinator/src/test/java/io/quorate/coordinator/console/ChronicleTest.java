@@ -34,7 +34,7 @@ class ChronicleTest {
         save(chronicle, outbox.take().journal());
 
         for (Chronicle each : List.of(chronicle, restart())) {
-            assertThat(each.auditTrail())
+            assertThat(each.auditTrail(100))
                     .containsExactly(
                             new AuditEntry(second(6), "operator", "release_machine", "machine", "rack/7"),
                             new AuditEntry(second(5), "operator", "remove_output", "job", "first"),
@@ -42,6 +42,25 @@ class ChronicleTest {
                             new AuditEntry(second(3), "operator", "cancel_job", "job", "second"),
                             new AuditEntry(second(2), "cron", "submit_job", "job", "second"),
                             new AuditEntry(second(0), "cron", "submit_job", "job", "first"));
+            assertThat(each.auditTrail(3)).isEqualTo(each.auditTrail(100).subList(0, 3));
+            assertThat(each.auditEntries()).isEqualTo(6);
+        }
+    }
+
+    @Test
+    void jobsAreCountedAndListedFromTheJournalAlsoAfterARestart() {
+        Chronicle chronicle = restart();
+        // A site that catches up may learn of an outcome first.
+        save(chronicle, Fixtures.commitment("z"));
+        List.of("z", "a", "m", "open").forEach(id -> save(chronicle, Fixtures.submission(id)));
+        save(chronicle, Fixtures.commitment("m"));
+        save(chronicle, Fixtures.cancellation("a"));
+
+        for (Chronicle each : List.of(chronicle, restart())) {
+            assertThat(each.openJobs()).map(Bound::subject).containsExactly("open");
+            assertThat(each.endings(JobSummary.State.COMMITTED)).isEqualTo(new Chronicle.Endings(2, second(5)));
+            assertThat(each.newest("outcome/", bound -> Optional.of(bound.subject()), 2))
+                    .containsExactly("a", "m");
         }
     }
 
@@ -58,7 +77,7 @@ class ChronicleTest {
     }
 
     private Chronicle restart() {
-        return new Chronicle(new Recovered(new TreeMap<>(journal)), () -> now, Runnable::run);
+        return new Chronicle(new Recovered(journal), () -> now, Runnable::run);
     }
 
     private void save(Chronicle chronicle, Decision decision) {

@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import io.quorate.protocol.core.Effects;
+import io.quorate.protocol.core.JournalKeys;
+import io.quorate.protocol.core.JournalReader;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -72,6 +74,31 @@ class JournalTest {
         Files.writeString(file(), Files.readString(file(), ISO_8859_1).replace("first", "other"), ISO_8859_1);
 
         assertThatThrownBy(this::recover).hasMessageContaining("entry vote is damaged");
+    }
+
+    @Test
+    void theArchiveStaysOnDiskAndIsCheckedWhenItIsRead() throws IOException, SQLException {
+        String old = JournalKeys.HISTORY + "old";
+        commit(put("vote", "x"), put(old, "1"));
+        try (Journal journal = Journal.open(file(), OWNER)) {
+            assertThat(journal.recover().entries()).containsOnlyKeys("vote");
+            List<JournalReader> readers = List.of(journal.reader(), journal.openReader());
+            readers.forEach(reader ->
+                    assertThat(reader.get(JournalKeys.HISTORY + "new")).isEmpty());
+            journal.commit(List.of(put(JournalKeys.HISTORY + "new", "2")));
+            for (JournalReader reader : readers) {
+                assertThat(reader.keysUnder(JournalKeys.HISTORY)).containsExactly("new", "old");
+                assertThat(reader.get(old)).contains(ByteString.copyFromUtf8("1"));
+            }
+        }
+        try (Connection connection = DriverManager.getConnection("jdbc:sqlite:" + file().toUri());
+                Statement statement = connection.createStatement()) {
+            statement.execute("UPDATE entries SET value = x'33' WHERE value = x'31'");
+        }
+        try (Journal journal = Journal.open(file(), OWNER)) {
+            assertThatThrownBy(() -> journal.reader().get(old)).hasMessageContaining("is damaged");
+            assertThatThrownBy(journal::recover).hasMessageContaining("is damaged");
+        }
     }
 
     @Test

@@ -80,7 +80,8 @@ final class TestSite implements Custody.Host {
                 notary,
                 notary.signer(name, Digests.sha256(ByteString.copyFromUtf8(name))),
                 TestFederation.TIMING,
-                outbox);
+                outbox,
+                new Recovered(journal));
         custody = new Custody(context, this, new Recovered(new TreeMap<>(journal)), federation.nowMillis);
         custody.start(federation.decided, federation.nowMillis);
         up = true;

@@ -11,6 +11,7 @@ import io.quorate.faults.control.Node;
 import io.quorate.faults.control.TaskFilter;
 import io.quorate.protocol.core.Context;
 import io.quorate.protocol.core.Outbox;
+import io.quorate.protocol.core.Recovered;
 import io.quorate.protocol.core.Timing;
 import io.quorate.protocol.model.Digests;
 import io.quorate.protocol.model.Ed25519;
@@ -32,6 +33,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
+import java.util.TreeMap;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -56,7 +58,8 @@ class LiarTest {
         SiteCore core = Reflection.newProxy(
                 SiteCore.class,
                 (proxy, method, arguments) -> method.getName().equals("advance") ? outbox.take() : null);
-        Context context = new Context("a", 1, notary, signerOf("a"), Timing.DEFAULT, outbox);
+        Context context =
+                new Context("a", 1, notary, signerOf("a"), Timing.DEFAULT, outbox, new Recovered(new TreeMap<>()));
         liar = new Liar(core, context, new Node(folder, Optional.empty(), 0));
     }
 

@@ -11,7 +11,20 @@ import java.util.List;
  * @param self this site's name
  * @param incarnation drawn at random by the shell at every start, so fit to serve as a nonce
  */
-public record Context(String self, long incarnation, Notary notary, Signer signer, Timing timing, Outbox outbox) {
+public record Context(
+        String self, long incarnation, Notary notary, Signer signer, Timing timing, Outbox outbox, Archive archive) {
+
+    /** For a site that has just started on this journal. */
+    public Context(
+            String self,
+            long incarnation,
+            Notary notary,
+            Signer signer,
+            Timing timing,
+            Outbox outbox,
+            JournalReader journal) {
+        this(self, incarnation, notary, signer, timing, outbox, new Archive(journal, outbox));
+    }
 
     public Federation federation() {
         return notary.federation();

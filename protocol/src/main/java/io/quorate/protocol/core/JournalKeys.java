@@ -1,6 +1,8 @@
 package io.quorate.protocol.core;
 
-/** The parts of the journal that the shell reads too, to tell people what has happened. */
+import java.util.List;
+
+/** The parts of the journal that the shell knows of: it tells people what they say, or leaves them on disk. */
 public final class JournalKeys {
     /** Followed by one of the register's names. The value is a Decision. */
     public static final String DECISIONS = "register/decided/";
@@ -11,5 +13,15 @@ public final class JournalKeys {
     /** Followed by one of the register's names. The shell writes these, since the core knows no date. */
     public static final String DATES = "shell/date/";
 
+    /** All that people are told of a job that has ended. */
+    public static final String HISTORY = "history/";
+
+    private static final List<String> ARCHIVED = List.of(DATES, HISTORY);
+
     private JournalKeys() {}
+
+    /** Whether the entry is read on demand, and not {@link Recovered} at the start. */
+    public static boolean isArchived(String key) {
+        return ARCHIVED.stream().anyMatch(key::startsWith);
+    }
 }

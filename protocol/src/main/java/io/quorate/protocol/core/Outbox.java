@@ -9,6 +9,7 @@ import java.util.ArrayList;
 /** Collects the {@link Effects} of all of a site's state machines until the shell takes them. */
 public final class Outbox {
     private Effects pending = none();
+    private long turn;
 
     public void save(String key, MessageLite value) {
         pending.journal().add(new Effects.Put(key, value.toByteString()));
@@ -33,7 +34,13 @@ public final class Outbox {
     public Effects take() {
         Effects taken = pending;
         pending = none();
+        turn++;
         return taken;
+    }
+
+    /** How often the effects have been taken. */
+    long turn() {
+        return turn;
     }
 
     private static Effects none() {

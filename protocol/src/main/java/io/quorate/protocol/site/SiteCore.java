@@ -11,7 +11,8 @@ import java.util.List;
 import java.util.Optional;
 
 /**
- * Everything that one site decides. Not thread-safe; reads no clock, disk or socket.
+ * Everything that one site decides. Not thread-safe; reads no clock or socket, and of the disk only its
+ * {@link io.quorate.protocol.core.Archive}.
  *
  * <p>The shell hands over a batch of events and clients' calls, then calls {@link #advance} and
  * performs its effects. It calls {@link #advance} at least every {@link #TICK_MILLIS}. Times come

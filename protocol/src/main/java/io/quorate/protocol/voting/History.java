@@ -1,49 +1,40 @@
 package io.quorate.protocol.voting;
 
 import com.google.common.base.Strings;
+import io.quorate.protocol.core.Archive;
 import io.quorate.protocol.core.JournalKeys;
-import io.quorate.protocol.core.Outbox;
-import io.quorate.protocol.core.Recovered;
 import io.quorate.protocol.wire.Incident;
 import io.quorate.protocol.wire.JobChart;
 import io.quorate.protocol.wire.JobView;
-import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
+import java.util.stream.IntStream;
 
 /** What this site can tell people about its jobs, kept across restarts: incidents, and each job's last view. */
 final class History {
     private static final String INCIDENTS = JournalKeys.INCIDENTS;
-    private static final String VIEWS = "history/view/";
-    private static final String CHARTS = "history/chart/";
+    private static final String VIEWS = JournalKeys.HISTORY + "view/";
+    private static final String CHARTS = JournalKeys.HISTORY + "chart/";
 
     /** A site that corrupts everything causes one for each task, and the first few tell the story. */
     private static final int MAX_TASK_INCIDENTS = 60;
 
     private static final int MAX_INCIDENTS = 100;
 
-    private final Outbox outbox;
-    private final Map<String, List<Incident>> incidents = new HashMap<>();
-    private final Map<String, JobView> lastViews;
-    private final Map<String, JobChart> lastCharts;
+    private final Archive archive;
 
-    History(Outbox outbox, Recovered journal) {
-        this.outbox = outbox;
-        lastViews = journal.readAll(VIEWS, JobView.parser());
-        lastCharts = journal.readAll(CHARTS, JobChart.parser());
-        journal.readAll(INCIDENTS, Incident.parser())
-                .forEach((key, incident) ->
-                        listOf(key.substring(0, key.indexOf('/'))).add(incident));
+    History(Archive archive) {
+        this.archive = archive;
     }
 
     /** About one task. These leave room for the rarer ones about the whole job. */
     void noteOfTask(String jobId, Incident incident) {
-        int count = incidentsOf(jobId).size();
-        if (count < MAX_TASK_INCIDENTS) {
+        if (archive.contains(keyOf(jobId, MAX_TASK_INCIDENTS))) {
+            return;
+        }
+        if (!archive.contains(keyOf(jobId, MAX_TASK_INCIDENTS - 1))) {
             note(jobId, incident);
-        } else if (count == MAX_TASK_INCIDENTS) {
+        } else {
             note(jobId, incident.getAfterMillis(), "Further incidents of single tasks are not listed.");
         }
     }
@@ -55,10 +46,8 @@ final class History {
     }
 
     void note(String jobId, Incident incident) {
-        List<Incident> list = listOf(jobId);
-        if (list.size() < MAX_INCIDENTS) {
-            outbox.save(INCIDENTS + jobId + "/" + Strings.padStart(Integer.toString(list.size()), 3, '0'), incident);
-            list.add(incident);
+        if (!archive.contains(keyOf(jobId, MAX_INCIDENTS - 1))) {
+            archive.save(keyOf(jobId, incidentsOf(jobId).size()), incident);
         }
     }
 
@@ -72,28 +61,30 @@ final class History {
     }
 
     List<Incident> incidentsOf(String jobId) {
-        return incidents.getOrDefault(jobId, List.of());
+        return IntStream.range(0, MAX_INCIDENTS)
+                .mapToObj(number -> archive.read(keyOf(jobId, number), Incident.parser()))
+                .takeWhile(Optional::isPresent)
+                .map(Optional::orElseThrow)
+                .toList();
     }
 
     void ended(JobView view) {
-        lastViews.put(view.getJobId(), view);
-        outbox.save(VIEWS + view.getJobId(), view);
+        archive.save(VIEWS + view.getJobId(), view);
     }
 
     Optional<JobView> lastView(String jobId) {
-        return Optional.ofNullable(lastViews.get(jobId));
+        return archive.read(VIEWS + jobId, JobView.parser());
     }
 
     void keepChart(String jobId, JobChart chart) {
-        lastCharts.put(jobId, chart);
-        outbox.save(CHARTS + jobId, chart);
+        archive.save(CHARTS + jobId, chart);
     }
 
     Optional<JobChart> lastChart(String jobId) {
-        return Optional.ofNullable(lastCharts.get(jobId));
+        return archive.read(CHARTS + jobId, JobChart.parser());
     }
 
-    private List<Incident> listOf(String jobId) {
-        return incidents.computeIfAbsent(jobId, id -> new ArrayList<>());
+    private static String keyOf(String jobId, int number) {
+        return INCIDENTS + jobId + "/" + Strings.padStart(Integer.toString(number), 3, '0');
     }
 }

@@ -72,7 +72,7 @@ public final class Jobs {
     public Jobs(Context context, Presence presence, Trust trust, Host host, QueueLimits limits, Recovered journal) {
         this.context = context;
         this.limits = limits;
-        history = new History(context.outbox(), journal);
+        history = new History(context.archive());
         site = new Surroundings(context, presence, trust, history, host);
         votes = new Recovered(
                 new TreeMap<>(journal.entries().subMap(VoteLog.PREFIX, VoteLog.PREFIX + Character.MAX_VALUE)));

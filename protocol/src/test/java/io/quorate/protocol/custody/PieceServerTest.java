@@ -6,6 +6,7 @@ import com.google.common.collect.ImmutableSortedMap;
 import com.google.protobuf.ByteString;
 import io.quorate.protocol.core.Context;
 import io.quorate.protocol.core.Outbox;
+import io.quorate.protocol.core.Recovered;
 import io.quorate.protocol.core.Timing;
 import io.quorate.protocol.model.Digests;
 import io.quorate.protocol.model.Ed25519;
@@ -13,6 +14,7 @@ import io.quorate.protocol.model.Federation;
 import io.quorate.protocol.model.Notary;
 import io.quorate.protocol.wire.Fetch;
 import java.util.Optional;
+import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 
 class PieceServerTest {
@@ -25,7 +27,8 @@ class PieceServerTest {
         Notary notary = new Notary(
                 new Federation(ANY, 0, ImmutableSortedMap.of("a", ANY, "b", ANY), ImmutableSortedMap.of()),
                 new Ed25519());
-        Context context = new Context("a", 1, notary, notary.signer("a", ANY), Timing.DEFAULT, outbox);
+        Context context = new Context(
+                "a", 1, notary, notary.signer("a", ANY), Timing.DEFAULT, outbox, new Recovered(new TreeMap<>()));
         // A blob belongs to no job, so neither the host nor any output is asked about it.
         PieceServer server = new PieceServer(new Surroundings(context, null, 0), id -> Optional.empty(), null);
         Fetch.Builder fetch = Fetch.newBuilder().setBlob(ANY);

@@ -66,7 +66,13 @@ final class Node implements Register.Host {
         outbox = new Outbox();
         told.clear();
         Context context = new Context(
-                site, network.random.nextLong(), network.notary, network.signer(site), Timing.DEFAULT, outbox);
+                site,
+                network.random.nextLong(),
+                network.notary,
+                network.signer(site),
+                Timing.DEFAULT,
+                outbox,
+                new Recovered(journal));
         register = Optional.of(new Register(context, this, new Recovered(new TreeMap<>(journal)), network.nowMillis));
     }
 

@@ -1,9 +1,11 @@
 package io.quorate.protocol.simulation;
 
+import com.google.common.collect.Maps;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Message;
 import io.quorate.protocol.core.Context;
 import io.quorate.protocol.core.Effects;
+import io.quorate.protocol.core.JournalKeys;
 import io.quorate.protocol.core.Outbox;
 import io.quorate.protocol.core.Recovered;
 import io.quorate.protocol.register.Register;
@@ -118,11 +120,16 @@ final class Node {
         }
         world.timeline().note(label, () -> "starts");
         clockOffsetMillis = world.dice().below(1_000_000) - world.timeline().nowMillis();
+        // The archive reads the disk itself, so it sees a write only once that has arrived, and never one that a crash
+        // lost.
+        Recovered disk = new Recovered(journal);
+        Recovered recovered =
+                new Recovered(new TreeMap<>(Maps.filterKeys(journal, key -> !JournalKeys.isArchived(key))));
         Context context = new Context(
-                site, world.dice().anyLong(), world.keys().notary(), this::sign, world.timing(), new Outbox());
+                site, world.dice().anyLong(), world.keys().notary(), this::sign, world.timing(), new Outbox(), disk);
         world.oracle().starting(this);
         try {
-            core = new Site(context, world.queueLimits, new Recovered(new TreeMap<>(journal)), nowMillis());
+            core = new Site(context, world.queueLimits, recovered, nowMillis());
         } catch (IllegalStateException refusal) {
             // What a liar signs with a site's own key can poison that site's journal. It then stays down.
             if (isByzantine()) {

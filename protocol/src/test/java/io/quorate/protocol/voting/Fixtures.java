@@ -5,6 +5,7 @@ import com.google.common.collect.ImmutableSortedMap;
 import com.google.protobuf.ByteString;
 import io.quorate.protocol.core.Context;
 import io.quorate.protocol.core.Outbox;
+import io.quorate.protocol.core.Recovered;
 import io.quorate.protocol.core.Timing;
 import io.quorate.protocol.model.Digests;
 import io.quorate.protocol.model.Ed25519;
@@ -13,6 +14,7 @@ import io.quorate.protocol.model.Notary;
 import io.quorate.protocol.model.TaskLayout;
 import io.quorate.protocol.wire.Specification;
 import io.quorate.protocol.wire.TaskResult;
+import java.util.TreeMap;
 
 /** Four sites, and a job of three maps and one reduce. */
 final class Fixtures {
@@ -29,7 +31,14 @@ final class Fixtures {
 
     static Context context(String site) {
         Notary notary = new Notary(FEDERATION, new Ed25519());
-        return new Context(site, 1, notary, notary.signer(site, digest(site)), Timing.DEFAULT, new Outbox());
+        return new Context(
+                site,
+                1,
+                notary,
+                notary.signer(site, digest(site)),
+                Timing.DEFAULT,
+                new Outbox(),
+                new Recovered(new TreeMap<>()));
     }
 
     static BoundJob job(String id) {

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import io.quorate.protocol.core.Context;
 import io.quorate.protocol.core.Outbox;
+import io.quorate.protocol.core.Recovered;
 import io.quorate.protocol.core.Timing;
 import io.quorate.protocol.model.Digests;
 import io.quorate.protocol.model.Ed25519;
@@ -21,6 +22,7 @@ import io.quorate.protocol.wire.VotingMessage;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
+import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 
 /** A site handles one message at a time, and sends no heartbeat meanwhile, so no message may take long. */
@@ -76,8 +78,14 @@ class VoteIntakeTest {
 
     private VoteIntake intakeAt(String site, Tally itsTally) {
         Notary notary = new Notary(Fixtures.FEDERATION, new CountingScheme());
-        Context context =
-                new Context(site, 1, notary, notary.signer(site, Fixtures.digest(site)), Timing.DEFAULT, new Outbox());
+        Context context = new Context(
+                site,
+                1,
+                notary,
+                notary.signer(site, Fixtures.digest(site)),
+                Timing.DEFAULT,
+                new Outbox(),
+                new Recovered(new TreeMap<>()));
         return new VoteIntake(context, job, itsTally, new VoteLog(context.outbox(), job.id()));
     }
 
