@@ -7,7 +7,6 @@ import io.grpc.Context;
 import io.grpc.Deadline;
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
-import io.quorate.protocol.core.Backoff;
 import java.net.ConnectException;
 import java.time.Duration;
 import java.util.List;
@@ -96,16 +95,17 @@ final class Canvass<T> implements AutoCloseable {
     }
 
     private void pursue(Site site, Function<Site, T> errand) {
-        Backoff pauses = new Backoff(FIRST_PAUSE_MILLIS, LONGEST_PAUSE_MILLIS);
+        long pauseMillis = FIRST_PAUSE_MILLIS;
         try {
             while (true) {
                 // Counted from the call's start: a long poll is renewed at once, yet a liar cannot make us spin.
-                Deadline next = Deadline.after(pauses.nextMillis(), TimeUnit.MILLISECONDS);
+                Deadline next = Deadline.after(pauseMillis, TimeUnit.MILLISECONDS);
                 if (attempt(site, errand)
                         || closed.await(next.timeRemaining(TimeUnit.NANOSECONDS), TimeUnit.NANOSECONDS)) {
                     return;
                 }
                 site.channel().resetConnectBackoff();
+                pauseMillis = Math.min(2 * pauseMillis, LONGEST_PAUSE_MILLIS);
             }
         } catch (InterruptedException clientClosed) {
             fail(QuorateException.interrupted());

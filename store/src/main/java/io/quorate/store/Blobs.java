@@ -7,7 +7,6 @@ import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.DiscardUnknownFieldsParser;
 import com.google.protobuf.Parser;
 import com.google.protobuf.WireFormat;
-import io.quorate.protocol.evidence.Limits;
 import io.quorate.protocol.model.Digests;
 import io.quorate.protocol.model.Hasher;
 import io.quorate.protocol.wire.Manifest;
@@ -28,7 +27,7 @@ public final class Blobs {
     private static final long MAX_MANIFEST_BYTES = 128 << 20;
 
     /** Each takes a map, and a job has at most so many tasks. */
-    private static final int MAX_FILES = Limits.MAX_TASKS;
+    private static final int MAX_FILES = 1 << 20;
 
     private static final int FILE_TAG = Manifest.FILES_FIELD_NUMBER << 3 | WireFormat.WIRETYPE_LENGTH_DELIMITED;
 
