@@ -1,5 +1,6 @@
 package io.quorate.engine.plan;
 
+import io.quorate.engine.plan.Rounds.Round;
 import io.quorate.engine.work.Assignment;
 import io.quorate.engine.work.Audit;
 import io.quorate.engine.work.Bundle;
@@ -13,10 +14,8 @@ import io.quorate.engine.work.Work;
 import io.quorate.protocol.model.TaskLayout;
 import io.quorate.protocol.wire.Attempt;
 import io.quorate.protocol.wire.EngineEvent;
-import io.quorate.protocol.wire.Mended;
 import io.quorate.protocol.wire.RunTasks;
 import io.quorate.protocol.wire.Trouble;
-import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
@@ -26,11 +25,6 @@ import java.util.function.Consumer;
 
 /** One open job: which of its tasks may start, and what follows from each that ends. */
 final class JobPlan implements Backlog {
-    // A reduce that meets so many unreadable blocks in a row is answered with trouble, so that the
-    // coordinator hears of it and slows the retries down.
-    static final int MOST_COMPLAINTS = 8;
-    // A block that is sound on its disk, yet reaches no reader so many times, is made again elsewhere.
-    static final int MOST_VAIN_AUDITS = 3;
     // A child JVM takes about a second to start and is cold, so it is kept for longer.
     private static final long PROBATION_TIME_BOX_MILLIS = 3_000;
     // Half a minute between tries to replace a lost output that cannot be made.
@@ -38,20 +32,15 @@ final class JobPlan implements Backlog {
     // A second. Maps wait no longer than this to learn where their splits lie.
     private static final int LOCATING_TICKS = 2;
 
-    private record Round(TaskQueue queue, RoundOutputs outputs, Pace pace, Runners runners) {}
-
     private record Pause(int ticks, long endTick) {}
 
     private final OpenedJob job;
     private final TaskLayout layout;
     private final Fleet fleet;
     private final Consumer<EngineEvent> events;
-    private final List<Round> rounds = new ArrayList<>();
+    private final Rounds rounds;
+    private final Complaints complaints;
     private final Probation probation = new Probation();
-    private final List<Audit> audits = new ArrayList<>();
-    private final Map<Integer, Integer> complaints = new HashMap<>();
-    private final Map<Integer, String> complainers = new HashMap<>();
-    private final Map<Long, Integer> vainAudits = new HashMap<>();
     private final Map<Integer, Pause> pauses = new HashMap<>();
 
     private long tick;
@@ -62,14 +51,8 @@ final class JobPlan implements Backlog {
         this.layout = job.layout();
         this.fleet = fleet;
         this.events = events;
-        for (int round = 0; round <= layout.lastRound(); round++) {
-            boolean last = round == layout.lastRound();
-            rounds.add(new Round(
-                    new TaskQueue(),
-                    new RoundOutputs(layout.first(round), layout.size(round), last),
-                    new Pace(last ? 0 : layout.size(round + 1)),
-                    new Runners()));
-        }
+        this.rounds = new Rounds(layout);
+        this.complaints = new Complaints(job, rounds, events);
         suspects.forEach(probation::suspect);
     }
 
@@ -80,7 +63,7 @@ final class JobPlan implements Backlog {
     void run(RunTasks request) {
         for (int task : request.getTasksList()) {
             if (layout.contains(task)) {
-                queueOf(task).ask(task, request.getAgain(), request.getAvoidMachinesList());
+                rounds.queueOf(task).ask(task, request.getAgain(), request.getAvoidMachinesList());
             } else {
                 report(trouble(task, "", "job " + job.id() + " has no task " + task));
             }
@@ -144,7 +127,7 @@ final class JobPlan implements Backlog {
     }
 
     private boolean repeat(int task, Edition upstream) {
-        Attempt before = outputsOf(task).latest(task).orElseThrow().attempt();
+        Attempt before = rounds.outputsOf(task).latest(task).orElseThrow().attempt();
         report(before.toBuilder()
                 .setConsumed(upstream.lineage())
                 .setRepeated(true)
@@ -224,7 +207,7 @@ final class JobPlan implements Backlog {
     private Bundle bundle(int round, List<Integer> tasks, boolean afresh) {
         Map<Integer, Bundle.Replaced> replaced = new HashMap<>();
         for (int task : tasks) {
-            outputsOf(task)
+            rounds.outputsOf(task)
                     .latest(task)
                     .ifPresent(before -> replaced.put(task, new Bundle.Replaced(before.digest(), before.place())));
         }
@@ -244,9 +227,7 @@ final class JobPlan implements Backlog {
 
     /** Audits run on the machine that holds the block, however busy or distrusted it is. */
     List<Audit> takeAudits() {
-        List<Audit> taken = List.copyOf(audits);
-        audits.clear();
-        return taken;
+        return complaints.takeAudits();
     }
 
     void overran(Assignment assignment, int task) {
@@ -255,7 +236,7 @@ final class JobPlan implements Backlog {
         if (runners.overran(assignment)) {
             for (int other : bundle.tasks()) {
                 if (other != task && runners.decides(assignment, other, false)) {
-                    queueOf(task).putBack(other);
+                    rounds.queueOf(task).putBack(other);
                 }
             }
         }
@@ -264,7 +245,7 @@ final class JobPlan implements Backlog {
     @Override
     public void ended(Assignment assignment, Report report) {
         if (assignment.work() instanceof Audit audit) {
-            auditEnded(audit, report);
+            complaints.auditEnded(audit, report);
             return;
         }
         Bundle bundle = (Bundle) assignment.work();
@@ -308,7 +289,7 @@ final class JobPlan implements Backlog {
             if (outcome instanceof Outcome.Suspect) {
                 probation.suspect(task);
             }
-            queueOf(task).putBack(task);
+            rounds.queueOf(task).putBack(task);
         }
     }
 
@@ -316,89 +297,37 @@ final class JobPlan implements Backlog {
         int task = computed.task();
         Attempt attempt =
                 computed.attempt().toBuilder().setConsumed(upstream.lineage()).build();
-        outputsOf(task).put(task, new RoundOutputs.Output(attempt, place, upstream.version()), computed.changed());
-        queueOf(task).end(task);
+        rounds.outputsOf(task)
+                .put(task, new RoundOutputs.Output(attempt, place, upstream.version()), computed.changed());
+        rounds.queueOf(task).end(task);
         probation.succeeded(task);
-        complaints.remove(task);
+        complaints.forget(task);
         pauses.remove(task);
         report(attempt);
     }
 
     private void fruitless(Attempt attempt, Bundle bundle) {
         int task = attempt.getTask();
-        queueOf(task).end(task);
+        rounds.queueOf(task).end(task);
         probation.failed(task, attempt.getResult().getFailure());
-        complaints.remove(task);
-        if (outputsOf(task).latest(task).isPresent() && !outputsOf(task).holds(task)) {
+        complaints.forget(task);
+        if (rounds.outputsOf(task).latest(task).isPresent()
+                && !rounds.outputsOf(task).holds(task)) {
             // Nobody need ask for this task again, so the engine has to pace and place its own retries.
             int ticks = pauses.containsKey(task)
                     ? Math.min(LONGEST_PAUSE_TICKS, 2 * pauses.get(task).ticks())
                     : 1;
             pauses.put(task, new Pause(ticks, tick + ticks));
-            queueOf(task).avoid(task, List.of(attempt.getMachine()));
+            rounds.queueOf(task).avoid(task, List.of(attempt.getMachine()));
         }
         report(attempt.toBuilder().setConsumed(bundle.upstream().lineage()).build());
     }
 
     private void complained(Outcome.Unreadable complaint, Bundle bundle, Machine reader) {
-        int task = complaint.task();
-        if (complaints.merge(task, 1, Integer::sum) > MOST_COMPLAINTS) {
-            fruitless(
-                    trouble(task, reader.name(), "its input was unreadable again: " + complaint.description()), bundle);
-            return;
+        if (!complaints.takeUp(complaint, bundle, reader)) {
+            String description = "its input was unreadable again: " + complaint.description();
+            fruitless(trouble(complaint.task(), reader.name(), description), bundle);
         }
-        Edition.Source source = bundle.upstream().sources().stream()
-                .filter(each -> each.bundle() == complaint.bundle())
-                .findFirst()
-                .orElseThrow();
-        if (stillHeld(source).isEmpty()) {
-            queueOf(task).putBack(task);
-        } else {
-            // The reduce counts as running until the audit ends.
-            complainers.put(task, reader.name());
-            audits.add(new Audit(job, bundle.round() - 1, source, layout.indexOf(task)));
-        }
-    }
-
-    private List<Integer> stillHeld(Edition.Source source) {
-        return source.tasks().stream()
-                .filter(task -> outputsOf(task).holdsIn(task, source.bundle()))
-                .toList();
-    }
-
-    private void auditEnded(Audit audit, Report report) {
-        int reduce = layout.first(audit.round() + 1) + audit.partition();
-        String reader = complainers.remove(reduce);
-        queueOf(reduce).putBack(reduce);
-        if (!(report instanceof Report.Audited audited)) {
-            return;
-        }
-        Edition.Source source = audit.source();
-        if (!audited.damaged().isEmpty()) {
-            String blamed = audited.altered() ? source.holder().name() : "";
-            stillHeld(source).stream()
-                    .filter(audited.damaged()::contains)
-                    .forEach(task -> mend(task, source.holder(), audited.description(), blamed));
-            return;
-        }
-        queueOf(reduce).avoid(reduce, List.of(reader));
-        if (vainAudits.merge(source.bundle(), 1, Integer::sum) >= MOST_VAIN_AUDITS) {
-            String description =
-                    "reduces cannot fetch its segments from " + source.holder().name();
-            stillHeld(source).forEach(task -> mend(task, source.holder(), description, ""));
-        }
-    }
-
-    private void mend(int task, Machine holder, String description, String blamed) {
-        outputsOf(task).discard(task);
-        queueOf(task).ask(task, true, List.of(holder.name()));
-        events.accept(EngineEvent.newBuilder()
-                .setMended(Mended.newBuilder()
-                        .setJobId(job.id())
-                        .setTask(task)
-                        .setDescription(description)
-                        .setMachineAtFault(blamed))
-                .build());
     }
 
     private Attempt trouble(int task, String machine, String description) {
@@ -412,13 +341,5 @@ final class JobPlan implements Backlog {
 
     private void report(Attempt attempt) {
         events.accept(EngineEvent.newBuilder().setAttempt(attempt).build());
-    }
-
-    private TaskQueue queueOf(int task) {
-        return rounds.get(layout.roundOf(task)).queue();
-    }
-
-    private RoundOutputs outputsOf(int task) {
-        return rounds.get(layout.roundOf(task)).outputs();
     }
 }

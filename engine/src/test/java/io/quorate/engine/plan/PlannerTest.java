@@ -322,7 +322,7 @@ class PlannerTest {
         site.run(JOB, 0);
         site.join("a2", 1);
         site.ask(JOB, false, 1);
-        for (int audit = 0; audit < JobPlan.MOST_VAIN_AUDITS; audit++) {
+        for (int audit = 0; audit < Complaints.MOST_VAIN_AUDITS; audit++) {
             assertThat(site.events).noneMatch(EngineEvent::hasMended);
             site.complain(site.flying.get(0));
             assertThat(site.flying.get(0).work()).isInstanceOf(Audit.class);
@@ -343,7 +343,7 @@ class PlannerTest {
         site.open(JOB, 1, 1);
         site.run(JOB, 0);
         site.ask(JOB, false, 1);
-        for (int complaint = 0; complaint < JobPlan.MOST_COMPLAINTS; complaint++) {
+        for (int complaint = 0; complaint < Complaints.MOST_COMPLAINTS; complaint++) {
             site.complain(site.flying.get(0));
             site.end(site.flying.get(0), new Report.Audited(List.of(0), true, ""));
             site.finish(site.flying.get(0));

@@ -17,6 +17,7 @@ import org.apache.hadoop.fs.Path;
 import org.apache.hadoop.fs.RemoteIterator;
 import org.apache.hadoop.hdfs.DistributedFileSystem;
 
+/** The store of a site that runs HDFS. */
 final class HdfsStore implements SiteStore {
     private final DistributedFileSystem hdfs;
     private final URI root;
