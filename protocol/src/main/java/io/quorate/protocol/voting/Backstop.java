@@ -4,6 +4,7 @@ import java.util.ArrayDeque;
 import java.util.BitSet;
 import java.util.Deque;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalInt;
 
 /**
@@ -21,6 +22,13 @@ final class Backstop {
     private static final long SLOW_MAP_BYTES_PER_MILLI = 2_000;
 
     /**
+     * Sites run their maps in different orders, so a few of many thousand are always far apart. While as many maps are
+     * agreed as are due, any one of them may take this many allowances. A liar gains nothing by it that it would not by
+     * withholding the last map, since at the end of the maps no others can make up the number.
+     */
+    private static final int ALLOWANCES_FOR_A_STRAY_MAP = 3;
+
+    /**
      * @param rank k, counted from 1
      * @param shiftMillis when the last standby ahead took over; its run is timed from then
      */
@@ -29,18 +37,26 @@ final class Backstop {
     private record Watch(int task, long sinceMillis, boolean afterDispute) {}
 
     private final JobClock clock;
+    private final int maps;
     private final Tally tally;
     private final RoundPace pace;
     private final Deque<Watch> watches = new ArrayDeque<>();
+    /** Maps that are overdue, and excused for now. */
+    private final Deque<Watch> strays = new ArrayDeque<>();
+    /** The times of the first votes on those maps that are not due yet. */
+    private final Deque<Long> mapVotesAtMillis = new ArrayDeque<>();
+
     private final BitSet voted = new BitSet();
     private final BitSet disputed = new BitSet();
     private final long firstVoteMillis;
     private long progressAtMillis;
+    private int mapsDue;
 
-    Backstop(JobClock clock, Tally tally, RoundPace pace, long splitBytes) {
+    Backstop(JobClock clock, Tally tally, RoundPace pace, int maps, long splitBytes) {
         firstVoteMillis =
                 ALLOWANCES_WITHOUT_ANY_VOTE * clock.allowanceMillisAt(0) + splitBytes / SLOW_MAP_BYTES_PER_MILLI;
         this.clock = clock;
+        this.maps = maps;
         this.tally = tally;
         this.pace = pace;
     }
@@ -61,6 +77,9 @@ final class Backstop {
         if (first) {
             voted.set(task);
             watches.add(new Watch(task, clock.millis(), false));
+            if (task < maps) {
+                mapVotesAtMillis.add(clock.millis());
+            }
             progressed();
         }
         return first;
@@ -91,21 +110,45 @@ final class Backstop {
         return disputed.get(task);
     }
 
-    /** Returns each overdue task once. Watches expire in the order that they began, so only the oldest is looked at. */
+    /** Returns each overdue task once. */
     OptionalInt takeOverdue(Patience patience) {
-        while (!watches.isEmpty()) {
-            Watch oldest = watches.peek();
-            boolean obsolete =
-                    tally.agreed(oldest.task()).isPresent() || oldest.afterDispute() != disputed.get(oldest.task());
-            if (!obsolete && !hasPassed(patience, oldest.sinceMillis(), allowanceMillisOf(oldest))) {
-                break;
-            }
-            watches.remove();
-            if (!obsolete) {
-                return OptionalInt.of(oldest.task());
-            }
+        boolean mapsKeepPace = doMapsKeepPace(patience);
+        Optional<Watch> expired = takeExpired(watches, patience, 1);
+        while (expired.isPresent()
+                && mapsKeepPace
+                && expired.get().task() < maps
+                && !expired.get().afterDispute()) {
+            strays.add(expired.get());
+            expired = takeExpired(watches, patience, 1);
         }
-        return OptionalInt.empty();
+        return expired.or(() -> takeExpired(strays, patience, mapsKeepPace ? ALLOWANCES_FOR_A_STRAY_MAP : 1))
+                .map(watch -> OptionalInt.of(watch.task()))
+                .orElse(OptionalInt.empty());
+    }
+
+    /** Only agreements count, since nobody can fake one. */
+    private boolean doMapsKeepPace(Patience patience) {
+        while (!mapVotesAtMillis.isEmpty()
+                && hasPassed(patience, mapVotesAtMillis.peek(), clock.taskAllowanceMillisAt(mapVotesAtMillis.peek()))) {
+            mapVotesAtMillis.remove();
+            mapsDue++;
+        }
+        return tally.mapsAgreed() >= mapsDue;
+    }
+
+    /** Watches expire in the order that they began, so only the oldest is looked at. */
+    private Optional<Watch> takeExpired(Deque<Watch> queue, Patience patience, int allowances) {
+        while (!queue.isEmpty() && isObsolete(queue.peek())) {
+            queue.remove();
+        }
+        Watch oldest = queue.peek();
+        return oldest != null && hasPassed(patience, oldest.sinceMillis(), allowances * allowanceMillisOf(oldest))
+                ? Optional.of(queue.remove())
+                : Optional.empty();
+    }
+
+    private boolean isObsolete(Watch watch) {
+        return tally.agreed(watch.task()).isPresent() || watch.afterDispute() != disputed.get(watch.task());
     }
 
     private long allowanceMillisOf(Watch watch) {

@@ -25,6 +25,9 @@ final class Forecast {
     private long lastVoteAtMillis;
     private double progress;
     private double firstWaveProgress;
+    private int latestRound;
+    private long runMillisBeforeRound;
+    private long waveEndsAtMillis;
 
     Forecast(BoundJob job, JobClock clock) {
         this.job = job;
@@ -32,6 +35,11 @@ final class Forecast {
     }
 
     void firstVote(int task) {
+        if (job.layout().roundOf(task) > latestRound) {
+            latestRound = job.layout().roundOf(task);
+            runMillisBeforeRound = extrapolatedMillis();
+            waveEndsAtMillis = lastVoteAtMillis + (long) ((clock.millis() - lastVoteAtMillis) * FIRST_WAVE_SPREAD);
+        }
         if (progress == 0) {
             firstVoteAtMillis = clock.millis();
         }
@@ -44,7 +52,14 @@ final class Forecast {
         }
     }
 
+    /** While a round's first wave comes in, its whole time has passed but only some of its tasks count. */
     private long runMillis() {
+        return clock.millis() < waveEndsAtMillis
+                ? Math.max(runMillisBeforeRound, lastVoteAtMillis)
+                : extrapolatedMillis();
+    }
+
+    private long extrapolatedMillis() {
         if (progress < LEAST_PROGRESS) {
             return clock.millis();
         }

@@ -81,6 +81,7 @@ final class Job {
                 clock,
                 tally,
                 new RoundPace(layout, clock, context.federation().witnesses()),
+                layout.maps(),
                 job.specification().getSplitBytes());
         forecast = new Forecast(job, clock);
         HeadStart headStart =

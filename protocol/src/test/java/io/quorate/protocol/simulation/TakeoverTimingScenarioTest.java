@@ -6,6 +6,7 @@ import io.quorate.protocol.simulation.Machine.Defect;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** When a standby starts, on a job of 2.2 GB that takes seven seconds. Times are simulated. */
@@ -120,6 +121,60 @@ class TakeoverTimingScenarioTest {
                 .preferring(wide.world.federation().sites()));
 
         assertThat(wide.tasksRunAt("c")).isEmpty();
+    }
+
+    @Test
+    void oneLateMapAtASiteThatKeepsPaceCausesNoTakeover() {
+        scenario.engine("a").taskMillis = (open, task) -> task == 20 ? 12_000 : 200;
+        scenario.run(job(scenario, 200));
+
+        assertThat(scenario.tasksRunAt("c")).isEmpty();
+    }
+
+    /** The maps take 130 s. The last of them has its vote from b then, and an allowance of 52 s. */
+    @ParameterizedTest
+    @CsvSource({"0, 27000", "400, 184000", "519, 184000"})
+    void aMapThatIsWithheldAtFullPaceGetsThreeAllowancesAndNoLongerThanTheLast(int map, long takeoverMillis) {
+        scenario.site("a").turnByzantine().boasts = true;
+        scenario.engine("a").machines().get(0).slots++;
+        scenario.strikeOnce("a", map, Defect.NEVER_FINISHES);
+        scenario.submit(job(scenario, 1_000));
+        scenario.pass(takeoverMillis);
+
+        assertThat(scenario.engine("c").isBusy()).isTrue();
+    }
+
+    @Test
+    void aSiteThatFallsBehindOnTheMapsGetsOneAllowance() {
+        scenario.site("a").turnByzantine().boasts = true;
+        afflictA(Defect.NEVER_FINISHES, 4);
+        scenario.submit(job(scenario, 1_000));
+        scenario.pass(11_500);
+
+        assertThat(scenario.engine("c").isBusy()).isTrue();
+    }
+
+    /** A run takes 780 s, in which the reduces are one wave. A withheld one would cost 1,870 s without the deadline. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aDeadlineStartsAStandbyOnlyIfAWaveOfReducesIsNotFinished(boolean withheld) {
+        Scenario wide = new Scenario(World.Shape.of(1, 10), 440);
+        List<Long> millisByRound = List.of(20_000L, 305_000L, 1_000L);
+        for (Node node : wide.world.nodes()) {
+            node.engine().taskMillis = (open, task) -> {
+                int round = open.job.layout().roundOf(task);
+                return millisByRound.get(round) + (round == 1 ? task % 20 * 1_800 : 0);
+            };
+        }
+        if (withheld) {
+            wide.strikeOnce("a", 447, Defect.NEVER_FINISHES);
+        }
+        long millis = wide.run(new FakeJob("night", "night", wide.dataset, List.of(20, 1), 667_000_000)
+                .preferring(wide.world.federation().sites())
+                .withDeadline(1_900_000));
+
+        assertThat(millis).isLessThan(1_700_000);
+        assertThat(wide.tasksRunAt("c").isEmpty()).isEqualTo(!withheld);
     }
 
     private void afflictA(Defect defect, int fromTask) {

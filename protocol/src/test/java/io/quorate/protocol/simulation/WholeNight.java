@@ -20,6 +20,7 @@ final class WholeNight {
     private static final int SUBTOTALS = PARTITIONS / 16;
     private static final long DISK_BYTES_PER_MILLI = 1_000_000;
     private static final int JITTER_PERCENT = 20;
+    private static final long DEADLINE_MILLIS = 30 * 60_000;
 
     private static final long SPLIT_BYTES = 667_000_000;
     private static final long MAP_OUTPUT_BYTES = 222_000_000;
@@ -37,7 +38,15 @@ final class WholeNight {
     private record Cost(long coreMillis, long diskBytes) {}
 
     /** @param faults is called just after the job is submitted */
-    private record Night(String name, int replicas, BiConsumer<Scenario, FakeJob> faults) {}
+    private record Night(String name, int replicas, long deadlineMillis, BiConsumer<Scenario, FakeJob> faults) {
+        Night(String name, int replicas, BiConsumer<Scenario, FakeJob> faults) {
+            this(name, replicas, 0, faults);
+        }
+
+        Night withDeadline() {
+            return new Night("With a deadline: " + name, replicas, DEADLINE_MILLIS, faults);
+        }
+    }
 
     private WholeNight() {}
 
@@ -100,6 +109,14 @@ final class WholeNight {
                 (scenario, job) -> afflictA(scenario, Machine.Defect.NEVER_FINISHES, task -> task == MAPS + 7)));
         nights.add(new Night(
                 "No fault, but a is a fifth slower", 2, (scenario, job) -> scenario.engine("a").pacePercent = 125));
+        nights.add(new Night("a is a third slower, and never finishes the last task", 2, (scenario, job) -> {
+            scenario.engine("a").pacePercent = 133;
+            afflictA(scenario, Machine.Defect.NEVER_FINISHES, job::isLast);
+        }));
+        nights.addAll(nights.stream()
+                .filter(night -> night.name().matches("No fault.*|.*one reduce|.*slower.*|.*dark at.*"))
+                .map(Night::withDeadline)
+                .toList());
         return nights;
     }
 
@@ -136,7 +153,8 @@ final class WholeNight {
                 new FakeJob("night", "settlement", scenario.dataset, List.of(PARTITIONS, SUBTOTALS, 1), SPLIT_BYTES)
                         .preferring(scenario.world.federation().sites())
                         .writing(MAP_OUTPUT_BYTES, 3_400_000)
-                        .withReplicas(night.replicas()));
+                        .withReplicas(night.replicas())
+                        .withDeadline(night.deadlineMillis()));
         night.faults().accept(scenario, job);
         long millis = scenario.awaitCommit(job);
         TrafficMeter traffic = scenario.world.oracle().traffic();
