@@ -7,6 +7,7 @@ import com.google.gson.JsonObject;
 import io.quorate.acceptance.hadoop.Catalogue;
 import io.quorate.acceptance.hadoop.Habits;
 import io.quorate.acceptance.hadoop.Shop;
+import io.quorate.acceptance.hadoop.TwoInputs;
 import io.quorate.acceptance.harness.Checkout;
 import io.quorate.acceptance.harness.Finished;
 import io.quorate.acceptance.harness.JobJar;
@@ -159,6 +160,23 @@ class HadoopIT {
         Finished run = hadoop("refused", "shop", lab.file("refused"), job).expect(2);
         assertThat(run.json().get("error").getAsString()).contains(name, "is not supported");
         assertThat(jobsOf(run)).isEmpty();
+    }
+
+    @Test
+    @Execution(CONCURRENT)
+    void twoFilesWhosePathsDifferOnlyInTheFirstSlashAreNotTakenForOne() {
+        Path absolute = lab.write("twins", Map.of("x", "absolute\n")).resolve("x");
+        String relative = absolute.toString().substring(1);
+        Path here = lab.write("twins-cwd", Map.of(relative, "relative\n"));
+        String line = "hadoop --timeout 4m %s %s %s %s %s %s";
+        String driver = TwoInputs.class.getName();
+
+        Finished twins = lab.startIn(here, line, "twins", JAR, driver, absolute, relative, lab.file("twins-out"))
+                .await();
+        assertThat(twins.expect(2).err()).contains("reading both " + absolute, "is not supported");
+
+        lab.run(line, "same", JAR, driver, absolute, absolute, lab.file("same")).expect(0);
+        assertThat(Lab.joinParts(lab.file("same"))).isEqualTo("0\tabsolute\n0\tabsolute\n");
     }
 
     @Test

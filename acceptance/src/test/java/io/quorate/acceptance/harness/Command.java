@@ -22,13 +22,14 @@ public final class Command {
     private final Path out;
     private final Path err;
 
-    Command(Path home, Path transcripts, List<String> words) {
+    Command(Path home, Path workingFolder, Path transcripts, List<String> words) {
         this.words = words;
         try {
             out = Files.createTempFile(transcripts, words.get(0) + "-", ".out");
             err = Path.of(out.toString().replaceFirst("out$", "err"));
             ProcessBuilder builder = new ProcessBuilder(
                             Checkout.ROOT.resolve("quorate").toString())
+                    .directory(workingFolder.toFile())
                     .redirectOutput(out.toFile())
                     .redirectError(err.toFile());
             builder.command().addAll(words);

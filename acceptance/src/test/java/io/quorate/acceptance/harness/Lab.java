@@ -87,11 +87,15 @@ public final class Lab {
 
     /** The line is split at spaces. Each {@code %s} word is replaced by the next argument, whole. */
     public Command start(String line, Object... arguments) {
+        return startIn(Path.of("."), line, arguments);
+    }
+
+    public Command startIn(Path workingFolder, String line, Object... arguments) {
         Iterator<Object> next = List.of(arguments).iterator();
         List<String> words = Arrays.stream(line.trim().split(" +", -1))
                 .map(word -> word.equals("%s") ? next.next().toString() : word)
                 .toList();
-        return new Command(home(), folder, words);
+        return new Command(home(), workingFolder, folder, words);
     }
 
     @CanIgnoreReturnValue

@@ -183,7 +183,7 @@ final class Inputs {
         return new Step.Dataset(DatasetFileSystem.Place.of(found.get(0).path()).dataset());
     }
 
-    private Step.Input fromLocalFiles() {
+    private Step.Input fromLocalFiles() throws Unsupported {
         List<java.nio.file.Path> folders = found.stream()
                 .map(file -> localPath(file).getParent())
                 .distinct()
@@ -195,7 +195,11 @@ final class Inputs {
             String name = file.path().getName();
             String shown = writer.map(step -> "job-" + step + "/" + name).orElseGet(() -> asTyped(localPath(file)));
             String inDataset = folders.size() == 1 ? name : shown;
-            files.put(inDataset, localPath(file));
+            java.nio.file.Path namesake = files.put(inDataset, localPath(file));
+            if (namesake != null && !namesake.equals(localPath(file))) {
+                throw new Unsupported("reading both " + namesake + " and " + localPath(file)
+                        + ", which tasks would both know as " + inDataset + ",");
+            }
             add(file, inDataset, shown);
         }
         return new Step.LocalFiles(files);
