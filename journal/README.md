@@ -1,0 +1,93 @@
+# The journal
+
+One file for each design decision, written when it was made: the problem and how we knew, the options with their numbers, the choice, and what we
+guessed wrong. The files are not kept up to date. [docs/](../docs) says how things are now; a figure here belongs to the commit and the machine
+that it names. "Prototype figures" come from small programs that were written before Quorate, to choose its design, and are not in this repository.
+Where both sides of a trade-off were built, the file names the commit that holds the other one.
+
+With half an hour, read [takeover-timing](takeover-timing.md), which decides the number that matters most; [canonical-digest](canonical-digest.md),
+on which every vote rests; [catch-up](catch-up.md), where our first rule was unsafe; and [site-engine](site-engine.md).
+
+## Agreeing
+
+| File | The question |
+|---|---|
+| [canonical-digest](canonical-digest.md) | What must be hashed, so that unlike machines get the same digest and no flipped bit escapes it? |
+| [votes-on-the-wire](votes-on-the-wire.md) | How do 94,000 votes cross 80 ms links without a round trip each? |
+| [register](register.md) | Which consensus binds an ID to one job and one result? |
+| [catch-up](catch-up.md) | When may a site with an empty or old disk vote again? |
+| [trust](trust.md) | Is a lost vote held against the machine, or against the site? |
+| [what-a-client-believes](what-a-client-believes.md) | On how many sites' word does each answer rest? |
+
+## Recovering
+
+| File | The question |
+|---|---|
+| [takeover-timing](takeover-timing.md) | When does a standby start, and what can a slow liar cost? |
+| [standby-or-replica](standby-or-replica.md) | A cold standby, a deadline or a third replica: what does each buy, at what price? |
+| [replacing-an-output](replacing-an-output.md) | How is one map's output replaced under running reducers? |
+| [dead-and-silent-machines](dead-and-silent-machines.md) | How is a paused machine given up in seconds, and who killed a JVM? |
+| [core-thread-and-journal](core-thread-and-journal.md) | How does a coordinator never send what it could forget? |
+| [when-a-site-is-ready](when-a-site-is-ready.md) | When is it safe to take the next site down? |
+
+## Keeping data
+
+| File | The question |
+|---|---|
+| [checking-input](checking-input.md) | How is every input byte checked, at little cost? |
+| [stored-output-and-budget](stored-output-and-budget.md) | How does output keep f+1 copies within 1% of traffic? |
+| [hdfs-and-power-cuts](hdfs-and-power-cuts.md) | Why did the first power cut make acknowledged output unreadable? |
+| [deliveries-and-chained-jobs](deliveries-and-chained-jobs.md) | How are files hashed through the day, and how does output become input? |
+| [queue-and-housekeeping](queue-and-housekeeping.md) | How do sites queue jobs without a common order, and what may they delete? |
+
+## Speed
+
+| File | The question |
+|---|---|
+| [baseline](baseline.md) | What is the first working version, against which gains are measured? |
+| [site-engine](site-engine.md) | Why Spark, and how much of it? |
+| [without-sparks-scheduler](without-sparks-scheduler.md) | What did Spark's scheduler cost, and what does going without it? |
+| [sort-and-segments](sort-and-segments.md) | How are records sorted, merged and laid out? |
+| [kernel-speed](kernel-speed.md) | Where did a task's CPU go, step by step? |
+| [two-rounds-for-skew](two-rounds-for-skew.md) | How is a key with 30% of the data kept from one reducer? |
+| [heavy-sets-or-payments](heavy-sets-or-payments.md) | Spread every netting set, or only the heavy ones? |
+| [layout-and-slow-disks](layout-and-slow-disks.md) | Which layout, compression and bundle size, on a fast disk and on a slow one? |
+| [warming-up](warming-up.md) | What can be done for a standby that has never run a job? |
+
+## Scale
+
+| File | The question |
+|---|---|
+| [scale](scale.md) | What broke at 90,000 maps and 4,000 partitions? |
+| [many-machines](many-machines.md) | What broke between 8 and 250 machines a site? |
+
+## Operating
+
+| File | The question |
+|---|---|
+| [transport-and-identity](transport-and-identity.md) | How do sites know each other without a shared authority? |
+| [replacing-keys](replacing-keys.md) | How is a key replaced while old receipts still verify? |
+| [security](security.md) | What did attacks on a running site find? |
+| [deploying](deploying.md) | What goes in the archive, and how does a site use a cluster that it does not own? |
+| [console](console.md) | How does one page say whether tonight will make it? |
+
+## Other people's jobs
+
+| File | The question |
+|---|---|
+| [streaming](streaming.md) | When may a script's output be voted on? |
+| [hadoop-adapter](hadoop-adapter.md) | How does an unchanged Hadoop job become deterministic? |
+| [same-answer-as-hadoop](same-answer-as-hadoop.md) | Where did all sites agree on an answer that was not Hadoop's? |
+| [trial](trial.md) | How is nondeterminism found without any site? |
+
+## Knowing that it works
+
+| File | The question |
+|---|---|
+| [generator](generator.md) | Where does the right answer come from, if not from the job? |
+| [simulation](simulation.md) | What did a million simulated federations find? |
+| [lab-links](lab-links.md) | How do four providers and their links fit on one host? |
+| [outside-check](outside-check.md) | Do the promises hold for a client that knows nothing of the code? |
+| [fuzzing](fuzzing.md) | What do hostile bytes do to the parsers? |
+| [protocol-review](protocol-review.md) | What could one liar do on purpose? |
+| [engine-review](engine-review.md) | Did the speed work bring a bug that every site shares? |
