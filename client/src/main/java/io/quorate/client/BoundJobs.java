@@ -75,6 +75,21 @@ final class BoundJobs {
                 .merge(outcome.map(proof -> Outcome.of(sites.notary(), binding, proof)));
     }
 
+    /** The receipt has their digest, so the first site that shows the right totals is enough. */
+    Optional<SortedMap<String, Long>> counters(Outcome outcome) {
+        DescribeJobRequest request =
+                DescribeJobRequest.newBuilder().setJobId(outcome.job().getId()).build();
+        return outcome.openCounters(List.of()).or(() -> {
+            try (Canvass<SortedMap<String, Long>> canvass = sites.canvass(
+                    site -> outcome.openCounters(site.ask().describeJob(request).getCountersList())
+                            .orElseThrow(() -> Site.trouble("does not have the job's counters")))) {
+                Deadline deadline = Patience.after(sites.patience().answer());
+                return canvass.await(so -> !so.answers().isEmpty(), deadline).answers().values().stream()
+                        .findAny();
+            }
+        });
+    }
+
     List<Incident> incidents(String id) {
         find(id, Patience.after(sites.patience().answer()));
         return Incident.merge(views(id, true).answers());

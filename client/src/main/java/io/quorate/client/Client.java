@@ -182,6 +182,14 @@ public final class Client implements AutoCloseable {
         return jobs.status(jobId(id));
     }
 
+    /**
+     * The totals that f+1 sites signed for when the job committed. Empty if it did not commit, or if none of the sites that
+     * ran all of it answers with them.
+     */
+    public Optional<SortedMap<String, Long>> counters(Outcome outcome) {
+        return outcome.state() == JobState.COMMITTED ? jobs.counters(outcome) : Optional.empty();
+    }
+
     /** What went wrong during the job, and what was done about it, oldest first. */
     public List<Incident> incidents(String id) {
         return jobs.incidents(jobId(id));

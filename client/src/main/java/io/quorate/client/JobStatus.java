@@ -9,7 +9,7 @@ import java.util.SortedMap;
  * of f+1 sites; attempts and traffic are each site's word on itself.
  *
  * @param reason why the job is stalled, failed or cancelled
- * @param counters empty unless f+1 sites report the same totals
+ * @param counters empty unless f+1 sites have signed for the same totals, or report them
  */
 public record JobStatus(
         String id,

@@ -1,5 +1,6 @@
 package io.quorate.client;
 
+import io.quorate.protocol.wire.Counter;
 import com.google.protobuf.Message;
 import io.quorate.protocol.evidence.Receipts;
 import io.quorate.protocol.model.Digests;
@@ -79,6 +80,20 @@ public final class Outcome {
         return state() == JobState.CANCELLED
                 ? Optional.of("cancelled by " + proven.outcome().getCancelled().getSigner())
                 : failure().map(Failure::summary);
+    }
+
+    /** The totals, if they are the ones that the job's witnesses signed for. */
+    Optional<SortedMap<String, Long>> openCounters(List<Counter> claimed) {
+        List<Signed> statements = proven.outcome().getCommitted().getStatementsList();
+        if (statements.isEmpty()
+                || !parse(statements.get(0), ResultStatement.getDefaultInstance())
+                        .getCountersDigest()
+                        .equals(Digests.ofCounters(claimed))) {
+            return Optional.empty();
+        }
+        SortedMap<String, Long> totals = new TreeMap<>();
+        claimed.forEach(total -> totals.put(total.getName(), total.getValue()));
+        return Optional.of(totals);
     }
 
     long intermediateBytes() {

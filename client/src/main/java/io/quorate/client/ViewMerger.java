@@ -60,7 +60,7 @@ final class ViewMerger {
                         .mapToLong(JobView::getSentBytes)
                         .filter(bytes -> bytes >= 0 && bytes < MAX_SENT_BYTES)
                         .sum(),
-                counters(),
+                counters(outcome),
                 warnings());
     }
 
@@ -111,13 +111,27 @@ final class ViewMerger {
         return attempts;
     }
 
-    private SortedMap<String, Long> counters() {
+    private SortedMap<String, Long> counters(Optional<Outcome> outcome) {
+        SortedMap<String, Long> counters = new TreeMap<>();
+        outcome.flatMap(this::provenCounters)
+                .orElseGet(this::sharedCounters)
+                .forEach((name, total) -> counters.put(Untrusted.line(name), total));
+        return counters;
+    }
+
+    private Optional<SortedMap<String, Long>> provenCounters(Outcome outcome) {
+        return views.values().stream()
+                .flatMap(view -> outcome.openCounters(view.getCountersList()).stream())
+                .findFirst();
+    }
+
+    private SortedMap<String, Long> sharedCounters() {
         SortedMap<String, List<Counter>> claims = new TreeMap<>(Maps.transformValues(views, JobView::getCountersList));
         claims.values().removeIf(List::isEmpty);
         SortedMap<String, Long> counters = new TreeMap<>();
         Claims.sharedBy(claims, federation.witnesses())
                 .orElse(List.of())
-                .forEach(counter -> counters.put(Untrusted.line(counter.getName()), counter.getValue()));
+                .forEach(counter -> counters.put(counter.getName(), counter.getValue()));
         return counters;
     }
 

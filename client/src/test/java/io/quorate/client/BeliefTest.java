@@ -1,5 +1,6 @@
 package io.quorate.client;
 
+import java.util.TreeMap;
 import static io.quorate.client.QuorateException.Kind.NO_ANSWER;
 import static io.quorate.client.QuorateException.Kind.REFUSED;
 import static io.quorate.client.QuorateException.Kind.UNVERIFIED;
@@ -143,6 +144,21 @@ class BeliefTest extends WithFakeSites {
         assertThat(status.attempts()).containsEntry("d", 0L);
         assertThat(status.counters()).isEqualTo(Map.of("lines", 2L));
         assertThat(status.warnings()).containsExactly("according to site a alone: forged line");
+    }
+
+    @Test
+    void oneSiteThatHasTheSignedCountersIsEnoughAndNoOtherTotalsAreBelieved() {
+        Counter lines = Counter.newBuilder().setName("lines").setValue(2).build();
+        federation.signedCounters = List.of(lines);
+        federation.commit("job", "part");
+        federation.sites.values().forEach(site -> site.view = JobView.getDefaultInstance());
+        liar.view = JobView.newBuilder().addCounters(lines.toBuilder().setValue(3)).build();
+        Client client = federation.client();
+        Outcome outcome = client.await("job", Client.FOREVER).orElseThrow();
+        assertThat(client.counters(outcome)).isEmpty();
+
+        federation.site("b").view = JobView.newBuilder().addCounters(lines).build();
+        assertThat(client.counters(outcome)).contains(new TreeMap<>(Map.of("lines", 2L)));
     }
 
     @Test

@@ -1,5 +1,6 @@
 package io.quorate.client;
 
+import io.quorate.protocol.wire.Counter;
 import com.google.common.collect.ImmutableSortedMap;
 import com.google.protobuf.ByteString;
 import io.grpc.Server;
@@ -43,6 +44,7 @@ final class FakeFederation implements AutoCloseable {
             new Federation(digest("federation"), 1, keys("a", "b", "c", "d"), keys("client")), new Ed25519());
     final Map<String, Proposal> register = new ConcurrentSkipListMap<>();
     final SortedMap<String, FakeSite> sites = new TreeMap<>();
+    List<Counter> signedCounters = List.of();
 
     private final String address = InProcessServerBuilder.generateName();
     private final List<Server> servers = new ArrayList<>();
@@ -125,6 +127,7 @@ final class FakeFederation implements AutoCloseable {
                 .setJobResultDigest(Digests.of(result.build()))
                 .setComputed(all)
                 .setStored(all)
+                .setCountersDigest(Digests.ofCounters(signedCounters))
                 .build();
         return Proposal.newBuilder()
                 .setName(Names.OUTCOME + id)

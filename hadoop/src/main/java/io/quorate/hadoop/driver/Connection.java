@@ -143,7 +143,7 @@ final class Connection implements InvocationHandler {
     private static final class UnknownCounters extends Counters {
         @Override
         public synchronized CounterGroup getGroup(String group) {
-            throw new IllegalStateException("the job is committed, but fewer than f+1 sites know its counters");
+            throw new IllegalStateException("the job is committed, but no site that knows its counters answers; repeat the command when sites are back");
         }
 
         @Override

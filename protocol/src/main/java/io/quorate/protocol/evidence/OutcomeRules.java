@@ -1,5 +1,7 @@
 package io.quorate.protocol.evidence;
 
+import java.util.HashSet;
+import java.util.Set;
 import static io.quorate.protocol.evidence.Flaw.present;
 import static io.quorate.protocol.evidence.Flaw.require;
 
@@ -41,6 +43,7 @@ record OutcomeRules(Notary notary, SubmitJob job) {
         checkShape(result, layout);
         Statements.requireDistinctSigners(committed.getStatementsList());
         ByteString resultDigest = Digests.of(result);
+        Set<ByteString> countersDigests = new HashSet<>();
         int[] computedAt = new int[layout.reduces()];
         int[] storedAt = new int[result.getPartsCount()];
         for (Signed signed : committed.getStatementsList()) {
@@ -51,9 +54,11 @@ record OutcomeRules(Notary notary, SubmitJob job) {
                     statement.getJobResultDigest().equals(resultDigest),
                     "site %s vouches for another result",
                     signed.getSigner());
+            countersDigests.add(statement.getCountersDigest());
             BitSet.valueOf(statement.getComputed().toByteArray()).stream().forEach(reduce -> computedAt[reduce]++);
             BitSet.valueOf(statement.getStored().toByteArray()).stream().forEach(part -> storedAt[part]++);
         }
+        require(countersDigests.size() <= 1, "the statements vouch for different counters");
         int needed = notary.federation().witnesses();
         for (int reduce = 0; reduce < computedAt.length; reduce++) {
             if (computedAt[reduce] < needed) {

@@ -29,6 +29,7 @@ public final class Statements {
         return notary.openFromSite(signed, ResultStatement.getDefaultInstance())
                 .filter(statement -> statement.getJobId().equals(jobId)
                         && statement.getJobResultDigest().size() == Digests.BYTES
+                        && statement.getCountersDigest().size() <= Digests.BYTES
                         && fits(statement.getComputed(), layout.reduces())
                         && fits(statement.getStored(), layout.size(layout.lastRound())));
     }

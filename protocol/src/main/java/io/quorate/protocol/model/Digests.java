@@ -1,5 +1,6 @@
 package io.quorate.protocol.model;
 
+import io.quorate.protocol.wire.Counter;
 import com.google.protobuf.ByteString;
 import io.quorate.protocol.wire.JobResult;
 import io.quorate.protocol.wire.Part;
@@ -61,15 +62,25 @@ public final class Digests {
 
     /** A vote. Only a site that has the result can make or check one, so there is nothing to copy. */
     public static ByteString seal(String site, ByteString jobKey, int task, TaskResult result) {
-        return new Hasher("quorate seal")
+        Hasher hasher = new Hasher("quorate seal")
                 .add(site)
                 .add(jobKey)
                 .add(task)
                 .add(result.getDigest())
                 .add(result.getOutputBytes())
                 .add(result.getPartSha256())
-                .add(result.getFailureValue())
-                .finish();
+                .add(result.getFailureValue());
+        return (result.getHasCounters() ? hasher.add(1) : hasher).finish();
+    }
+
+    /** Of a job's totals, in order of name. Empty if it has none. */
+    public static ByteString ofCounters(List<Counter> totals) {
+        if (totals.isEmpty()) {
+            return ByteString.EMPTY;
+        }
+        Hasher hasher = new Hasher("quorate counters").add(totals.size());
+        totals.forEach(total -> hasher.add(total.getName()).add(total.getValue()));
+        return hasher.finish();
     }
 
     /** One digest for a whole round: the plain SHA-256 of its tasks' digests, joined in task order. */

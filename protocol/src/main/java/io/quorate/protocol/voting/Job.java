@@ -234,7 +234,7 @@ final class Job {
         } else if (change instanceof Tally.Settled) {
             backstop.progressed();
         } else if (change instanceof Tally.RoundAgreed && tally.isAllAgreed()) {
-            statements.allAgreed(tally.result());
+            statements.allAgreed(tally.result(), tally.hasCounters());
             statementsChanged = true;
         }
     }

@@ -130,6 +130,11 @@ final class LocalResults {
         }
     }
 
+    /** Whether the job has counters, and some task is not confirmed. */
+    boolean lacksCounters() {
+        return tally.hasCounters() && confirmed.cardinality() < layout.tasks();
+    }
+
     /** Empty unless every task is confirmed. */
     List<Counter> counterTotals() {
         if (confirmed.cardinality() < layout.tasks()) {

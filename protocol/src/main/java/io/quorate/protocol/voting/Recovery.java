@@ -78,14 +78,14 @@ final class Recovery {
         return !wanted.isEmpty();
     }
 
-    /** Whether this site has reduces to run, and has confirmed them all. */
+    /** Whether this site has reduces to run, and has confirmed them all; and the maps too, if it needs their counters. */
     boolean isDone() {
         if (!tally.isAllAgreed() || wanted.length() <= layout.maps()) {
             return false;
         }
         BitSet left = (BitSet) wanted.clone();
         left.andNot(results.confirmed());
-        return left.nextSetBit(layout.maps()) < 0;
+        return left.nextSetBit(tally.hasCounters() ? 0 : layout.maps()) < 0;
     }
 
     /** Whether the engine has given a result, right or wrong, for each wanted task of the last round. */

@@ -1,5 +1,10 @@
 package io.quorate.protocol.voting;
 
+import static java.util.Comparator.comparingInt;
+import static java.util.stream.Collectors.toList;
+import static java.util.stream.Collectors.groupingBy;
+import java.util.LinkedHashMap;
+import io.quorate.protocol.wire.Counter;
 import com.google.protobuf.ByteString;
 import io.quorate.protocol.core.Context;
 import io.quorate.protocol.evidence.Evidence;
@@ -31,7 +36,7 @@ final class StatementBook {
     private static final int MAX_INPUT_CHARACTERS = 300;
 
     /** @param tasks the reduces that the statement vouches for: computed, and in the last round also stored */
-    private record OnResult(Signed signed, ByteString resultDigest, BitSet tasks) {}
+    private record OnResult(Signed signed, ByteString resultDigest, ByteString countersDigest, BitSet tasks) {}
 
     private record OnFailure(Signed signed, FailureStatement statement) {}
 
@@ -42,6 +47,7 @@ final class StatementBook {
     private final SortedMap<String, OnFailure> onFailure = new TreeMap<>();
     private JobResult result;
     private ByteString resultDigest;
+    private boolean hasCounters;
 
     StatementBook(Context context, BoundJob job) {
         this.context = context;
@@ -49,7 +55,8 @@ final class StatementBook {
         this.layout = job.layout();
     }
 
-    void allAgreed(JobResult result) {
+    void allAgreed(JobResult result, boolean hasCounters) {
+        this.hasCounters = hasCounters;
         this.result = result;
         this.resultDigest = Digests.of(result);
     }
@@ -78,7 +85,7 @@ final class StatementBook {
         if (tasks.cardinality() <= (old == null ? 0 : old.tasks().cardinality())) {
             return false;
         }
-        onResult.put(signed.getSigner(), new OnResult(signed, opened.get().getJobResultDigest(), tasks));
+        onResult.put(signed.getSigner(), new OnResult(signed, opened.get().getJobResultDigest(), opened.get().getCountersDigest(), tasks));
         return true;
     }
 
@@ -97,10 +104,10 @@ final class StatementBook {
     }
 
     /** Signs for the confirmed reduces, whose parts the store has just shown, unless that adds nothing. */
-    Optional<Signed> signResult(BitSet confirmed) {
+    Optional<Signed> signResult(BitSet confirmed, List<Counter> totals) {
         Signed signed = context.signer()
                 .sign(statementOf(
-                        resultDigest,
+                        Digests.ofCounters(totals),
                         confirmed.get(layout.maps(), layout.tasks()),
                         confirmed.get(layout.first(layout.lastRound()), layout.tasks())));
         return addResult(signed) ? Optional.of(signed) : Optional.empty();
@@ -115,10 +122,10 @@ final class StatementBook {
         return addFailure(signed) ? Optional.of(signed) : Optional.empty();
     }
 
-    private ResultStatement statementOf(ByteString digest, BitSet computed, BitSet stored) {
+    private ResultStatement statementOf(ByteString countersDigest, BitSet computed, BitSet stored) {
         return ResultStatement.newBuilder()
                 .setJobId(job.id())
-                .setJobResultDigest(digest)
+                .setJobResultDigest(resultDigest).setCountersDigest(countersDigest)
                 .setComputed(ByteString.copyFrom(computed.toByteArray()))
                 .setStored(ByteString.copyFrom(stored.toByteArray()))
                 .build();
@@ -144,17 +151,22 @@ final class StatementBook {
         return Optional.ofNullable(onFailure.get(context.self())).map(OnFailure::signed);
     }
 
+    /** The most that vouch for the same counters too. Only the right counters can have f+1. */
     private List<OnResult> onAgreedResult() {
         return onResult.values().stream()
                 .filter(each -> each.resultDigest().equals(resultDigest))
-                .toList();
+                .collect(groupingBy(OnResult::countersDigest, LinkedHashMap::new, toList()))
+                .values()
+                .stream()
+                .max(comparingInt(List::size))
+                .orElse(List.of());
     }
 
     boolean hasStated(String site) {
         return onResult.containsKey(site) && onResult.get(site).resultDigest().equals(resultDigest);
     }
 
-    /** The reduces that still lack f+1 statements, and every task upstream of them. */
+    /** The reduces that still lack f+1 statements, and every task upstream of them; for counters, every task. */
     BitSet stillNeeded() {
         List<OnResult> statements = onAgreedResult();
         BitSet needed = new BitSet();
@@ -166,7 +178,7 @@ final class StatementBook {
             needed.set(task, witnesses < context.federation().witnesses());
         }
         if (!needed.isEmpty()) {
-            needed.set(0, layout.first(layout.roundOf(needed.length() - 1)));
+            needed.set(0, hasCounters ? layout.tasks() : layout.first(layout.roundOf(needed.length() - 1)));
         }
         return needed;
     }

@@ -45,6 +45,7 @@ final class Tally {
     private final SortedMap<Integer, TaskResult> failures = new TreeMap<>();
     private OptionalInt conflict = OptionalInt.empty();
     private long intermediateBytes;
+    private boolean hasCounters;
     private int settlements;
     private int fingerprint;
 
@@ -106,6 +107,7 @@ final class Tally {
     private void agree(int task, TaskResult result) {
         agreed[task] = result;
         unagreed.clear(task);
+        hasCounters |= result.getHasCounters();
         ballot(task).dropCandidates();
         // A task that f+1 sites finished does not fail, whatever happened to it earlier.
         if (failures.remove(task) != null) {
@@ -184,6 +186,11 @@ final class Tally {
 
     long intermediateBytes() {
         return intermediateBytes;
+    }
+
+    /** Whether an agreed task has any. Only a site that has run every task knows their totals. */
+    boolean hasCounters() {
+        return hasCounters;
     }
 
     /** A task with two agreed results. Neither can be trusted, so this site signs no statement. */

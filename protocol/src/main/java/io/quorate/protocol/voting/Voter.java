@@ -95,6 +95,7 @@ final class Voter {
         }
         if (tally.isAllAgreed()
                 && tally.conflict().isEmpty()
+                && !results.lacksCounters()
                 && parts.mayAsk()
                 && (done || partialStatements.isDue(clock.millis()))
                 && !results.confirmed().equals(stated)) {
@@ -108,7 +109,7 @@ final class Voter {
     boolean stateResult(PartCheck.Answer answer) {
         stated = (BitSet) answer.asked().clone();
         stated.andNot(answer.lost());
-        Optional<Signed> signed = tally.conflict().isEmpty() ? statements.signResult(stated) : Optional.empty();
+        Optional<Signed> signed = tally.conflict().isEmpty() ? statements.signResult(stated, results.counterTotals()) : Optional.empty();
         signed.ifPresent(announcer::stateResult);
         return signed.isPresent();
     }

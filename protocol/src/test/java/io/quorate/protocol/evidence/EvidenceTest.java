@@ -1,5 +1,7 @@
 package io.quorate.protocol.evidence;
 
+import io.quorate.protocol.model.Unpadded;
+import io.quorate.protocol.wire.ResultStatement;
 import static io.quorate.protocol.evidence.Paperwork.ALL_PARTS;
 import static io.quorate.protocol.evidence.Paperwork.ALL_REDUCES;
 import static io.quorate.protocol.evidence.Paperwork.SPECIFICATION;
@@ -180,6 +182,15 @@ class EvidenceTest {
                         papers.statement(
                                 "b", result.toBuilder().setIntermediateBytes(1).build())),
                 "another result");
+    }
+
+    @Test
+    void statementsMustVouchForTheSameCounters() {
+        Signed plain = papers.statement("a", result);
+        ResultStatement counting = Unpadded.parse(plain.getPayload(), ResultStatement.getDefaultInstance()).orElseThrow().toBuilder()
+                .setCountersDigest(result.getSpecificationDigest())
+                .build();
+        assertInvalid(committed(result, plain, papers.sign("b", counting)), "different counters");
     }
 
     @Test

@@ -354,6 +354,6 @@ final class FakeEngine {
 
     private void report(Attempt attempt) {
         world.oracle().attempted(node, attempt);
-        node.fromEngine(EngineEvent.newBuilder().setAttempt(attempt).build());
+        node.fromEngine(EngineEvent.newBuilder().setAttempt(attempt.toBuilder().addAllCounters(FakeJob.countersOf(attempt.getResult()))).build());
     }
 }

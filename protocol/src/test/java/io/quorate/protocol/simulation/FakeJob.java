@@ -1,5 +1,8 @@
 package io.quorate.protocol.simulation;
 
+import java.util.stream.IntStream;
+import java.util.function.IntPredicate;
+import io.quorate.protocol.wire.Counter;
 import com.google.protobuf.ByteString;
 import io.quorate.protocol.model.Digests;
 import io.quorate.protocol.model.Hasher;
@@ -28,6 +31,7 @@ final class FakeJob {
     private FailureKind failure = FailureKind.FAILURE_KIND_NONE;
     private int nondeterministicTask = -1;
     private boolean wavers;
+    private IntPredicate counts = task -> false;
 
     /** Jobs with one ID and different {@code code} race for the ID. */
     FakeJob(String id, String code, FakeDataset dataset, List<Integer> partitions) {
@@ -77,6 +81,30 @@ final class FakeJob {
     FakeJob waveringAt(int task) {
         wavers = true;
         return nondeterministicAt(task);
+    }
+
+    FakeJob countingIn(IntPredicate tasks) {
+        counts = tasks;
+        return this;
+    }
+
+    /** They follow from the result, so a wrong result has wrong counters. */
+    static List<Counter> countersOf(TaskResult result) {
+        return result.getHasCounters()
+                ? List.of(records(result.getDigest().asReadOnlyByteBuffer().getInt()))
+                : List.of();
+    }
+
+    List<Counter> counterTotals() {
+        List<Counter> all = IntStream.range(0, layout.tasks())
+                .mapToObj(this::truth)
+                .flatMap(result -> countersOf(result).stream())
+                .toList();
+        return all.isEmpty() ? all : List.of(records(all.stream().mapToLong(Counter::getValue).sum()));
+    }
+
+    private static Counter records(long count) {
+        return Counter.newBuilder().setName("records").setValue(count).build();
     }
 
     FakeJob preferring(List<String> sites) {
@@ -158,7 +186,7 @@ final class FakeJob {
     TaskResult output(int task, long error) {
         ByteString digest =
                 new Hasher("task").add(specificationDigest).add(task).add(error).finish();
-        TaskResult.Builder result = TaskResult.newBuilder().setDigest(digest).setOutputBytes(segmentBytes);
+        TaskResult.Builder result = TaskResult.newBuilder().setDigest(digest).setOutputBytes(segmentBytes).setHasCounters(counts.test(task));
         if (isLast(task)) {
             result.setOutputBytes(partBytes).setPartSha256(Digests.sha256(digest));
         }

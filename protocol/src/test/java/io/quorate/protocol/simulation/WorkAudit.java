@@ -56,15 +56,15 @@ final class WorkAudit {
 
     /** Written out again here, so that a seal that forgot one of its fields would be noticed. */
     ByteString seal(String site, int task, TaskResult result) {
-        return new Hasher("quorate seal")
+        Hasher fields = new Hasher("quorate seal")
                 .add(site)
                 .add(key)
                 .add(task)
                 .add(result.getDigest())
                 .add(result.getOutputBytes())
                 .add(result.getPartSha256())
-                .add(result.getFailureValue())
-                .finish();
+                .add(result.getFailureValue());
+        return (result.getHasCounters() ? fields.add(1) : fields).finish();
     }
 
     void attempted(Node node, Attempt attempt) {
@@ -118,6 +118,7 @@ final class WorkAudit {
                 "%s vouches for a wrong result of %s",
                 node,
                 job.id());
+        requireRightCounters(statement);
         BitSet.valueOf(statement.getComputed().toByteArray()).stream()
                 .forEach(reduce -> require(
                         timesComputed(node, layout.maps() + reduce) > 0,
@@ -134,6 +135,14 @@ final class WorkAudit {
                         node,
                         part,
                         job.id()));
+    }
+
+    void requireRightCounters(ResultStatement statement) {
+        require(
+                job.wavers() || statement.getCountersDigest().equals(Digests.ofCounters(job.counterTotals())),
+                NO_WRONG_RESULT,
+                "wrong counters of %s are vouched for",
+                job.id());
     }
 
     void stated(Node node, FailureStatement statement) {

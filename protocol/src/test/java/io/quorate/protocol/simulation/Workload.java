@@ -97,6 +97,10 @@ final class Workload {
                         dice.chance(0.5) ? 1_000 : dice.anyScale(1_000_000, 1_000_000_000),
                         dice.anyScale(1, 300_000) - 1);
         int task = dice.below(job.layout().tasks());
+        // A third of the jobs. It takes no throw of the dice, which would change all that follows in every seed.
+        if (job.taskMillis() % 3 == 0) {
+            job.countingIn(each -> each == task || each % 2 == job.taskMillis() % 4);
+        }
         if (dice.chance(0.12)) {
             // A hang takes 2f+1 sites to prove, which only all the sites as holders leave when f are dark.
             boolean hangs = holders.size() == federation.size() && dice.chance(0.5);
