@@ -39,6 +39,9 @@ abstract class DriverRun implements Backend {
     /** Throws {@link QuorateException} if the job has no outcome. */
     abstract Result runStep(Step step) throws IOException;
 
+    /** Called once, however the driver ends. A JVM that exits with open connections waits 0.3 s for their threads. */
+    void close() {}
+
     /** Returns the exit code, unless the driver exits first. */
     final int launch(Path jar, List<String> words, Optional<Long> splitBytes) {
         try {
@@ -126,6 +129,7 @@ abstract class DriverRun implements Backend {
         if (finished.getAndSet(true)) {
             return false;
         }
+        close();
         problem.ifPresent(first -> terminal.complain(first.getMessage()));
         terminal.result(Json.object("jobs", jobs, "error", problem.map(QuorateException::getMessage)), List.of());
         try {

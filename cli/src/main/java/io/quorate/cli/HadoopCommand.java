@@ -1,6 +1,6 @@
 package io.quorate.cli;
 
-import com.google.common.util.concurrent.Uninterruptibles;
+import com.google.common.util.concurrent.ThreadFactoryBuilder;
 import io.quorate.client.Accepted;
 import io.quorate.client.Client;
 import io.quorate.client.JobCode;
@@ -10,6 +10,7 @@ import io.quorate.client.JobStatus;
 import io.quorate.client.Outcome;
 import io.quorate.client.QuorateException;
 import io.quorate.hadoop.launch.Step;
+import io.quorate.protocol.model.Names;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -19,11 +20,15 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.IModelTransformer;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -49,10 +54,12 @@ final class HadoopCommand implements Callable<Integer> {
 
     private static final Duration UPLOAD_PATIENCE = Duration.ofDays(1);
 
-    /** A site adds up its counters when it has confirmed its last task, which may be just after the commit. */
-    private static final int LOOKS_FOR_COUNTERS = 10;
+    /** Enough for the paths of any ordinary driver. */
+    private static final int WORDS_TO_LOOK_UP = 8;
 
-    private static final long BETWEEN_LOOKS_MILLIS = 200;
+    /** All of this work waits for the sites, so a pool of the machine's size would only put it in a queue. */
+    private static final Executor THREADS = Executors.newCachedThreadPool(
+            new ThreadFactoryBuilder().setDaemon(true).build());
 
     /** Whatever follows the first positional word belongs to the driver, even if it looks like an option. */
     static final class LeaveTheRest implements IModelTransformer {
@@ -85,11 +92,8 @@ final class HadoopCommand implements Callable<Integer> {
             description = "Input for each map.")
     Optional<Long> splitBytes = Optional.empty();
 
-    @Option(names = "--prefer", split = ",", paramLabel = "SITE", description = "The sites to make active.")
-    List<String> preferred = new ArrayList<>();
-
-    @Option(names = "--replicas", paramLabel = "N", description = "Sites that run it from the start. Default: f+1.")
-    Optional<Integer> replicas = Optional.empty();
+    @Mixin
+    SiteOptions sites;
 
     @Option(
             names = "--timeout",
@@ -102,18 +106,25 @@ final class HadoopCommand implements Callable<Integer> {
     public Integer call() {
         Main main = Main.of(command);
         // Hadoop takes as long to start as the connections do.
-        CompletableFuture<Client> connecting = CompletableFuture.supplyAsync(main::connect);
+        CompletableFuture<Client> connecting = CompletableFuture.supplyAsync(main::connect, THREADS);
         // Any question will do to make them, and nobody waits for the answer.
-        var unused = connecting.thenAcceptAsync(Client::sites);
-        Client.readFederation(main.home());
-        try {
-            return new AtSites(main.terminal(), connecting).launch(jar, words, splitBytes);
-        } finally {
-            connecting
-                    .thenAccept(Client::close)
-                    .exceptionally(neverOpened -> null)
-                    .join();
+        var unused = connecting.thenAcceptAsync(Client::sites, THREADS);
+        for (String name : likelyDatasets()) {
+            unused = connecting.thenAcceptAsync(client -> client.filesOf(name), THREADS);
         }
+        Client.readFederation(main.home());
+        return new AtSites(main.terminal(), connecting).launch(jar, words, splitBytes);
+    }
+
+    /** The client remembers what it learns of them while Hadoop starts, which saves the driver two round trips. */
+    private List<String> likelyDatasets() {
+        return words.stream()
+                .skip(1)
+                .map(word -> word.replaceFirst("^quorate:/+", "").split("/", 2)[0])
+                .filter(name -> Names.isValid(name) && !Files.exists(Path.of(name)))
+                .distinct()
+                .limit(WORDS_TO_LOOK_UP)
+                .toList();
     }
 
     private final class AtSites extends DriverRun {
@@ -130,6 +141,14 @@ final class HadoopCommand implements Callable<Integer> {
             } catch (CompletionException e) {
                 throw e.getCause() instanceof QuorateException known ? known : e;
             }
+        }
+
+        @Override
+        void close() {
+            connecting
+                    .thenAccept(Client::close)
+                    .exceptionally(neverOpened -> null)
+                    .join();
         }
 
         @Override
@@ -160,13 +179,14 @@ final class HadoopCommand implements Callable<Integer> {
                                 + outcome.reason().orElseThrow()),
                         status.counters());
             }
-            CompletableFuture<JobStatus> counted = CompletableFuture.supplyAsync(() -> withCounters(jobId));
+            var counters = CompletableFuture.supplyAsync(() -> client().counters(outcome), THREADS);
             deliver(jobId, step);
-            JobStatus status = counted.join();
-            jobs.add(StatusReport.document(status));
+            if (terminal.json()) {
+                jobs.add(StatusReport.document(client().status(jobId)));
+            }
             terminal.note(
                     "job " + jobId + " is committed: " + outcome.resultDigest().orElseThrow());
-            return new Result(Optional.empty(), status.counters());
+            return new Result(Optional.empty(), counters.join().orElseGet(TreeMap::new));
         }
 
         private boolean isBound(String jobId) {
@@ -185,11 +205,10 @@ final class HadoopCommand implements Callable<Integer> {
                     ? upload(jobId + ".input", local.files())
                     : ((Step.Dataset) step.input()).name();
             JobRequest request = JobRequest.of(jobId, dataset, new JobCode(step.jar(), step.className()))
-                    .splitBytes(step.splitBytes())
-                    .prefer(preferred);
+                    .splitBytes(step.splitBytes());
             step.parameters().forEach(request::parameter);
             step.files().forEach(request::file);
-            replicas.ifPresent(request::replicas);
+            sites.applyTo(request);
             return request;
         }
 
@@ -220,15 +239,6 @@ final class HadoopCommand implements Callable<Integer> {
             } else if (output instanceof Step.Dataset dataset) {
                 client().datasetFromJob(dataset.name(), jobId, UPLOAD_PATIENCE);
             }
-        }
-
-        private JobStatus withCounters(String jobId) {
-            JobStatus status = client().status(jobId);
-            for (int look = 1; look < LOOKS_FOR_COUNTERS && status.counters().isEmpty(); look++) {
-                Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(BETWEEN_LOOKS_MILLIS));
-                status = client().status(jobId);
-            }
-            return status;
         }
     }
 }

@@ -36,8 +36,14 @@ import picocli.CommandLine.ScopeType;
             "",
             "Exit codes: 0 done, 1 the job failed or was cancelled, 2 bad usage or unknown name,",
             "3 the name is bound to something else, 4 no answer in time, 5 verification failed."
-        },
-        subcommands = {
+        })
+public final class Main {
+    /** Not among the documented codes, so that no script takes a bug of ours for a failed job. */
+    static final int INTERNAL_ERROR = 70;
+
+    private static final int HELP_COLUMNS = 110;
+
+    private static final List<Class<?>> COMMANDS = List.of(
             DatasetCommand.class,
             SubmitCommand.class,
             HadoopCommand.class,
@@ -55,13 +61,7 @@ import picocli.CommandLine.ScopeType;
             DoctorCommand.class,
             KeysCommand.class,
             FederationCommand.class,
-            CompletionCommand.class
-        })
-public final class Main {
-    /** Not among the documented codes, so that no script takes a bug of ours for a failed job. */
-    static final int INTERNAL_ERROR = 70;
-
-    private static final int HELP_COLUMNS = 110;
+            CompletionCommand.class);
 
     @Option(
             names = "--home",
@@ -107,12 +107,20 @@ public final class Main {
         System.exit(exitCode);
     }
 
-    CommandLine commandLine() {
-        return new CommandLine(this).setExpandAtFiles(false).setUsageHelpWidth(HELP_COLUMNS);
+    /** With only the command that the arguments start with, if they do: reading all takes a fifth of a second. */
+    CommandLine commandLine(String... arguments) {
+        List<Class<?>> named = COMMANDS.stream()
+                .filter(type -> arguments.length > 0
+                        && type != CompletionCommand.class
+                        && type.getAnnotation(Command.class).name().equals(arguments[0]))
+                .toList();
+        CommandLine root = new CommandLine(this);
+        (named.isEmpty() ? COMMANDS : named).forEach(type -> root.addSubcommand(new CommandLine(type)));
+        return root.setExpandAtFiles(false).setUsageHelpWidth(HELP_COLUMNS);
     }
 
     int run(String... arguments) {
-        return commandLine()
+        return commandLine(arguments)
                 .setOut(new PrintWriter(out, true, UTF_8))
                 .setErr(new PrintWriter(err, true, UTF_8))
                 .setParameterExceptionHandler((problem, unused) -> badUsage(problem, arguments))

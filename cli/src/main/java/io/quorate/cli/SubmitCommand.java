@@ -8,8 +8,6 @@ import io.quorate.client.JobStatus;
 import io.quorate.protocol.model.TaskLayout;
 import io.quorate.transport.Units;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.Optional;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -42,11 +40,8 @@ final class SubmitCommand extends Subcommand {
     @Mixin
     JobOptions job;
 
-    @Option(names = "--prefer", split = ",", paramLabel = "SITE", description = "The sites to make active.")
-    List<String> preferred = new ArrayList<>();
-
-    @Option(names = "--replicas", paramLabel = "N", description = "Sites that run it from the start. Default: f+1.")
-    Optional<Integer> replicas = Optional.empty();
+    @Mixin
+    SiteOptions sites;
 
     @Option(
             names = "--deadline",
@@ -96,12 +91,12 @@ final class SubmitCommand extends Subcommand {
     }
 
     private JobRequest request() {
-        JobRequest request = JobRequest.of(id, dataset, job.code()).prefer(preferred);
+        JobRequest request = JobRequest.of(id, dataset, job.code());
         job.partitions.ifPresent(request::partitions);
         job.splitBytes.ifPresent(request::splitBytes);
         job.parameters().forEach(request::parameter);
         job.files.forEach(request::file);
-        replicas.ifPresent(request::replicas);
+        sites.applyTo(request);
         deadline.ifPresent(request::deadline);
         via.ifPresent(request::via);
         return request;

@@ -33,12 +33,14 @@ final class Datasets {
     /** Up to some 100 KB, a manifest is asked of all sites at once, so that a dark one costs nothing. */
     private static final long FILES_OF_A_SMALL_MANIFEST = 2_000;
 
-    private record Splits(ByteString manifestDigest, long splitBytes, long count) {}
+    private record Known(ByteString digest, Manifest manifest) {}
 
     private final Sites sites;
     private final Register register;
     private final Signer signer;
-    private volatile Splits lastSplits;
+
+    /** Fetching one costs a round trip, and a client's next question is often about the same dataset. */
+    private volatile Known lastManifest;
 
     Datasets(Sites sites, Register register, Signer signer) {
         this.sites = sites;
@@ -54,6 +56,7 @@ final class Datasets {
     Holding put(String name, Supplier<LocalDataset> files, Optional<String> jobId, Deadline deadline) {
         CompletableFuture<Optional<Dataset>> earlier = sites.meanwhile(() -> earlier(name, deadline));
         LocalDataset local = files.get();
+        lastManifest = new Known(local.manifestDigest(), local.manifest());
         Optional<Dataset> bound = Sites.join(earlier);
         if (bound.isPresent()) {
             requireSame(bound.get(), local.manifestDigest());
@@ -139,17 +142,8 @@ final class Datasets {
                 .value();
     }
 
-    /** Remembered for the last input, since it costs a round trip and a client's jobs often share theirs. */
     long countSplits(BindDataset dataset, long splitBytes) {
-        Splits splits = lastSplits;
-        if (splits == null
-                || !splits.manifestDigest().equals(dataset.getManifestDigest())
-                || splits.splitBytes() != splitBytes) {
-            splits = new Splits(
-                    dataset.getManifestDigest(), splitBytes, Manifests.countSplits(manifest(dataset), splitBytes));
-            lastSplits = splits;
-        }
-        return splits.count();
+        return Manifests.countSplits(manifest(dataset), splitBytes);
     }
 
     SortedMap<String, Long> filesOf(String name, Deadline deadline) {
@@ -161,6 +155,15 @@ final class Datasets {
     }
 
     Manifest manifest(BindDataset dataset) {
+        Known known = lastManifest;
+        if (known == null || !known.digest().equals(dataset.getManifestDigest())) {
+            known = new Known(dataset.getManifestDigest(), fetchManifest(dataset));
+            lastManifest = known;
+        }
+        return known.manifest();
+    }
+
+    private Manifest fetchManifest(BindDataset dataset) {
         ByteString digest = dataset.getManifestDigest();
         Transfer.Wanted wanted = new Transfer.Wanted(
                 DownloadRequest.newBuilder().setBlob(digest).build(),

@@ -1,12 +1,12 @@
 package io.quorate.client;
 
-import io.quorate.protocol.wire.Counter;
 import com.google.protobuf.Message;
 import io.quorate.protocol.evidence.Receipts;
 import io.quorate.protocol.model.Digests;
 import io.quorate.protocol.model.Notary;
 import io.quorate.protocol.model.TaskLayout;
 import io.quorate.protocol.model.Unpadded;
+import io.quorate.protocol.wire.Counter;
 import io.quorate.protocol.wire.FailureStatement;
 import io.quorate.protocol.wire.Part;
 import io.quorate.protocol.wire.Proposal;

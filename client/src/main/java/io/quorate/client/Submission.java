@@ -29,6 +29,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
@@ -41,6 +42,7 @@ final class Submission {
     private final JobRequest request;
     private final Deadline deadline;
     private final Map<ByteString, Path> blobs = new LinkedHashMap<>();
+    private final Set<String> uploading = ConcurrentHashMap.newKeySet();
 
     Submission(Sites sites, Register register, Datasets datasets, JobRequest request, Deadline deadline) {
         this.sites = sites;
@@ -170,11 +172,13 @@ final class Submission {
         return missing;
     }
 
-    /** Whether there were any. A site that has just said that it lacks none is not asked again. */
+    /** Whether there were any. A site is asked again what it lacks only after an upload has broken. */
     private boolean uploadMissingBlobs(Site site, Canvass<Set<ByteString>> asked) {
         Map<String, Set<ByteString>> known =
                 asked.await(so -> so.isHeard(site.name()), deadline).answers();
-        Set<ByteString> missing = Set.of().equals(known.get(site.name())) ? Set.of() : missingBlobs(site);
+        Set<ByteString> missing = uploading.add(site.name()) && known.containsKey(site.name())
+                ? known.get(site.name())
+                : missingBlobs(site);
         if (missing.isEmpty()) {
             return false;
         }

@@ -1,6 +1,5 @@
 package io.quorate.client;
 
-import java.util.TreeMap;
 import static io.quorate.client.QuorateException.Kind.NO_ANSWER;
 import static io.quorate.client.QuorateException.Kind.REFUSED;
 import static io.quorate.client.QuorateException.Kind.UNVERIFIED;
@@ -16,6 +15,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
@@ -150,11 +150,12 @@ class BeliefTest extends WithFakeSites {
     void oneSiteThatHasTheSignedCountersIsEnoughAndNoOtherTotalsAreBelieved() {
         Counter lines = Counter.newBuilder().setName("lines").setValue(2).build();
         federation.signedCounters = List.of(lines);
-        federation.commit("job", "part");
+        federation.commit("job", "x", "y");
         federation.sites.values().forEach(site -> site.view = JobView.getDefaultInstance());
-        liar.view = JobView.newBuilder().addCounters(lines.toBuilder().setValue(3)).build();
+        liar.view =
+                JobView.newBuilder().addCounters(lines.toBuilder().setValue(3)).build();
         Client client = federation.client();
-        Outcome outcome = client.await("job", Client.FOREVER).orElseThrow();
+        Outcome outcome = client.await("job", AMPLE).orElseThrow();
         assertThat(client.counters(outcome)).isEmpty();
 
         federation.site("b").view = JobView.newBuilder().addCounters(lines).build();

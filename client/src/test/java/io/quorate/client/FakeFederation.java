@@ -1,6 +1,5 @@
 package io.quorate.client;
 
-import io.quorate.protocol.wire.Counter;
 import com.google.common.collect.ImmutableSortedMap;
 import com.google.protobuf.ByteString;
 import io.grpc.Server;
@@ -14,6 +13,7 @@ import io.quorate.protocol.model.Names;
 import io.quorate.protocol.model.Notary;
 import io.quorate.protocol.model.Signer;
 import io.quorate.protocol.wire.Committed;
+import io.quorate.protocol.wire.Counter;
 import io.quorate.protocol.wire.Decision;
 import io.quorate.protocol.wire.JobResult;
 import io.quorate.protocol.wire.Precommit;

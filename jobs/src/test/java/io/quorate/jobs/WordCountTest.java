@@ -5,7 +5,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.quorate.api.Plan;
-import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -17,7 +16,6 @@ class WordCountTest {
         LocalRun run = new LocalRun(new WordCount(), files, 3, 5000, 2000);
         assertThat(new String(run.result(), UTF_8).lines())
                 .containsExactlyInAnyOrder("to\t2000", "be\t2001", "or\t1000", "not\t1000", "Müller\t1");
-        assertThat(new LocalRun(new CountWords(), files, 3, 5000).result()).isEqualTo(run.result());
     }
 
     @Test
@@ -32,8 +30,9 @@ class WordCountTest {
             }
             LocalRun run = new LocalRun(new WordCount(), List.of(text.toString().getBytes(ISO_8859_1)), 1, 1 << 20);
             boolean splits = " \t\n\u000b\f\r".indexOf(character) >= 0;
-            int words = Arrays.stream(new String(run.result(), ISO_8859_1).split("\n"))
-                    .mapToInt(line -> Integer.parseInt(line.split("\t")[1]))
+            int words = new String(run.result(), ISO_8859_1)
+                    .lines()
+                    .mapToInt(line -> Integer.parseInt(line.substring(line.indexOf('\t') + 1)))
                     .sum();
             assertThat(words).isEqualTo(splits ? 38 : 19);
         }

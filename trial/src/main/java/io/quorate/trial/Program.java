@@ -30,20 +30,20 @@ record Program(List<Path> classPath, NavigableMap<String, Path> files) {
         return new URLClassLoader(urls, ClassLoader.getPlatformClassLoader()) {
             @Override
             protected Class<?> loadClass(String name, boolean resolve) throws ClassNotFoundException {
-                return name.startsWith(Job.class.getPackageName() + ".")
-                        ? Job.class.getClassLoader().loadClass(name)
+                return name.startsWith(Job.class.getPackageName() + ".") || name.equals(Backwards.class.getName())
+                        ? Backwards.class.getClassLoader().loadClass(name)
                         : super.loadClass(name, resolve);
             }
         };
     }
 
-    Program withShiftedClock(Path scratch) throws IOException {
-        List<Path> shiftedPath = new ArrayList<>(classPath);
-        shiftedPath.add(0, ShiftedClock.copyOf(classPath.get(0), scratch));
-        NavigableMap<String, Path> shiftedFiles = new TreeMap<>();
+    Program rewrittenBy(Rewriter rewriter, Path scratch) throws IOException {
+        List<Path> newPath = new ArrayList<>(classPath);
+        newPath.add(0, rewriter.copyOf(classPath.get(0), scratch));
+        NavigableMap<String, Path> newFiles = new TreeMap<>();
         for (String name : files.keySet()) {
-            shiftedFiles.put(name, ShiftedClock.copyOf(files.get(name), scratch));
+            newFiles.put(name, rewriter.copyOf(files.get(name), scratch));
         }
-        return new Program(shiftedPath, shiftedFiles);
+        return new Program(newPath, newFiles);
     }
 }

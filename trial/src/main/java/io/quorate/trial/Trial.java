@@ -40,7 +40,7 @@ import java.util.stream.Stream;
  * <p>Not thread-safe. It changes the JVM's locale and time zone while it runs, so run no other test beside it.
  */
 public final class Trial {
-    /** Six runs of a slow script still take seconds, and two runs' records fit a small heap. */
+    /** Seven runs of a slow script still take seconds, and two runs' records fit a small heap. */
     public static final long DEFAULT_SAMPLE_BYTES = 4 << 20;
 
     /** Enough for the order of tasks to matter. */
@@ -231,7 +231,9 @@ public final class Trial {
         private Ending once(Variation variation) throws IOException, InvalidJobException {
             Program program = new Program(classPath, files);
             if (variation == Variation.CLOCK) {
-                program = program.withShiftedClock(scratch);
+                program = program.rewrittenBy(new Rewriter(ShiftedClock::new), scratch);
+            } else if (variation == Variation.SETS) {
+                program = program.rewrittenBy(new Rewriter(ReversedSets::new), scratch);
             }
             try (URLClassLoader loader = program.newLoader()) {
                 Surroundings surroundings = new Surroundings(loader, variation == Variation.LOCALE);

@@ -7,6 +7,7 @@ public enum Variation {
     ORDER(
             "tasks ran and emitted in another order",
             "static state that a task changes, and state in a partitioner or a format"),
+    SETS("Set.of and Map.of had another order, as they do in another JVM", "a loop over one of those, or its text"),
     CLOCK("the clock showed another year", "dates and timestamps"),
     LOCALE(
             "the locale was tr-TR and the time zone far from UTC",

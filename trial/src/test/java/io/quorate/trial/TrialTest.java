@@ -1,6 +1,7 @@
 package io.quorate.trial;
 
 import static io.quorate.api.Codecs.STRING;
+import static java.util.stream.Collectors.toUnmodifiableSet;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -19,8 +20,11 @@ import java.time.ZoneOffset;
 import java.util.Calendar;
 import java.util.Date;
 import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
 import java.util.TimeZone;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -58,6 +62,10 @@ class TrialTest {
                 case "identity" -> "" + System.identityHashCode(new Object());
                 case "nanos" -> "" + System.nanoTime();
                 case "static" -> "" + CALLS.incrementAndGet();
+                case "set" -> String.join("", Set.of("x", "y"));
+                case "map" -> Map.of("x", 1, "y", 2, "z", 3).toString();
+                case "collected" ->
+                    Stream.of("x", "y").collect(toUnmodifiableSet()).toString();
                 case "millis" -> "" + System.currentTimeMillis() / MILLIS_PER_YEAR;
                 case "date" -> "" + new Date().getTime() / MILLIS_PER_YEAR;
                 case "year" -> "" + Year.now();
@@ -71,7 +79,7 @@ class TrialTest {
                     context.counter("time").add(System.nanoTime());
                     yield "sound";
                 }
-                default -> "sound";
+                default -> Map.of("none", "sound", "other", "").getOrDefault(flaw, "sound");
             };
         }
     }
@@ -95,6 +103,9 @@ class TrialTest {
         "reducer, NONE, a\\t",
         "static, ORDER, value \"1\"",
         "partitioner, ORDER, partition 0",
+        "set, SETS, key",
+        "map, SETS, key",
+        "collected, SETS, key",
         "millis, CLOCK, key",
         "date, CLOCK, key",
         "year, CLOCK, key",

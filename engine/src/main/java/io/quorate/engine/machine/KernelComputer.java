@@ -231,8 +231,10 @@ final class KernelComputer implements Computer, Closeable {
         }
 
         private Ending success(TaskOutcome outcome) {
-            TaskResult.Builder result =
-                    TaskResult.newBuilder().setDigest(bytesOf(outcome.digest())).setOutputBytes(outcome.outputBytes()).setHasCounters(!outcome.counters().isEmpty());
+            TaskResult.Builder result = TaskResult.newBuilder()
+                    .setDigest(bytesOf(outcome.digest()))
+                    .setOutputBytes(outcome.outputBytes())
+                    .setHasCounters(!outcome.counters().isEmpty());
             outcome.partSha256().ifPresent(sha256 -> result.setPartSha256(bytesOf(sha256)));
             Attempt.Builder attempt = order.attempt().setResult(result);
             outcome.counters()

@@ -143,7 +143,8 @@ final class Connection implements InvocationHandler {
     private static final class UnknownCounters extends Counters {
         @Override
         public synchronized CounterGroup getGroup(String group) {
-            throw new IllegalStateException("the job is committed, but no site that knows its counters answers; repeat the command when sites are back");
+            throw new IllegalStateException(
+                    "the job is committed, but no site that knows its counters answers; repeat the command when sites are back");
         }
 
         @Override

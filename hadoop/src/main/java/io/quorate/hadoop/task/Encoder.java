@@ -24,7 +24,7 @@ final class Encoder {
         if (serializer == null) {
             throw new IOException("io.serializations has nothing for " + type.getName() + ", the class of the " + role);
         }
-        serializer.open(new DataOutputStream(new OutputStream() {
+        OutputStream plain = new OutputStream() {
             @Override
             public void write(int value) {
                 bytes.append(value);
@@ -34,7 +34,16 @@ final class Encoder {
             public void write(byte[] source, int offset, int length) {
                 bytes.append(source, offset, length);
             }
-        }));
+        };
+        serializer.open(new DataOutputStream(plain) {
+            @Override
+            @SuppressWarnings(
+                    "UnsynchronizedOverridesSynchronized") // The task's lock is held, and a second costs as much as the
+            // copy.
+            public void write(byte[] source, int offset, int length) {
+                bytes.append(source, offset, length);
+            }
+        });
     }
 
     /** Valid until the next call. */

@@ -94,6 +94,7 @@ final class Shuffle {
     private final class Input implements RawKeyValueIterator {
         private final Pairs pairs;
         private final DataOutputBuffer restored = new DataOutputBuffer();
+        private final BytesBuilder lastKey = new BytesBuilder();
         private final DataInputBuffer keyInput = new DataInputBuffer();
         private final DataInputBuffer valueInput = new DataInputBuffer();
 
@@ -109,7 +110,11 @@ final class Shuffle {
                     return false;
                 }
             }
-            form.restore(pairs.key(), prefixBytes, restored);
+            Bytes next = pairs.key();
+            if (restored.getLength() == 0 || !next.equals(lastKey)) {
+                lastKey.clear().append(next);
+                form.restore(next, prefixBytes, restored);
+            }
             keyInput.reset(restored.getData(), restored.getLength());
             Bytes value = pairs.value();
             valueInput.reset(value.array(), value.offset(), value.length());

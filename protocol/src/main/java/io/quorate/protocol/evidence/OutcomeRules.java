@@ -1,7 +1,5 @@
 package io.quorate.protocol.evidence;
 
-import java.util.HashSet;
-import java.util.Set;
 import static io.quorate.protocol.evidence.Flaw.present;
 import static io.quorate.protocol.evidence.Flaw.require;
 
@@ -22,7 +20,9 @@ import io.quorate.protocol.wire.Signed;
 import io.quorate.protocol.wire.SubmitJob;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 
 /** What it takes to end one bound job. */
 record OutcomeRules(Notary notary, SubmitJob job) {

@@ -1,7 +1,7 @@
 package io.quorate.protocol.model;
 
-import io.quorate.protocol.wire.Counter;
 import com.google.protobuf.ByteString;
+import io.quorate.protocol.wire.Counter;
 import io.quorate.protocol.wire.JobResult;
 import io.quorate.protocol.wire.Part;
 import io.quorate.protocol.wire.Specification;

@@ -1,10 +1,9 @@
 package io.quorate.protocol.voting;
 
 import static java.util.Comparator.comparingInt;
-import static java.util.stream.Collectors.toList;
 import static java.util.stream.Collectors.groupingBy;
-import java.util.LinkedHashMap;
-import io.quorate.protocol.wire.Counter;
+import static java.util.stream.Collectors.toList;
+
 import com.google.protobuf.ByteString;
 import io.quorate.protocol.core.Context;
 import io.quorate.protocol.evidence.Evidence;
@@ -14,6 +13,7 @@ import io.quorate.protocol.model.Names;
 import io.quorate.protocol.model.TaskLayout;
 import io.quorate.protocol.wire.Attempt;
 import io.quorate.protocol.wire.Committed;
+import io.quorate.protocol.wire.Counter;
 import io.quorate.protocol.wire.Failed;
 import io.quorate.protocol.wire.FailureStatement;
 import io.quorate.protocol.wire.JobResult;
@@ -23,6 +23,7 @@ import io.quorate.protocol.wire.ResultStatement;
 import io.quorate.protocol.wire.Signed;
 import io.quorate.protocol.wire.TaskResult;
 import java.util.BitSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Optional;
 import java.util.SortedMap;
@@ -85,7 +86,10 @@ final class StatementBook {
         if (tasks.cardinality() <= (old == null ? 0 : old.tasks().cardinality())) {
             return false;
         }
-        onResult.put(signed.getSigner(), new OnResult(signed, opened.get().getJobResultDigest(), opened.get().getCountersDigest(), tasks));
+        onResult.put(
+                signed.getSigner(),
+                new OnResult(
+                        signed, opened.get().getJobResultDigest(), opened.get().getCountersDigest(), tasks));
         return true;
     }
 
@@ -125,7 +129,8 @@ final class StatementBook {
     private ResultStatement statementOf(ByteString countersDigest, BitSet computed, BitSet stored) {
         return ResultStatement.newBuilder()
                 .setJobId(job.id())
-                .setJobResultDigest(resultDigest).setCountersDigest(countersDigest)
+                .setJobResultDigest(resultDigest)
+                .setCountersDigest(countersDigest)
                 .setComputed(ByteString.copyFrom(computed.toByteArray()))
                 .setStored(ByteString.copyFrom(stored.toByteArray()))
                 .build();

@@ -109,7 +109,8 @@ final class Voter {
     boolean stateResult(PartCheck.Answer answer) {
         stated = (BitSet) answer.asked().clone();
         stated.andNot(answer.lost());
-        Optional<Signed> signed = tally.conflict().isEmpty() ? statements.signResult(stated, results.counterTotals()) : Optional.empty();
+        Optional<Signed> signed =
+                tally.conflict().isEmpty() ? statements.signResult(stated, results.counterTotals()) : Optional.empty();
         signed.ifPresent(announcer::stateResult);
         return signed.isPresent();
     }

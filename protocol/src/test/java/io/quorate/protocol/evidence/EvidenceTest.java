@@ -1,7 +1,5 @@
 package io.quorate.protocol.evidence;
 
-import io.quorate.protocol.model.Unpadded;
-import io.quorate.protocol.wire.ResultStatement;
 import static io.quorate.protocol.evidence.Paperwork.ALL_PARTS;
 import static io.quorate.protocol.evidence.Paperwork.ALL_REDUCES;
 import static io.quorate.protocol.evidence.Paperwork.SPECIFICATION;
@@ -13,6 +11,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnknownFieldSet;
 import io.quorate.protocol.model.Digests;
+import io.quorate.protocol.model.Unpadded;
 import io.quorate.protocol.wire.CancelJob;
 import io.quorate.protocol.wire.Failed;
 import io.quorate.protocol.wire.FailureKind;
@@ -23,6 +22,7 @@ import io.quorate.protocol.wire.Parameter;
 import io.quorate.protocol.wire.Proposal;
 import io.quorate.protocol.wire.RemoveDataset;
 import io.quorate.protocol.wire.Request;
+import io.quorate.protocol.wire.ResultStatement;
 import io.quorate.protocol.wire.ShippedFile;
 import io.quorate.protocol.wire.Signed;
 import io.quorate.protocol.wire.Specification;
@@ -187,9 +187,10 @@ class EvidenceTest {
     @Test
     void statementsMustVouchForTheSameCounters() {
         Signed plain = papers.statement("a", result);
-        ResultStatement counting = Unpadded.parse(plain.getPayload(), ResultStatement.getDefaultInstance()).orElseThrow().toBuilder()
-                .setCountersDigest(result.getSpecificationDigest())
-                .build();
+        ResultStatement counting =
+                Unpadded.parse(plain.getPayload(), ResultStatement.getDefaultInstance()).orElseThrow().toBuilder()
+                        .setCountersDigest(result.getSpecificationDigest())
+                        .build();
         assertInvalid(committed(result, plain, papers.sign("b", counting)), "different counters");
     }
 

@@ -72,7 +72,10 @@ class CountersScenarioTest {
             if (!honest.getVoting().hasResultStatement()) {
                 return honest;
             }
-            ResultStatement.Builder statement = keys.contentOf(honest.getVoting().getResultStatement(), ResultStatement.class).orElseThrow().toBuilder();
+            ResultStatement.Builder statement = keys
+                    .contentOf(honest.getVoting().getResultStatement(), ResultStatement.class)
+                    .orElseThrow()
+                    .toBuilder();
             lie.accept(statement);
             PeerMessage.Builder altered = honest.toBuilder();
             altered.getVotingBuilder().setResultStatement(keys.sign("a", statement.build()));
@@ -84,7 +87,11 @@ class CountersScenarioTest {
         List<Signed> statements = scenario.outcome(job).getCommitted().getStatementsList();
         assertThat(statements).extracting(Signed::getSigner).contains(sites);
         assertThat(statements)
-                .extracting(signed -> scenario.world.keys().contentOf(signed, ResultStatement.class).orElseThrow().getCountersDigest())
+                .extracting(signed -> scenario.world
+                        .keys()
+                        .contentOf(signed, ResultStatement.class)
+                        .orElseThrow()
+                        .getCountersDigest())
                 .containsOnly(Digests.ofCounters(job.counterTotals()));
         for (String site : sites) {
             assertThat(scenario.view(site, job).getCountersList()).isNotEmpty().isEqualTo(job.counterTotals());

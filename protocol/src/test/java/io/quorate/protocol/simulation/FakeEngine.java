@@ -354,6 +354,8 @@ final class FakeEngine {
 
     private void report(Attempt attempt) {
         world.oracle().attempted(node, attempt);
-        node.fromEngine(EngineEvent.newBuilder().setAttempt(attempt.toBuilder().addAllCounters(FakeJob.countersOf(attempt.getResult()))).build());
+        node.fromEngine(EngineEvent.newBuilder()
+                .setAttempt(attempt.toBuilder().addAllCounters(FakeJob.countersOf(attempt.getResult())))
+                .build());
     }
 }

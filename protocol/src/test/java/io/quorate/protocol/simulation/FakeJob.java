@@ -1,12 +1,10 @@
 package io.quorate.protocol.simulation;
 
-import java.util.stream.IntStream;
-import java.util.function.IntPredicate;
-import io.quorate.protocol.wire.Counter;
 import com.google.protobuf.ByteString;
 import io.quorate.protocol.model.Digests;
 import io.quorate.protocol.model.Hasher;
 import io.quorate.protocol.model.TaskLayout;
+import io.quorate.protocol.wire.Counter;
 import io.quorate.protocol.wire.FailureKind;
 import io.quorate.protocol.wire.JobResult;
 import io.quorate.protocol.wire.Part;
@@ -15,6 +13,8 @@ import io.quorate.protocol.wire.SubmitJob;
 import io.quorate.protocol.wire.TaskResult;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
 
 /** A job without code or data: it knows what each task gives on a sound machine, and how long that takes. */
 final class FakeJob {
@@ -100,7 +100,9 @@ final class FakeJob {
                 .mapToObj(this::truth)
                 .flatMap(result -> countersOf(result).stream())
                 .toList();
-        return all.isEmpty() ? all : List.of(records(all.stream().mapToLong(Counter::getValue).sum()));
+        return all.isEmpty()
+                ? all
+                : List.of(records(all.stream().mapToLong(Counter::getValue).sum()));
     }
 
     private static Counter records(long count) {
@@ -186,7 +188,10 @@ final class FakeJob {
     TaskResult output(int task, long error) {
         ByteString digest =
                 new Hasher("task").add(specificationDigest).add(task).add(error).finish();
-        TaskResult.Builder result = TaskResult.newBuilder().setDigest(digest).setOutputBytes(segmentBytes).setHasCounters(counts.test(task));
+        TaskResult.Builder result = TaskResult.newBuilder()
+                .setDigest(digest)
+                .setOutputBytes(segmentBytes)
+                .setHasCounters(counts.test(task));
         if (isLast(task)) {
             result.setOutputBytes(partBytes).setPartSha256(Digests.sha256(digest));
         }

@@ -259,9 +259,11 @@ final class Oracle {
             audits.put(subject, new WorkAudit(world, job));
         } else if (value.hasCommitted()) {
             auditOf(null, subject).committed(value.getCommitted().getResult());
-            value.getCommitted().getStatementsList().forEach(signed -> world.keys()
-                    .contentOf(signed, ResultStatement.class)
-                    .ifPresent(auditOf(null, subject)::requireRightCounters));
+            value.getCommitted()
+                    .getStatementsList()
+                    .forEach(signed -> world.keys()
+                            .contentOf(signed, ResultStatement.class)
+                            .ifPresent(auditOf(null, subject)::requireRightCounters));
         } else if (value.hasFailed()) {
             require(
                     value.getFailed().getStatementsCount() > 0,

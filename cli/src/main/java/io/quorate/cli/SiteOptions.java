@@ -1,0 +1,21 @@
+package io.quorate.cli;
+
+import io.quorate.client.JobRequest;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import picocli.CommandLine.Option;
+
+/** The options that say which sites run a job. They are no part of its identity. */
+final class SiteOptions {
+    @Option(names = "--prefer", split = ",", paramLabel = "SITE", description = "The sites to make active.")
+    List<String> preferred = new ArrayList<>();
+
+    @Option(names = "--replicas", paramLabel = "N", description = "Sites that run it from the start. Default: f+1.")
+    Optional<Integer> replicas = Optional.empty();
+
+    void applyTo(JobRequest request) {
+        request.prefer(preferred);
+        replicas.ifPresent(request::replicas);
+    }
+}
