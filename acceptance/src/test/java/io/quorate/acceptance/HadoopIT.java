@@ -1,5 +1,6 @@
 package io.quorate.acceptance;
 
+import java.util.spi.ToolProvider;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.parallel.ExecutionMode.CONCURRENT;
 
@@ -145,6 +146,38 @@ class HadoopIT {
                 .contains("already exists");
     }
 
+    /** The first job writes a dataset, and the second reads it and writes another. */
+    @Test
+    @Execution(CONCURRENT)
+    void anOutputCanBeADatasetAndTheCommandRepeats() throws IOException {
+        for (int time = 0; time < 2; time++) {
+            Finished run = hadoop("kept", "-D between=quorate:/matches", "shop", "quorate:/", "ranking").expect(0);
+            assertThat(run.err().contains("job kept.2 was submitted before")).isEqualTo(time > 0);
+        }
+        lab.commit("kept-copy", "--input ranking --mapper cat --reducer NONE -D quorate.keep.order=true");
+        lab.run("get kept.2 %s", lab.file("kept")).expect(0);
+        assertSameRecords(lab.file("kept"), "ranking");
+        assertThat(lab.result("kept-copy")).isEqualTo(Lab.joinParts(lab.file("kept")));
+    }
+
+    @Test
+    @Execution(CONCURRENT)
+    void aJobsOwnCopyOfALibraryThatWeAndSparkUseIsTheOneThatItGets() throws IOException {
+        Path classes = lab.write("joiner", Map.of("Joiner.java", """
+                package com.google.common.base;
+                public class Joiner { public String toString() { return "my own"; } }
+                """));
+        Path library = lab.file("joiner.jar");
+        runJdkTool("javac", "-d", classes.toString(), classes.resolve("Joiner.java").toString());
+        runJdkTool("jar", "cf", library.toString(), "-C", classes.toString(), "com");
+        hadoop("library", "-libjars " + library, "shop", lab.file("library").toString(), "library").expect(0);
+        assertThat(Lab.joinParts(lab.file("library/library")).lines()).containsOnly("key\tmy own");
+    }
+
+    private static void runJdkTool(String name, String... arguments) {
+        assertThat(ToolProvider.findFirst(name).orElseThrow().run(System.out, System.err, arguments)).isZero();
+    }
+
     @ParameterizedTest
     @Execution(CONCURRENT)
     @CsvSource({
@@ -153,6 +186,8 @@ class HadoopIT {
         "compressed, compressed text output",
         "archive, cached archive",
         "outputs, MultipleOutputs",
+        "total, TotalOrderPartitioner",
+        "hdfs, hdfs://elsewhere/table",
         "old, the old API",
         "side, MultipleOutputs"
     })
@@ -205,8 +240,12 @@ class HadoopIT {
     }
 
     private static Finished hadoop(String id, String input, Path output, String jobs) {
+        return hadoop(id, "-D reducers=2", input, output.toString(), jobs);
+    }
+
+    private static Finished hadoop(String id, String options, String input, String output, String jobs) {
         return lab.run(
-                "hadoop --json --prefer a,b --timeout 4m %s %s %s -D %s %s %s %s " + jobs,
+                "hadoop --json --prefer a,b --timeout 4m %s %s %s " + options + " -D %s %s %s %s " + jobs,
                 id,
                 JAR,
                 Catalogue.class.getName(),

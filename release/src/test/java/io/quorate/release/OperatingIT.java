@@ -105,6 +105,8 @@ class OperatingIT {
                 .anyMatch(name -> name.endsWith("lib/engine/quorate-engine.jar"))
                 .anyMatch(name -> name.endsWith("lib/cli/lib/hadoop/hadoop-client-api.jar"))
                 .anyMatch(name -> name.endsWith("lib/reference/quorate-api-javadoc.jar"))
+                .anyMatch(name -> name.endsWith("lib/reference/quorate-api-sources.jar"))
+                .anyMatch(name -> name.endsWith("lib/reference/quorate-client-javadoc.jar"))
                 .anyMatch(name -> name.endsWith("lib/reference/quorate-client-sources.jar"))
                 .noneMatch(name -> name.matches(".*(quorate-(lab|faults|check|generator).*|\\.java|pom\\.xml)"));
     }

@@ -59,7 +59,7 @@ public final class Catalogue extends Configured implements Tool {
         for (String name : List.of(arguments).subList(3, arguments.length)) {
             long startNanos = System.nanoTime();
             Path output = new Path(arguments[1], name);
-            Path between = new Path(arguments[1], "temporary-" + UUID.randomUUID());
+            Path between = new Path(getConf().get("between", arguments[1] + "/temporary-" + UUID.randomUUID()));
             Job job = switch (name) {
                 case "tokens" -> tokens("sales");
                 case "gzip" -> tokens("packed");

@@ -1,5 +1,6 @@
 package io.quorate.acceptance.hadoop;
 
+import org.apache.hadoop.mapreduce.lib.partition.TotalOrderPartitioner;
 import java.io.IOException;
 import java.net.URI;
 import java.time.Year;
@@ -33,6 +34,8 @@ public final class Misfits extends Mapper<LongWritable, Text, Text, Text> {
             case "archive" -> job.addCacheArchive(URI.create("tables.zip"));
             case "outputs" ->
                 MultipleOutputs.addNamedOutput(job, "side", TextOutputFormat.class, Text.class, Text.class);
+            case "total" -> job.setPartitionerClass(TotalOrderPartitioner.class);
+            case "hdfs" -> job.addCacheFile(URI.create("hdfs://elsewhere/table"));
             case "side" -> job.setMapperClass(SideOutput.class);
             case "old" -> {
                 JobConf old = new JobConf();
@@ -50,6 +53,7 @@ public final class Misfits extends Mapper<LongWritable, Text, Text, Text> {
             case "static" ->
                 "task " + ++tasksInThisJvm + " of " + context.getTaskAttemptID().getJobID() + " sees Guava: "
                         + sees("com.google.common.base.Joiner");
+            case "library" -> ownJoiner();
             case "year" -> Year.now(ZoneOffset.UTC).toString();
             case "peek" ->
                 FileSystem.get(context.getConfiguration())
@@ -67,6 +71,15 @@ public final class Misfits extends Mapper<LongWritable, Text, Text, Text> {
             MultipleOutputs<Text, Text> outputs = new MultipleOutputs<>(context);
             outputs.write(new Text("key"), new Text("value"), "side");
             outputs.close();
+        }
+    }
+
+    /** Guava's own has no such constructor. */
+    private static String ownJoiner() {
+        try {
+            return Class.forName("com.google.common.base.Joiner").getConstructor().newInstance().toString();
+        } catch (ReflectiveOperationException e) {
+            throw new IllegalStateException(e);
         }
     }
 

@@ -10,6 +10,8 @@ import java.io.Writer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Random;
+import java.util.stream.IntStream;
+import java.io.UncheckedIOException;
 import java.util.zip.GZIPOutputStream;
 
 /** Makes the catalogue's input. A sale is a customer, a day, an amount and a note; customers and words are uneven. */
@@ -28,20 +30,10 @@ public final class Shop {
     /** The sales are there twice: as text, and packed with gzip. */
     public static void write(Path folder, long salesBytes, long seed) throws IOException {
         Random random = new Random(seed);
-        for (int file = 0; file < FILES; file++) {
-            Path plain = Files.createDirectories(folder.resolve("sales")).resolve("day-" + file);
-            try (Writer out = new BufferedWriter(new OutputStreamWriter(Files.newOutputStream(plain), UTF_8))) {
-                for (long written = 0; written < salesBytes / FILES; ) {
-                    String line = sale(random);
-                    out.write(line);
-                    written += line.length();
-                }
-            }
-            Path packed = Files.createDirectories(folder.resolve("packed")).resolve("day-" + file + ".gz");
-            try (OutputStream out = new GZIPOutputStream(Files.newOutputStream(packed))) {
-                Files.copy(plain, out);
-            }
-        }
+        long[] seeds = random.longs(FILES).toArray();
+        IntStream.range(0, FILES)
+                .parallel()
+                .forEach(day -> writeDay(folder, day, salesBytes / FILES, new Random(seeds[day])));
         StringBuilder customers = new StringBuilder();
         for (int customer = 0; customer < CUSTOMERS; customer += 3) {
             customers
@@ -53,6 +45,25 @@ public final class Shop {
         }
         Files.writeString(Files.createDirectories(folder.resolve("customers")).resolve("all"), customers);
         Files.writeString(folder.resolve("stop-words"), "w1\nw2\nw3\nw17\n");
+    }
+
+    private static void writeDay(Path folder, int day, long bytes, Random random) {
+        try {
+            Path plain = Files.createDirectories(folder.resolve("sales")).resolve("day-" + day);
+            try (Writer out = Files.newBufferedWriter(plain)) {
+                for (long written = 0; written < bytes; ) {
+                    String line = sale(random);
+                    out.write(line);
+                    written += line.length();
+                }
+            }
+            Path packed = Files.createDirectories(folder.resolve("packed")).resolve("day-" + day + ".gz");
+            try (OutputStream out = new GZIPOutputStream(Files.newOutputStream(packed))) {
+                Files.copy(plain, out);
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 
     private static String sale(Random random) {
