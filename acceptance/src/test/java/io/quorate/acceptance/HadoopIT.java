@@ -1,6 +1,5 @@
 package io.quorate.acceptance;
 
-import java.util.spi.ToolProvider;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.parallel.ExecutionMode.CONCURRENT;
 
@@ -20,6 +19,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.spi.ToolProvider;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Order;
@@ -151,8 +151,9 @@ class HadoopIT {
     @Execution(CONCURRENT)
     void anOutputCanBeADatasetAndTheCommandRepeats() throws IOException {
         for (int time = 0; time < 2; time++) {
-            Finished run = hadoop("kept", "-D between=quorate:/matches", "shop", "quorate:/", "ranking").expect(0);
-            assertThat(run.err().contains("job kept.2 was submitted before")).isEqualTo(time > 0);
+            assertThat(jobsOf(hadoop("kept", "-D between=quorate:/matches", "shop", "quorate:/", "ranking")
+                            .expect(0)))
+                    .hasSize(2);
         }
         lab.commit("kept-copy", "--input ranking --mapper cat --reducer NONE -D quorate.keep.order=true");
         lab.run("get kept.2 %s", lab.file("kept")).expect(0);
@@ -168,14 +169,20 @@ class HadoopIT {
                 public class Joiner { public String toString() { return "my own"; } }
                 """));
         Path library = lab.file("joiner.jar");
-        runJdkTool("javac", "-d", classes.toString(), classes.resolve("Joiner.java").toString());
+        runJdkTool(
+                "javac",
+                "-d",
+                classes.toString(),
+                classes.resolve("Joiner.java").toString());
         runJdkTool("jar", "cf", library.toString(), "-C", classes.toString(), "com");
-        hadoop("library", "-libjars " + library, "shop", lab.file("library").toString(), "library").expect(0);
+        hadoop("library", "-libjars " + library, "shop", lab.file("library").toString(), "library")
+                .expect(0);
         assertThat(Lab.joinParts(lab.file("library/library")).lines()).containsOnly("key\tmy own");
     }
 
     private static void runJdkTool(String name, String... arguments) {
-        assertThat(ToolProvider.findFirst(name).orElseThrow().run(System.out, System.err, arguments)).isZero();
+        assertThat(ToolProvider.findFirst(name).orElseThrow().run(System.out, System.err, arguments))
+                .isZero();
     }
 
     @ParameterizedTest

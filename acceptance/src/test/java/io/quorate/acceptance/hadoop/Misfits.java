@@ -1,6 +1,5 @@
 package io.quorate.acceptance.hadoop;
 
-import org.apache.hadoop.mapreduce.lib.partition.TotalOrderPartitioner;
 import java.io.IOException;
 import java.net.URI;
 import java.time.Year;
@@ -18,6 +17,7 @@ import org.apache.hadoop.mapreduce.lib.output.FileOutputFormat;
 import org.apache.hadoop.mapreduce.lib.output.MapFileOutputFormat;
 import org.apache.hadoop.mapreduce.lib.output.MultipleOutputs;
 import org.apache.hadoop.mapreduce.lib.output.TextOutputFormat;
+import org.apache.hadoop.mapreduce.lib.partition.TotalOrderPartitioner;
 
 /** Jobs that Quorate must refuse, or that do what Hadoop allows only because each task has a JVM of its own. */
 public final class Misfits extends Mapper<LongWritable, Text, Text, Text> {
@@ -77,7 +77,10 @@ public final class Misfits extends Mapper<LongWritable, Text, Text, Text> {
     /** Guava's own has no such constructor. */
     private static String ownJoiner() {
         try {
-            return Class.forName("com.google.common.base.Joiner").getConstructor().newInstance().toString();
+            return Class.forName("com.google.common.base.Joiner")
+                    .getConstructor()
+                    .newInstance()
+                    .toString();
         } catch (ReflectiveOperationException e) {
             throw new IllegalStateException(e);
         }

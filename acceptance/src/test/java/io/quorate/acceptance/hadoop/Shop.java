@@ -1,17 +1,13 @@
 package io.quorate.acceptance.hadoop;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
-import java.io.BufferedWriter;
 import java.io.IOException;
 import java.io.OutputStream;
-import java.io.OutputStreamWriter;
+import java.io.UncheckedIOException;
 import java.io.Writer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Random;
 import java.util.stream.IntStream;
-import java.io.UncheckedIOException;
 import java.util.zip.GZIPOutputStream;
 
 /** Makes the catalogue's input. A sale is a customer, a day, an amount and a note; customers and words are uneven. */
