@@ -16,14 +16,10 @@ final class SegmentReader {
     /** A HeldRun and its place in a Merger. With tiny segments this outweighs the records. */
     private static final int OVERHEAD_BYTES_PER_PIECE = 160;
 
-    /**
-     * Segments are merged in batches of so many as they arrive. That copies each record once more, but a merge of
-     * thousands misses the processor's caches at nearly every record.
-     */
-    private static final int SEGMENTS_PER_BATCH = 64;
+    /** So many runs are merged. More are left to a {@link SlicedSort}. */
+    private static final int FEW_RUNS = 256;
 
-    /** A reduce with no more segments than this is spared the copy. */
-    private static final int FEW_SEGMENTS = 256;
+    private static final int SLICES_SHARE_OF_MEMORY = 16;
 
     /** A merge reads more runs at once than the processor follows by itself. For 256 runs this fits its cache. */
     private static final int PREFETCHED_BYTES = 1024;
@@ -31,14 +27,14 @@ final class SegmentReader {
     private final Task task;
     private final int partition;
     private final long limitBytes;
+    private final long sliceBytes;
     private final Pages pages;
-    private final Pages batchPages;
+    private final Pages slicePages;
     private final Spills spills;
-    private final List<Run> held = new ArrayList<>();
-    private final List<Run> batches = new ArrayList<>();
+    private final List<HeldRun> held = new ArrayList<>();
+    private final RecordSample sample = new RecordSample();
     private final SortedMap<Integer, Integer> nextPieceOfUnfinished = new TreeMap<>();
     private final BitSet finishedTasks = new BitSet();
-    private int finishedSegments;
     private HeldRun latest;
     private int latestTask;
     private int heldPieces;
@@ -47,11 +43,12 @@ final class SegmentReader {
         this.task = task;
         this.partition = partition;
         this.limitBytes = memoryBytes - task.mergeBytes();
+        this.sliceBytes = memoryBytes / SLICES_SHARE_OF_MEMORY;
         this.pages = new Pages(task.workspace());
-        this.batchPages = new Pages(task.workspace());
+        this.slicePages = new Pages(task.workspace());
         this.spills = new Spills(task, task.mergeBytes());
         task.onClose(pages::clear);
-        task.onClose(batchPages::clear);
+        task.onClose(slicePages::clear);
     }
 
     static boolean isIntact(Piece piece) {
@@ -73,20 +70,17 @@ final class SegmentReader {
             }
             if (heldBytes() >= limitBytes) {
                 spill();
-            } else if (isBatchDue()) {
-                mergeBatch();
             }
             task.resources().progress().run();
         }
         if (!nextPieceOfUnfinished.isEmpty()) {
             throw new DamagedSegmentException(nextPieceOfUnfinished.firstKey(), "its last piece is missing");
         }
-        held.addAll(batches);
-        return spills.mergeWith(held);
+        return spills.mergeWith(heldRuns());
     }
 
     long heldBytes() {
-        return pages.usedBytes() + batchPages.usedBytes() + (long) heldPieces * OVERHEAD_BYTES_PER_PIECE;
+        return pages.usedBytes() + (long) heldPieces * OVERHEAD_BYTES_PER_PIECE + (areMany() ? sliceBytes : 0);
     }
 
     private void hold(Piece piece) throws Trailer.Damage {
@@ -94,6 +88,7 @@ final class SegmentReader {
         checkPlace(piece, trailer);
         long address = pages.allocate(trailer.recordsLength());
         trailer.unpack(piece, pages.pageOf(address), Pages.offsetOf(address));
+        sample.offer(pages.pageOf(address), Pages.offsetOf(address), trailer.recordsLength());
         // A piece is sorted in itself, so joining it to the one before only makes the merge narrower.
         if (latest == null || latestTask != piece.task()) {
             latest = new HeldRun(pages);
@@ -116,45 +111,33 @@ final class SegmentReader {
         } else {
             nextPieceOfUnfinished.remove(piece.task());
             finishedTasks.set(piece.task());
-            finishedSegments++;
         }
     }
 
-    private boolean isBatchDue() {
-        // Twice, since records that are over half a page long leave the rest of it empty.
-        boolean copyFits = heldBytes() + 2 * pages.usedBytes() < limitBytes;
-        return finishedSegments > FEW_SEGMENTS && held.size() >= SEGMENTS_PER_BATCH && copyFits;
+    private boolean areMany() {
+        return held.size() > FEW_RUNS;
     }
 
-    private void mergeBatch() throws IOException {
-        HeldRun batch = new HeldRun(batchPages);
-        Run merged = Merger.of(held);
-        for (Cursor record = merged.next(); record != null; record = merged.next()) {
-            int length = record.end() - record.start;
-            long address = batchPages.allocate(length);
-            System.arraycopy(record.array, record.start, batchPages.pageOf(address), Pages.offsetOf(address), length);
-            batch.add(address, length);
+    private List<Run> heldRuns() throws IOException {
+        if (!areMany()) {
+            return List.copyOf(held);
         }
-        batches.add(batch);
-        forgetPieces();
+        // A sliced sort leaves each run after a few records, and fetches those itself.
+        held.forEach(run -> run.prefetchedBytes = 0);
+        return List.of(new SlicedSort(held, sample, slicePages, sliceBytes));
     }
 
     private void spill() throws IOException {
-        held.addAll(batches);
-        spills.add(Merger.of(held));
-        batches.clear();
-        batchPages.clear();
-        forgetPieces();
-    }
-
-    private void forgetPieces() {
+        spills.add(Merger.of(heldRuns()));
+        sample.clear();
+        slicePages.clear();
         held.clear();
         pages.clear();
         latest = null;
         heldPieces = 0;
     }
 
-    /** Sorted records in memory: consecutive pieces of one segment, or a batch. */
+    /** Sorted records in memory: consecutive pieces of one segment. */
     private static final class HeldRun extends Cursor implements Run {
         private final Pages pages;
         /** The address and the length of each stretch of records. */
@@ -164,6 +147,7 @@ final class SegmentReader {
         private int extentsRead;
         private int position;
         private int limit;
+        private int prefetchedBytes = PREFETCHED_BYTES;
         private int prefetchedEnd;
 
         @SuppressWarnings("UnusedVariable") // Keeps the compiler from dropping the loads.
@@ -200,7 +184,7 @@ final class SegmentReader {
                 prefetchedEnd = position;
             }
             if (position >= prefetchedEnd) {
-                prefetchedEnd = Math.min(limit, position + PREFETCHED_BYTES);
+                prefetchedEnd = Math.min(limit, position + prefetchedBytes);
                 prefetched = Pages.touch(array, position, prefetchedEnd);
             }
             moveTo(array, position);

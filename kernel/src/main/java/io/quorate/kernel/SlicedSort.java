@@ -1,0 +1,230 @@
+package io.quorate.kernel;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+
+/**
+ * Joins thousands of runs in memory, where a {@link Merger} would miss the processor's caches at nearly every record.
+ * It cuts the order into slices at sampled records, copies one slice's short stretch of every run to one place, and
+ * sorts it there. The samples decide only the speed and the memory, never the result.
+ */
+final class SlicedSort extends Cursor implements Run {
+    /** Each run costs a few cache misses in each slice, which some ten records should share. */
+    private static final int STRETCH_BYTES = 384;
+
+    /** Their cache misses then overlap. */
+    private static final int RUNS_FETCHED_TOGETHER = 8;
+
+    private static final int LEAST_SLICE_BYTES = 512 * 1024;
+
+    /** Samples vary, and an index entry may be larger than its record. */
+    private static final int ROOM_IN_SLICES = 8;
+
+    /** A page more could not be addressed. */
+    private static final long MOST_ADDRESS = (1L << EntrySorter.ADDRESS_BITS) - (2 << 20);
+
+    private final Run[] runs;
+    private final Cursor[] heads;
+    private final List<Cursor> samples;
+    private final int samplesPerSlice;
+    private final long limitBytes;
+    private final Pages pages;
+    private int liveRuns;
+    private int nextSample;
+    private long[] entries = new long[1024];
+    private long[] spare = {};
+    private int count;
+    private int index;
+
+    @SuppressWarnings("UnusedVariable") // Keeps the compiler from dropping the loads.
+    private int prefetched;
+
+    /** Null unless the records that equal it are to come next. There may be millions, and they need no sorting. */
+    private Cursor repeated;
+
+    private int repeatingRun;
+
+    /** Null unless a slice has outgrown the memory. It then yields all that is left. */
+    private Run rest;
+
+    /** @param pages empty, and needed until the run is read */
+    SlicedSort(List<? extends Run> runs, RecordSample sample, Pages pages, long limitBytes) throws IOException {
+        this.runs = new Run[runs.size()];
+        this.heads = new Cursor[runs.size()];
+        this.samples = sample.sorted();
+        this.pages = pages;
+        this.limitBytes = limitBytes;
+        long wantedBytes = Math.max(LEAST_SLICE_BYTES, (long) runs.size() * STRETCH_BYTES);
+        samplesPerSlice =
+                (int) Math.max(1, Math.min(wantedBytes, limitBytes / ROOM_IN_SLICES) / RecordSample.MEAN_GAP_BYTES);
+        for (Run run : runs) {
+            keep(run, run.next());
+        }
+    }
+
+    @Override
+    public Cursor next() throws IOException {
+        if (index + 1 < count) {
+            return show(entries[index++]);
+        }
+        return nextAtEdge();
+    }
+
+    private Cursor nextAtEdge() throws IOException {
+        while (index == count) {
+            if (rest != null) {
+                return rest.next();
+            }
+            if (repeated != null && showRepeated()) {
+                return this;
+            }
+            if (liveRuns == 0) {
+                return null;
+            }
+            sortNextSlice();
+        }
+        show(entries[index++]);
+        if (index == count) {
+            // These bytes must outlast the next call, in which the next slice overwrites them.
+            moveTo(Arrays.copyOfRange(array, start, end()), 0);
+        }
+        return this;
+    }
+
+    private Cursor show(long entry) {
+        long address = EntrySorter.addressOf(entry);
+        moveTo(pages.pageOf(address), Pages.offsetOf(address));
+        return this;
+    }
+
+    private boolean showRepeated() throws IOException {
+        for (; repeatingRun < liveRuns; repeatingRun++) {
+            Cursor head = heads[repeatingRun];
+            if (head != null && head.compareWith(repeated) == 0) {
+                moveTo(repeated);
+                heads[repeatingRun] = runs[repeatingRun].next();
+                return true;
+            }
+        }
+        repeated = null;
+        return false;
+    }
+
+    private void sortNextSlice() throws IOException {
+        Cursor bound = nextBound();
+        long boundPrefix = bound == null ? 0 : prefixOf(bound);
+        pages.clear();
+        count = 0;
+        index = 0;
+        boolean fits = true;
+        int runsBefore = liveRuns;
+        liveRuns = 0;
+        for (int run = 0; run < runsBefore; run++) {
+            if (run % RUNS_FETCHED_TOGETHER == 0) {
+                fetchStretches(run, Math.min(runsBefore, run + RUNS_FETCHED_TOGETHER));
+            }
+            Cursor head = heads[run];
+            while (fits && head != null && (bound == null || isBefore(head, bound, boundPrefix))) {
+                fits = copy(head);
+                head = fits ? runs[run].next() : head;
+            }
+            keep(runs[run], head);
+        }
+        if (spare.length < count) {
+            spare = new long[entries.length];
+        }
+        new EntrySorter(pages, entries, spare).sort(0, count);
+        if (!fits) {
+            mergeTheRest();
+        }
+    }
+
+    private void fetchStretches(int fromRun, int toRun) {
+        int sum = 0;
+        for (int run = fromRun; run < toRun; run++) {
+            Cursor head = heads[run];
+            if (head != null) {
+                sum += Pages.touch(head.array, head.start, Math.min(head.array.length, head.start + STRETCH_BYTES));
+            }
+        }
+        prefetched = sum;
+    }
+
+    private static boolean isBefore(Cursor record, Cursor bound, long boundPrefix) {
+        long prefix = prefixOf(record);
+        return prefix != boundPrefix ? prefix < boundPrefix : record.compareWith(bound) < 0;
+    }
+
+    /** Signed, and in the order of the keys. */
+    private static long prefixOf(Cursor record) {
+        return Records.prefix(record.array, record.keyOffset, record.keyLength) + Long.MIN_VALUE;
+    }
+
+    /** The first record that is not in the next slice, or null if that is the last. */
+    private Cursor nextBound() {
+        nextSample += samplesPerSlice;
+        if (nextSample >= samples.size()) {
+            return null;
+        }
+        Cursor bound = samples.get(nextSample);
+        while (nextSample + 1 < samples.size() && samples.get(nextSample + 1).compareWith(bound) == 0) {
+            nextSample++;
+            repeated = bound;
+            repeatingRun = 0;
+        }
+        return bound;
+    }
+
+    private boolean copy(Cursor record) {
+        int length = record.end() - record.start;
+        if (pages.usedBytes() + length + 2L * Long.BYTES * entries.length > limitBytes
+                || pages.nextPageAddress() > MOST_ADDRESS) {
+            return false;
+        }
+        if (count == entries.length) {
+            entries = Arrays.copyOf(entries, count + count / 2);
+        }
+        long address = pages.allocate(length);
+        System.arraycopy(record.array, record.start, pages.pageOf(address), Pages.offsetOf(address), length);
+        entries[count++] = EntrySorter.entry(record.array, record.keyOffset, record.keyLength, address);
+        return true;
+    }
+
+    private void keep(Run run, Cursor head) {
+        if (head != null) {
+            runs[liveRuns] = run;
+            heads[liveRuns++] = head;
+        }
+    }
+
+    private void mergeTheRest() {
+        List<Run> left = new ArrayList<>();
+        var sliced = Arrays.stream(entries, 0, count).iterator();
+        left.add(() -> sliced.hasNext() ? show(sliced.nextLong()) : null);
+        for (int run = 0; run < liveRuns; run++) {
+            left.add(new Resumed(heads[run], runs[run]));
+        }
+        count = 0;
+        rest = Merger.of(left);
+    }
+
+    /** A run whose first record has been read already. */
+    private static final class Resumed implements Run {
+        private final Run run;
+        private Cursor first;
+
+        Resumed(Cursor first, Run run) {
+            this.first = first;
+            this.run = run;
+        }
+
+        @Override
+        public Cursor next() throws IOException {
+            Cursor record = first != null ? first : run.next();
+            first = null;
+            return record;
+        }
+    }
+}
