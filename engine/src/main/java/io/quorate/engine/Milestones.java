@@ -5,6 +5,7 @@ import io.quorate.engine.work.Bundle;
 import io.quorate.engine.work.Orders;
 import io.quorate.engine.work.Outcome;
 import io.quorate.engine.work.Report;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.Map;
 import org.slf4j.Logger;
@@ -20,10 +21,13 @@ final class Milestones {
 
     private record Round(int job, int round) {}
 
-    private record Totals(long tasks, long bundles, long coreMillis) {
-        Totals plus(Totals other) {
-            return new Totals(tasks + other.tasks, bundles + other.bundles, coreMillis + other.coreMillis);
-        }
+    private static final class Totals {
+        /** A task that had a backup counts once, or a round would seem to end before its last task. */
+        final BitSet done = new BitSet();
+
+        long attempts;
+        long bundles;
+        long coreMillis;
     }
 
     private final Map<Round, Totals> rounds = new HashMap<>();
@@ -34,23 +38,27 @@ final class Milestones {
                 || bundle.job().specification().getMaps() < LEAST_MAPS) {
             return;
         }
-        long computed = ran.outcomes().stream()
-                .filter(Outcome.Computed.class::isInstance)
-                .count();
-        Totals totals = rounds.merge(
-                new Round(bundle.job().serial(), bundle.round()),
-                new Totals(computed, 1, ran.elapsedMillis()),
-                Totals::plus);
+        Totals totals = rounds.computeIfAbsent(new Round(bundle.job().serial(), bundle.round()), round -> new Totals());
         int size = bundle.job().layout().size(bundle.round());
-        if (totals.tasks() * QUARTERS / size > (totals.tasks() - computed) * QUARTERS / size) {
+        int quartersBefore = totals.done.cardinality() * QUARTERS / size;
+        for (Outcome outcome : ran.outcomes()) {
+            if (outcome instanceof Outcome.Computed) {
+                totals.done.set(outcome.task());
+                totals.attempts++;
+            }
+        }
+        totals.bundles++;
+        totals.coreMillis += ran.elapsedMillis();
+        int quarters = totals.done.cardinality() * QUARTERS / size;
+        if (quarters > quartersBefore) {
             LOG.info(
                     "Job {}, round {}: {}% done; {} attempts in {} bundles took {} core-seconds",
                     bundle.job().id(),
                     bundle.round(),
-                    totals.tasks() * QUARTERS / size * 100 / QUARTERS,
-                    totals.tasks(),
-                    totals.bundles(),
-                    totals.coreMillis() / 1000);
+                    quarters * 100 / QUARTERS,
+                    totals.attempts,
+                    totals.bundles,
+                    totals.coreMillis / 1000);
         }
     }
 

@@ -1,13 +1,16 @@
 package io.quorate.engine.shuffle;
 
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufInputStream;
 import io.quorate.engine.shuffle.BlockStore.Block;
-import java.io.ByteArrayInputStream;
-import java.nio.ByteBuffer;
+import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 
 /**
  * The small blocks that one machine holds for one partition, from a range of bundles, sent as one. A message
@@ -65,20 +68,23 @@ public record Sheaf(int job, long firstBundle, long lastBundle, int index, int l
         return new BlockName(job, number, index);
     }
 
-    /** The blocks in what a holder sent, as far as it makes sense. */
-    public Map<BlockName, Block> untie(byte[] bytes) {
+    /**
+     * Those of the wanted blocks that are in what a holder sent, as far as it makes sense. They are views, each of
+     * which holds on to the bytes until it is closed.
+     */
+    public Map<BlockName, Block> untie(ByteBuf rest, Collection<BlockName> wanted) {
         Map<BlockName, Block> blocks = new HashMap<>();
-        ByteBuffer rest = ByteBuffer.wrap(bytes);
-        while (rest.remaining() >= HEADER_BYTES) {
-            long bundle = rest.getLong();
-            int length = rest.getInt();
-            if (length < 0 || length > rest.remaining()) {
+        Set<BlockName> missing = new HashSet<>(wanted);
+        while (rest.readableBytes() >= HEADER_BYTES) {
+            BlockName name = new BlockName(job, rest.readLong(), index);
+            int length = rest.readInt();
+            if (length < 0 || length > rest.readableBytes()) {
                 break;
             }
-            blocks.put(
-                    new BlockName(job, bundle, index),
-                    new Block(length, new ByteArrayInputStream(bytes, rest.position(), length)));
-            rest.position(rest.position() + length);
+            ByteBuf block = rest.readSlice(length);
+            if (missing.remove(name)) {
+                blocks.put(name, new Block(length, new ByteBufInputStream(block.retain(), true)));
+            }
         }
         return blocks;
     }

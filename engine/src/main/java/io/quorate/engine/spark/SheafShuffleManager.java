@@ -6,7 +6,6 @@ import io.quorate.engine.shuffle.Sheaf;
 import java.util.Optional;
 import org.apache.spark.SparkConf;
 import org.apache.spark.network.buffer.ManagedBuffer;
-import org.apache.spark.network.buffer.NioManagedBuffer;
 import org.apache.spark.shuffle.IndexShuffleBlockResolver;
 import org.apache.spark.shuffle.sort.SortShuffleManager;
 import org.apache.spark.storage.BlockId;
@@ -39,9 +38,7 @@ public final class SheafShuffleManager extends SortShuffleManager {
             Optional<Sheaf> sheaf = id instanceof ShuffleBlockId block
                     ? Sheaf.named(new BlockName(block.shuffleId(), block.mapId(), block.reduceId()))
                     : Optional.empty();
-            return sheaf.isPresent()
-                    ? new NioManagedBuffer(catalogue.tie(sheaf.get()))
-                    : super.getBlockData(id, folders);
+            return sheaf.isPresent() ? new OutgoingSheaf(catalogue.tie(sheaf.get())) : super.getBlockData(id, folders);
         }
     }
 }

@@ -1,7 +1,7 @@
 package io.quorate.engine.spark;
 
-import com.google.common.io.ByteStreams;
 import com.google.common.util.concurrent.ThreadFactoryBuilder;
+import io.netty.buffer.ByteBuf;
 import io.quorate.engine.shuffle.BlockName;
 import io.quorate.engine.shuffle.BlockStore;
 import io.quorate.engine.shuffle.Sheaf;
@@ -108,35 +108,43 @@ final class SparkBlocks implements BlockStore {
     @Override
     public void fetch(Machine holder, List<BlockName> names, long memoryBytes, Receiver receiver) {
         Optional<Sheaf> sheaf = Sheaf.of(names, memoryBytes);
-        if (sheaf.isEmpty()) {
+        if (sheaf.isPresent()) {
+            fetchSheaf(holder, sheaf.get(), names, memoryBytes, receiver);
+        } else {
             fetchEach(holder, names, memoryBytes, receiver);
-            return;
         }
-        fetchEach(holder, List.of(sheaf.get().name()), Long.MAX_VALUE, new Receiver() {
+    }
+
+    /** A sheaf's length is bounded, so it needs no {@link Downloads}: its blocks stay in the network's own buffers. */
+    private void fetchSheaf(Machine holder, Sheaf sheaf, List<BlockName> names, long memoryBytes, Receiver receiver) {
+        BlockFetchingListener listener = new BlockFetchingListener() {
             @Override
-            public void received(BlockName name, Block tied) {
+            public void onBlockFetchSuccess(String id, ManagedBuffer data) {
                 Map<BlockName, Block> blocks;
-                try (tied) {
-                    byte[] bytes = new byte[Math.toIntExact(tied.lengthBytes())];
-                    ByteStreams.readFully(tied.bytes(), bytes);
-                    blocks = sheaf.get().untie(bytes);
+                try {
+                    ByteBuf tied = (ByteBuf) data.convertToNetty();
+                    blocks = sheaf.untie(tied, names);
+                    tied.release();
                 } catch (IOException e) {
-                    failed(name, e);
+                    onBlockFetchFailure(id, e);
                     return;
                 }
+                blocks.forEach(receiver::received);
                 List<BlockName> leftOut =
                         names.stream().filter(each -> !blocks.containsKey(each)).toList();
                 if (!leftOut.isEmpty()) {
                     fetchEach(holder, leftOut, memoryBytes, receiver);
                 }
-                names.stream().filter(blocks::containsKey).forEach(each -> receiver.received(each, blocks.get(each)));
             }
 
             @Override
-            public void failed(BlockName name, Throwable cause) {
+            public void onBlockFetchFailure(String id, Throwable cause) {
                 names.forEach(each -> receiver.failed(each, cause));
             }
-        });
+        };
+        String[] ids = {idOf(sheaf.name()).name()};
+        diallers.execute(() -> manager.blockTransferService()
+                .fetchBlocks(holder.host(), holder.blockPort(), holder.executor(), ids, listener, null));
     }
 
     private void fetchEach(Machine holder, List<BlockName> names, long memoryBytes, Receiver receiver) {

@@ -3,6 +3,8 @@ package io.quorate.engine.shuffle;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import io.quorate.engine.shuffle.BlockStore.Block;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -12,6 +14,8 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -33,20 +37,76 @@ class SheafTest {
         return file;
     }
 
+    /** Through the smallest buffer that will do. */
     private byte[] tied() {
-        ByteBuffer tied = catalogue.tie(SHEAF);
-        byte[] bytes = new byte[tied.remaining()];
-        tied.get(bytes);
-        return bytes;
+        Tying tying = catalogue.tie(SHEAF);
+        ByteBuffer tied = ByteBuffer.allocate(tying.lengthBytes());
+        ByteBuffer buffer = ByteBuffer.allocate(tying.leastBufferBytes());
+        while (tied.hasRemaining()) {
+            tying.fill(buffer.clear());
+            tied.put(buffer.flip());
+        }
+        return tied.array();
     }
 
     private static Map<Long, String> untied(byte[] bytes) throws IOException {
+        List<BlockName> wanted = LongStream.range(0, 30)
+                .mapToObj(bundle -> new BlockName(1, bundle, 1))
+                .toList();
         Map<Long, String> texts = new TreeMap<>();
-        for (Map.Entry<BlockName, Block> entry : SHEAF.untie(bytes).entrySet()) {
+        for (Map.Entry<BlockName, Block> entry :
+                SHEAF.untie(Unpooled.wrappedBuffer(bytes), wanted).entrySet()) {
             texts.put(
                     entry.getKey().bundle(), new String(entry.getValue().bytes().readAllBytes(), UTF_8));
         }
         return texts;
+    }
+
+    @Test
+    void freesItsBytesOnceTheWantedBlocksAreClosed() throws IOException {
+        publish(1, 10, "x", "wanted");
+        publish(1, 11, "x", "replaced");
+        BlockName wanted = new BlockName(1, 10, 1);
+        ByteBuf received = Unpooled.copiedBuffer(tied());
+        Map<BlockName, Block> blocks = SHEAF.untie(received, List.of(wanted));
+        received.release();
+
+        assertThat(blocks).containsOnlyKeys(wanted);
+        assertThat(received.refCnt()).isOne();
+        blocks.get(wanted).close();
+        assertThat(received.refCnt()).isZero();
+    }
+
+    @Test
+    void aHolderKeepsFewFilesOpenAndNoneOfAClosedJob() throws IOException {
+        int files = Catalogue.MOST_OPEN_FILES + 50;
+        for (long bundle = 0; bundle < files; bundle++) {
+            publish(1, bundle, "x", "block");
+        }
+        Tying all = catalogue.tie(new Sheaf(1, 0, files, 1, 8));
+        ByteBuffer tied = ByteBuffer.allocate(all.lengthBytes());
+        all.fill(tied);
+
+        assertThat(tied.getLong(tied.limit() - Sheaf.HEADER_BYTES - "block".length()))
+                .isEqualTo(files - 1);
+        assertThat(countOpenFiles()).isEqualTo(Catalogue.MOST_OPEN_FILES);
+        LongStream.range(0, files).forEach(catalogue::remove);
+        assertThat(countOpenFiles()).isZero();
+    }
+
+    private long countOpenFiles() throws IOException {
+        Path real = folder.toRealPath();
+        try (Stream<Path> handles = Files.list(Path.of("/proc/self/fd"))) {
+            return handles.filter(handle -> leadsInto(handle, real)).count();
+        }
+    }
+
+    private static boolean leadsInto(Path handle, Path folder) {
+        try {
+            return Files.readSymbolicLink(handle).startsWith(folder);
+        } catch (IOException closedMeanwhile) {
+            return false;
+        }
     }
 
     @Test
