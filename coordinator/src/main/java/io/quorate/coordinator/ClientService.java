@@ -20,6 +20,7 @@ import io.quorate.transport.wire.LookupRequest;
 import io.quorate.transport.wire.Nothing;
 import io.quorate.transport.wire.OfferRequest;
 import io.quorate.transport.wire.ReleaseRequest;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -29,6 +30,9 @@ import java.util.function.BiConsumer;
 final class ClientService extends ClientServiceGrpc.ClientServiceImplBase {
     // Bounds how long the waiter of a client that vanished is kept. A client that still cares asks again.
     private static final long LONGEST_WAIT_MILLIS = 60_000;
+
+    // A hundred small decisions, which take the core thread a few milliseconds to read.
+    private static final int PAGE_BYTES = 128 << 10;
 
     private final CoreLoop loop;
     private final BiConsumer<String, String> recordRelease;
@@ -62,8 +66,21 @@ final class ClientService extends ClientServiceGrpc.ClientServiceImplBase {
 
     @Override
     public void list(ListRequest request, StreamObserver<Decision> reply) {
+        String client = client();
         PacedStream.send(
-                reply, loop.callIfCaughtUp(client(), core -> List.copyOf(core.decisions(request.getNamePrefix()))));
+                reply,
+                loop.callIfCaughtUp(client, core -> core.decidedNames(request.getNamePrefix())),
+                names -> loop.call(client, core -> firstPage(core, names)));
+    }
+
+    private static List<Decision> firstPage(SiteCore core, List<String> names) {
+        List<Decision> page = new ArrayList<>();
+        for (int bytes = 0; bytes < PAGE_BYTES && page.size() < names.size(); ) {
+            Decision decision = core.decision(names.get(page.size())).orElseThrow();
+            page.add(decision);
+            bytes += decision.getSerializedSize();
+        }
+        return page;
     }
 
     @Override

@@ -19,6 +19,7 @@ import io.quorate.protocol.core.Context;
 import io.quorate.protocol.core.Effects;
 import io.quorate.protocol.core.Outbox;
 import io.quorate.protocol.core.Recovered;
+import io.quorate.protocol.custody.Custody;
 import io.quorate.protocol.model.Notary;
 import io.quorate.protocol.model.Signer;
 import io.quorate.protocol.register.KeyChange;
@@ -165,7 +166,7 @@ final class Coordinator implements Shell {
     }
 
     private Recovered carryOverKeys(Context context, Recovered recovered) throws IOException {
-        KeyChange.Finding finding = KeyChange.examine(context.notary(), context.signer(), recovered);
+        KeyChange.Finding finding = KeyChange.examine(context.notary(), context.signer(), recovered, context.archive());
         if (finding instanceof KeyChange.Unfit unfit) {
             throw new ConfigurationException(unfit.reason());
         }
@@ -183,7 +184,7 @@ final class Coordinator implements Shell {
                     + " (The sites of a new federation are prepared with `quorate site init`.)");
         }
         recovered = carryOverKeys(context, recovered);
-        SiteCore core = new Site(context, site.queue(), recovered, CoreLoop.nowMillis());
+        SiteCore core = new Site(context, site.queue(), Custody.RECENT_JOBS, recovered, CoreLoop.nowMillis());
         for (CoordinatorHook hook : hooks) {
             LOG.warn("fault injection is on the classpath: {}", hook.getClass().getName());
             core = hook.wrap(core, context);

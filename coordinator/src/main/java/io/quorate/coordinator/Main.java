@@ -8,6 +8,7 @@ import io.quorate.transport.ConfigurationException;
 import io.quorate.transport.FederationFile;
 import io.quorate.transport.Succession;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -125,6 +126,8 @@ public final class Main {
             coordinator.run();
         } catch (IOException e) {
             halt("the journal cannot be written; free or mend the disk, then start the site again", e);
+        } catch (UncheckedIOException e) {
+            halt("the journal cannot be read", e);
         } catch (RuntimeException | Error e) {
             halt("an invariant is broken", e);
         }

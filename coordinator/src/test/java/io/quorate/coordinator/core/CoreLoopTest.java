@@ -138,8 +138,8 @@ class CoreLoopTest {
         }
 
         @Override
-        public List<Decision> decisions(String namePrefix) {
-            return decision.stream().toList();
+        public List<String> decidedNames(String prefix) {
+            return List.of();
         }
 
         @Override

@@ -14,6 +14,7 @@ import io.quorate.protocol.wire.CustodyMessage;
 import io.quorate.protocol.wire.EngineCommand;
 import io.quorate.protocol.wire.ManifestFile;
 import io.quorate.protocol.wire.Part;
+import io.quorate.protocol.wire.Proposal;
 import io.quorate.protocol.wire.Surveyed;
 import io.quorate.protocol.wire.TaskResult;
 import io.quorate.store.ChunkSums;
@@ -37,6 +38,9 @@ import java.util.stream.Stream;
 
 /** One site's custody on a real store, with its journal in memory and a stand-in for its engine. */
 final class TestSite implements Custody.Host {
+    /** So every job rests whenever it can, and each test shows that it loses nothing by that. */
+    private static final int RECENT_JOBS = 0;
+
     final String name;
     final Path folder;
     final Store store;
@@ -82,8 +86,8 @@ final class TestSite implements Custody.Host {
                 TestFederation.TIMING,
                 outbox,
                 new Recovered(journal));
-        custody = new Custody(context, this, new Recovered(new TreeMap<>(journal)), federation.nowMillis);
-        custody.start(federation.decided, federation.nowMillis);
+        custody = new Custody(context, this, RECENT_JOBS, new Recovered(new TreeMap<>(journal)), federation.nowMillis);
+        custody.start(federation.decided.stream().map(Proposal::getName).toList(), federation.nowMillis);
         up = true;
     }
 
@@ -185,6 +189,14 @@ final class TestSite implements Custody.Host {
     @Override
     public boolean isSilent(String site) {
         return !federation.site(site).up;
+    }
+
+    @Override
+    public Proposal decidedValue(String wanted) {
+        return federation.decided.stream()
+                .filter(value -> value.getName().equals(wanted))
+                .findFirst()
+                .orElseThrow();
     }
 
     @Override

@@ -102,8 +102,8 @@ final class Liar implements SiteCore {
     }
 
     @Override
-    public List<Decision> decisions(String namePrefix) {
-        return core.decisions(namePrefix);
+    public List<String> decidedNames(String prefix) {
+        return core.decidedNames(prefix);
     }
 
     @Override

@@ -16,7 +16,10 @@ public final class JournalKeys {
     /** All that people are told of a job that has ended. */
     public static final String HISTORY = "history/";
 
-    private static final List<String> ARCHIVED = List.of(DATES, HISTORY);
+    /** Followed by a job's ID. The value is a Ledger. */
+    public static final String LEDGERS = "custody/ledger/";
+
+    private static final List<String> ARCHIVED = List.of(DECISIONS, DATES, HISTORY, LEDGERS);
 
     private JournalKeys() {}
 

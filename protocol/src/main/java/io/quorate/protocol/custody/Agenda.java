@@ -1,6 +1,7 @@
 package io.quorate.protocol.custody;
 
 import java.util.Comparator;
+import java.util.OptionalLong;
 import java.util.TreeSet;
 
 /** The time of the current step, and timers. A tick costs only as much as the timers that are due. */
@@ -58,6 +59,15 @@ final class Agenda {
 
         void cancel() {
             pending.remove(this);
+        }
+
+        /** Sets it for a time, which may have passed. */
+        void at(long millis) {
+            after(millis - nowMillis);
+        }
+
+        OptionalLong dueMillis() {
+            return isSet() ? OptionalLong.of(dueMillis) : OptionalLong.empty();
         }
 
         boolean isSet() {

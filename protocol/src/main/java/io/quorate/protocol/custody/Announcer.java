@@ -22,6 +22,9 @@ final class Announcer {
     // Twice what a correct peer, which sends one message a heartbeat, can call for by default.
     private static final int ACKNOWLEDGEMENTS_PER_PERIOD = 128;
 
+    // Each may have a job read from disk. The rest are not acknowledged, so the peer says them again.
+    private static final int MAX_NEWS_PER_MESSAGE = 1_024;
+
     private final Surroundings site;
     private final Predicate<Heard> listener;
     private final SortedMap<String, Announcement> own = new TreeMap<>();
@@ -77,6 +80,7 @@ final class Announcer {
         private final Backoff resends = site.retries();
         private final Ration acknowledgements = new Ration(site);
         private boolean greeting;
+        private int news;
         private long repeatedAllMillis = Long.MIN_VALUE;
         private long sentMillis = Long.MIN_VALUE;
 
@@ -141,6 +145,7 @@ final class Announcer {
                     .setIncarnation(announcements.getIncarnation())
                     .setStarted(announcements.getStarted());
             Set<String> names = new HashSet<>();
+            news = 0;
             for (Announcement item : announcements.getItemsList()) {
                 if (names.add(item.getName()) && take(announcements.getIncarnation(), item)) {
                     taken.addItemsBuilder().setName(item.getName()).setSequence(item.getSequence());
@@ -157,9 +162,10 @@ final class Announcer {
             if (last != null && last.incarnation() == incarnation && last.sequence() >= item.getSequence()) {
                 return true;
             }
-            if (!listener.test(new Heard(peer, item))) {
+            if (news == MAX_NEWS_PER_MESSAGE || !listener.test(new Heard(peer, item))) {
                 return false;
             }
+            news++;
             heard.put(item.getName(), new Version(incarnation, item.getSequence()));
             return true;
         }

@@ -9,14 +9,13 @@ import io.quorate.protocol.model.Hasher;
 import io.quorate.protocol.wire.Challenge;
 import io.quorate.protocol.wire.CustodyMessage;
 import io.quorate.protocol.wire.ReadPiece;
+import io.quorate.protocol.wire.RestingOutput;
 import io.quorate.protocol.wire.StorageProof;
 import io.quorate.protocol.wire.StoreCommand;
 import io.quorate.protocol.wire.StoredItem;
 import java.util.BitSet;
 import java.util.Collection;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.SortedSet;
@@ -43,11 +42,13 @@ final class Audit {
     private final StoredOutput output;
     private final SortedMap<String, Inquiry> inquiries = new TreeMap<>();
     private final SortedSet<String> accused = new TreeSet<>();
-    private final Map<String, Ration> proofs = new HashMap<>();
+    private final JobRations rations;
     private long challenges;
+    private int reads;
 
-    Audit(Surroundings site, Job job, Copies copies, StoredOutput output) {
-        this.site = site;
+    Audit(Services services, Job job, Copies copies, StoredOutput output) {
+        this.site = services.site();
+        this.rations = services.rations();
         this.job = job;
         this.copies = copies;
         this.output = output;
@@ -64,6 +65,21 @@ final class Audit {
         inquiries.clear();
     }
 
+    boolean isIdle() {
+        return inquiries.isEmpty() && reads == 0;
+    }
+
+    /** The copies keep whom it accuses. */
+    void rest(RestingOutput.Builder resting) {
+        resting.setChallenges(challenges);
+    }
+
+    void wake(RestingOutput resting) {
+        challenges = resting.getChallenges();
+        accused.addAll(resting.getHolders(site.federation().sites().indexOf(site.self()))
+                .getAccusedList());
+    }
+
     /** A copy, in order of name. */
     List<String> accused() {
         return List.copyOf(accused);
@@ -78,7 +94,7 @@ final class Audit {
     void onChallenge(String from, Challenge challenge) {
         if (challenge.getPartsCount() > SAMPLES
                 || challenge.getNonce().size() != Digests.BYTES
-                || !proofs.computeIfAbsent(from, peer -> new Ration(site)).take(1, PROOFS_PER_PERIOD)) {
+                || !rations.takeOne(JobRations.Purpose.PROOFS, job, from, PROOFS_PER_PERIOD)) {
             return;
         }
         prove(site.self(), challenge, digest -> {
@@ -114,7 +130,9 @@ final class Audit {
             ReadPiece.Builder read = ReadPiece.newBuilder()
                     .setItem(StoredItem.newBuilder().setPart(part))
                     .setOffsetBytes(draw(challenge.getNonce(), "piece " + sample, pieces) * CHUNK_BYTES);
+            reads++;
             site.call(StoreCommand.newBuilder().setRead(read), event -> {
+                reads--;
                 if (event.hasPiece()) {
                     addSamples(hasher.add(event.getPiece().getData()), challenge, sample + 1, then);
                 } else {

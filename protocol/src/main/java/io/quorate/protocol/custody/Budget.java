@@ -2,6 +2,7 @@ package io.quorate.protocol.custody;
 
 import static io.quorate.protocol.model.Manifests.CHUNK_BYTES;
 
+import io.quorate.protocol.core.JournalKeys;
 import io.quorate.protocol.model.TaskLayout;
 import io.quorate.protocol.model.TrafficBound;
 import io.quorate.protocol.wire.Ledger;
@@ -12,7 +13,6 @@ import io.quorate.protocol.wire.Specification;
  * still to come is set aside, and bulk bytes get what is left.
  */
 final class Budget {
-    static final String KEY = "custody/ledger/";
 
     // At n = 4: an active site's votes and reveals take about 205 bytes a task, and any site's
     // part in binding a job and its outcome about 10 KB.
@@ -34,15 +34,21 @@ final class Budget {
     private int mapsAgreed;
     private boolean ended;
     private boolean forfeited;
+    private Ledger saved;
 
-    Budget(Surroundings site, String jobId, Specification specification, long inputBytes, Ledger recovered) {
+    Budget(Surroundings site, String jobId, Specification specification, long inputBytes) {
+        saved = ledgerOf(site, jobId);
         this.site = site;
         this.jobId = jobId;
         this.layout = new TaskLayout(specification);
         this.inputBytes = inputBytes;
-        this.controlBytes = recovered.getControlBytes();
-        this.custodyBytes = recovered.getCustodyBytes();
-        this.forfeited = recovered.getForfeited();
+        this.controlBytes = saved.getControlBytes();
+        this.custodyBytes = saved.getCustodyBytes();
+        this.forfeited = saved.getForfeited();
+    }
+
+    static Ledger ledgerOf(Surroundings site, String jobId) {
+        return site.archive().read(JournalKeys.LEDGERS + jobId, Ledger.parser()).orElse(Ledger.getDefaultInstance());
     }
 
     /** What so many bytes take on a link: 3% for TCP, TLS and HTTP/2, and the fields around each piece. */
@@ -93,15 +99,17 @@ final class Budget {
         custodyBytes += costBytes;
     }
 
+    /** Writes nothing if nothing has changed. */
     void save() {
-        site.outbox()
-                .save(
-                        KEY + jobId,
-                        Ledger.newBuilder()
-                                .setControlBytes(controlBytes)
-                                .setCustodyBytes(custodyBytes)
-                                .setForfeited(forfeited)
-                                .build());
+        Ledger ledger = Ledger.newBuilder()
+                .setControlBytes(controlBytes)
+                .setCustodyBytes(custodyBytes)
+                .setForfeited(forfeited)
+                .build();
+        if (!ledger.equals(saved)) {
+            saved = ledger;
+            site.archive().save(JournalKeys.LEDGERS + jobId, ledger);
+        }
     }
 
     long custodyBytes() {

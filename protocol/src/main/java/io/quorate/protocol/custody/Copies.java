@@ -3,6 +3,7 @@ package io.quorate.protocol.custody;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.quorate.protocol.wire.Committed;
+import io.quorate.protocol.wire.RestingOutput;
 import io.quorate.protocol.wire.ResultStatement;
 import io.quorate.protocol.wire.Signed;
 import java.util.ArrayList;
@@ -11,6 +12,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -51,6 +53,29 @@ final class Copies {
             return ResultStatement.parseFrom(statement.getPayload()).getStored();
         } catch (InvalidProtocolBufferException e) {
             throw new IllegalStateException("a decided outcome has a malformed statement", e);
+        }
+    }
+
+    void rest(RestingOutput.Builder resting) {
+        for (String each : site.federation().sites()) {
+            RestingOutput.Holder.Builder holder = resting.addHoldersBuilder()
+                    .setRestoring(restoring.contains(each))
+                    .addAllAccused(accusations.getOrDefault(each, Set.of()));
+            if (!stored.get(each).equals(signed.get(each))) {
+                holder.setStoredParts(ByteString.copyFrom(stored.get(each).toByteArray()));
+            }
+        }
+    }
+
+    void wake(RestingOutput resting) {
+        Iterator<RestingOutput.Holder> holders = resting.getHoldersList().iterator();
+        for (String each : site.federation().sites()) {
+            RestingOutput.Holder holder = holders.next();
+            set(
+                    each,
+                    holder.hasStoredParts() ? partsIn(holder.getStoredParts()) : signed.get(each),
+                    holder.getRestoring());
+            setAccused(each, holder.getAccusedList());
         }
     }
 

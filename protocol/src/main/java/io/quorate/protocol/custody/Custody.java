@@ -5,7 +5,6 @@ import static com.google.common.base.Preconditions.checkState;
 import com.google.protobuf.ByteString;
 import io.quorate.protocol.core.Context;
 import io.quorate.protocol.core.Recovered;
-import io.quorate.protocol.evidence.Requests;
 import io.quorate.protocol.model.Names;
 import io.quorate.protocol.wire.Announcement;
 import io.quorate.protocol.wire.Attempt;
@@ -16,16 +15,11 @@ import io.quorate.protocol.wire.JobBinding;
 import io.quorate.protocol.wire.Ledger;
 import io.quorate.protocol.wire.Proposal;
 import io.quorate.protocol.wire.Scrub;
-import io.quorate.protocol.wire.Specification;
 import io.quorate.protocol.wire.StoreCommand;
 import io.quorate.protocol.wire.StoreEvent;
 import io.quorate.protocol.wire.Surveyed;
-import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
@@ -36,11 +30,18 @@ import java.util.function.Consumer;
  * Decides everything about one site's files: which blobs, datasets and output it holds, how it gets
  * back what it lost, and what it sends to its peers. docs/storage.md has the rules.
  *
- * <p>Not thread-safe; reads no clock, disk or socket. Its journal keys start with {@code custody/}.
+ * <p>Not thread-safe; reads no clock or socket, and of the disk only the archive.
+ * Its journal keys start with {@code custody/}.
  */
 public final class Custody {
     /** Several times a fat jar. It bounds what a lying peer can make a site write before the digest is checked. */
     public static final long MAX_BLOB_BYTES = 1L << 30;
+
+    /**
+     * So many jobs that have ended stay whole in memory, at some KB each, and the others are read from the journal when
+     * they are needed. The number changes only how often that is.
+     */
+    public static final int RECENT_JOBS = 32;
 
     /** Present from when the journal is known to be lost until every ledger says so. */
     private static final String LEDGERS_LOST = "custody/ledgers-lost";
@@ -54,8 +55,7 @@ public final class Custody {
     private final OutputKeeper outputs;
     private final PieceServer server;
     private final Tidier tidier;
-    private final Map<String, Ledger> recoveredLedgers;
-    private final Map<String, Job> jobs = new HashMap<>();
+
     private final SortedMap<String, Job> openJobs = new TreeMap<>();
     private final Agenda.Timer watchingBlobs;
     private boolean ledgersLost;
@@ -68,6 +68,9 @@ public final class Custody {
         /** Whether the register is at work on some name, whose files may be needed any moment. */
         boolean isDeciding();
 
+        /** Only for a name that custody has been told of. */
+        Proposal decidedValue(String name);
+
         /** The tasks that met damaged input are worth running again. */
         void inputRepaired(String jobId);
 
@@ -75,18 +78,18 @@ public final class Custody {
         void incident(String jobId, String plainWords);
     }
 
-    public Custody(Context context, Host host, Recovered journal, long nowMillis) {
+    public Custody(Context context, Host host, int recentJobs, Recovered journal, long nowMillis) {
         site = new Surroundings(context, host, nowMillis);
         announcer = new Announcer(site, this::heard);
         fetcher = new Fetcher(site);
         blobs = new BlobKeeper(site, fetcher);
-        Services services = new Services(site, announcer, fetcher, blobs);
+        Services services = new Services(site, announcer, fetcher, blobs, new JobRations(site));
         inputs = new InputKeeper(services, journal);
         recomputer = new Recomputer(site, blobs, inputs);
-        outputs = new OutputKeeper(services, recomputer, journal);
+        outputs = new OutputKeeper(services, inputs, recomputer, recentJobs, journal);
         server = new PieceServer(site, this::job, outputs);
         tidier = new Tidier(site, blobs, inputs, outputs, openJobs.values());
-        recoveredLedgers = journal.readAll(Budget.KEY, Ledger.parser());
+
         ledgersLost = journal.entries().containsKey(LEDGERS_LOST);
         watchingBlobs = site.agenda().timer(this::watchBlobs);
     }
@@ -99,22 +102,32 @@ public final class Custody {
         }
     }
 
-    /** Once, when the register has caught up: compares the store with all that is decided, given in any order. */
-    public void start(List<Proposal> decided, long nowMillis) {
+    /** Once, when the register has caught up: compares the store with every decided name, given in any order. */
+    public void start(List<String> decided, long nowMillis) {
         checkState(!started, "custody was started twice");
         site.agenda().setTime(nowMillis);
-        List<Proposal> ordered = new ArrayList<>(decided);
-        ordered.sort(Comparator.comparingInt(proposal -> proposal.hasDataset() ? 0 : proposal.hasJob() ? 1 : 2));
         // Known first, so that nothing is sought or restored for output that is gone.
-        ordered.stream().filter(Proposal::hasOutputRemoval).forEach(this::take);
-        ordered.stream().filter(proposal -> !proposal.hasOutputRemoval()).forEach(this::take);
+        subjects(decided, Names.OUTPUT_REMOVAL).forEach(outputs::remove);
+        subjects(decided, Names.DATASET).forEach(name -> take(site.host().decidedValue(Names.DATASET + name)));
+        // Each job ends before the next is read, so that they are never all in memory.
+        Set<String> ended = Set.copyOf(subjects(decided, Names.OUTCOME));
+        for (String id : subjects(decided, Names.JOB)) {
+            take(site.host().decidedValue(Names.JOB + id));
+            if (ledgersLost) {
+                openJobs.get(id).budget().forfeit();
+            }
+            if (ended.contains(id)) {
+                take(site.host().decidedValue(Names.OUTCOME + id));
+            }
+        }
+        subjects(decided, Names.REMOVAL).forEach(name -> inputs.removed(name, true));
         if (ledgersLost) {
-            jobs.values().forEach(job -> job.budget().forfeit());
             site.outbox().erase(LEDGERS_LOST);
             ledgersLost = false;
         }
         started = true;
-        ordered.stream().filter(Proposal::hasDataset).forEach(this::checkInputOf);
+        subjects(decided, Names.DATASET)
+                .forEach(name -> inputs.find(name).orElseThrow().check());
         announcer.start();
         outputs.start();
         watchBlobs();
@@ -221,7 +234,10 @@ public final class Custody {
 
     /** Custody's own bytes within the job's bound; the control bytes given to {@link #accrued} are not among them. */
     public long sentBytes(String jobId) {
-        return job(jobId).map(job -> job.budget().custodyBytes()).orElse(0L);
+        return Optional.ofNullable(openJobs.get(jobId))
+                .map(job -> job.budget().custodyBytes())
+                .or(() -> outputs.endedJob(jobId).map(EndedJobs.Entry::sentBytes))
+                .orElse(0L);
     }
 
     /** Takes the attempts of jobs that have ended. */
@@ -249,7 +265,15 @@ public final class Custody {
     }
 
     private Optional<Job> job(String id) {
-        return Optional.ofNullable(jobs.get(id));
+        return Optional.ofNullable(openJobs.get(id))
+                .or(() -> outputs.endedJob(id).map(EndedJobs.Entry::job));
+    }
+
+    private static List<String> subjects(List<String> names, String kind) {
+        return names.stream()
+                .filter(name -> name.startsWith(kind))
+                .map(Names::subjectOf)
+                .toList();
     }
 
     private void take(Proposal proposal) {
@@ -266,16 +290,9 @@ public final class Custody {
     }
 
     private void open(String id, JobBinding binding) {
-        Specification specification = Requests.submitOf(binding).getSpecification();
-        Dataset dataset = inputs.find(specification.getDataset())
-                .orElseThrow(() -> new IllegalStateException("job " + id + " was decided before its dataset"))
-                .dataset();
-        Ledger ledger = recoveredLedgers.getOrDefault(id, Ledger.getDefaultInstance());
-        Budget budget = new Budget(site, id, specification, dataset.totalBytes(), ledger);
-        Job job = new Job(id, specification, List.copyOf(binding.getOrderList()), dataset, budget);
-        jobs.put(id, job);
+        Job job = Job.of(site, inputs, id, binding);
         openJobs.put(id, job);
-        dataset.opened(job);
+        job.dataset().opened(job);
     }
 
     private void end(String id, Proposal outcome) {
@@ -287,17 +304,16 @@ public final class Custody {
             job.budget().save();
         }
         inputs.jobEnded(job, outcome.hasCommitted());
-        if (outcome.hasCommitted()) {
-            outputs.committed(job, outcome.getCommitted(), !started);
-        } else {
-            outputs.abandoned(job, !started);
-        }
+        outputs.ended(job, outcome, !started);
     }
 
     /** A listing is cheap, and finds a missing file before any task does, also at a standby. */
     private void checkInputOf(Proposal binding) {
         String subject = Names.subjectOf(binding.getName());
-        (binding.hasJob() ? inputs.of(jobs.get(subject)) : inputs.find(subject).orElseThrow()).check();
+        (binding.hasJob()
+                        ? inputs.of(openJobs.get(subject))
+                        : inputs.find(subject).orElseThrow())
+                .check();
     }
 
     private void watchBlobs() {

@@ -131,6 +131,12 @@ final class HeldInput {
         }
     }
 
+    /** Whether a repair waits for the job's budget, or draws on it. */
+    boolean needs(Job job) {
+        return waiting.containsKey(job.id())
+                || repair.filter(current -> current.isPaidBy(job)).isPresent();
+    }
+
     void purged() {
         stopRepair();
         suspects.clear();

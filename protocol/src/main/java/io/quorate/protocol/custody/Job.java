@@ -1,6 +1,8 @@
 package io.quorate.protocol.custody;
 
 import com.google.protobuf.ByteString;
+import io.quorate.protocol.evidence.Requests;
+import io.quorate.protocol.wire.JobBinding;
 import io.quorate.protocol.wire.Specification;
 import java.util.ArrayList;
 import java.util.List;
@@ -11,6 +13,16 @@ import java.util.List;
  * @param order every site once, as the binding fixed them
  */
 record Job(String id, Specification specification, List<String> order, Dataset dataset, Budget budget) {
+
+    /** With the budget as it was last saved. Two of them for one job would spend it twice. */
+    static Job of(Surroundings site, InputKeeper inputs, String id, JobBinding binding) {
+        Specification specification = Requests.submitOf(binding).getSpecification();
+        Dataset dataset = inputs.find(specification.getDataset())
+                .orElseThrow(() -> new IllegalStateException("job " + id + " was decided before its dataset"))
+                .dataset();
+        Budget budget = new Budget(site, id, specification, dataset.totalBytes());
+        return new Job(id, specification, List.copyOf(binding.getOrderList()), dataset, budget);
+    }
 
     /** All that an engine must find in the store. */
     List<ByteString> blobs() {

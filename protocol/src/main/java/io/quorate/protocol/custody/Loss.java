@@ -1,5 +1,6 @@
 package io.quorate.protocol.custody;
 
+import io.quorate.protocol.wire.RestingOutput;
 import java.util.BitSet;
 import java.util.HashSet;
 import java.util.Set;
@@ -28,11 +29,12 @@ final class Loss {
     private final Copies copies;
     private final Agenda.Timer reviewing;
     private final boolean journalWasLost;
-    private final long answersDueMillis;
+
     private final Set<String> unheard = new HashSet<>();
     private final BitSet parts = new BitSet();
     private boolean unchecked;
     private boolean asking;
+    private long answersDueMillis;
     private long progressMillis;
 
     /** @param reviewing leads to {@link #assess} */
@@ -41,7 +43,29 @@ final class Loss {
         this.copies = copies;
         this.reviewing = reviewing;
         this.journalWasLost = journalWasLost;
-        this.answersDueMillis = site.nowMillis() + site.allowances(OutputKeeper.ALLOWANCES_UNTIL_GONE);
+        this.answersDueMillis = answersDue(site.nowMillis());
+    }
+
+    boolean isEmpty() {
+        return parts.isEmpty();
+    }
+
+    /** After {@link Copies#rest}, which lists the holders. */
+    void rest(RestingOutput.Builder resting) {
+        resting.setUnchecked(unchecked).setAsking(asking);
+        unheard.forEach(
+                peer -> resting.getHoldersBuilder(site.federation().sites().indexOf(peer))
+                        .setUnheard(true));
+    }
+
+    void wake(RestingOutput resting) {
+        unchecked = resting.getUnchecked();
+        asking = resting.getAsking();
+        answersDueMillis = answersDue(resting.getKnownSinceMillis());
+        site.peers().stream()
+                .filter(peer -> resting.getHolders(site.federation().sites().indexOf(peer))
+                        .getUnheard())
+                .forEach(unheard::add);
     }
 
     /** The job was committed before this site started. */
@@ -104,5 +128,9 @@ final class Loss {
         return unheard.contains(peer)
                 && site.nowMillis() < answersDueMillis
                 && (journalWasLost || !site.host().isSilent(peer));
+    }
+
+    private long answersDue(long knownSinceMillis) {
+        return knownSinceMillis + site.allowances(OutputKeeper.ALLOWANCES_UNTIL_GONE);
     }
 }

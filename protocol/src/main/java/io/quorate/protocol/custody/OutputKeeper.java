@@ -5,7 +5,7 @@ import io.quorate.protocol.core.Recovered;
 import io.quorate.protocol.wire.Committed;
 import io.quorate.protocol.wire.CustodyView;
 import io.quorate.protocol.wire.OutputCustody;
-import io.quorate.protocol.wire.Scrub;
+import io.quorate.protocol.wire.Proposal;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -24,20 +24,20 @@ final class OutputKeeper {
 
     private final Services services;
     private final Surroundings site;
-    private final Scrubber scrubber;
+
     private final Recomputer recomputer;
     private final Readiness readiness;
-    private final SortedMap<String, StoredOutput> outputs = new TreeMap<>();
-    private final Map<String, List<StoredOutput>> byDataset = new HashMap<>();
+    private final EndedJobs jobs;
+    private final Map<String, List<EndedJobs.Entry>> byDataset = new HashMap<>();
     private final SortedMap<String, OutputCustody> shortOutputs = new TreeMap<>();
     private final Map<String, Long> silentSinceMillis = new HashMap<>();
     private final Set<String> removed = new HashSet<>();
     private final Set<String> gone = new HashSet<>();
 
-    OutputKeeper(Services services, Recomputer recomputer, Recovered journal) {
+    OutputKeeper(Services services, InputKeeper inputs, Recomputer recomputer, int recentJobs, Recovered journal) {
         this.services = services;
         this.site = services.site();
-        this.scrubber = new Scrubber(site);
+        this.jobs = new EndedJobs(site, inputs, this::build, recentJobs);
         this.recomputer = recomputer;
         this.readiness = new Readiness(site, journal);
     }
@@ -46,29 +46,39 @@ final class OutputKeeper {
         readiness.start();
     }
 
+    /** Wakes it, if it rests. */
     Optional<StoredOutput> find(String jobId) {
-        return Optional.ofNullable(outputs.get(jobId));
+        return jobs.find(jobId).flatMap(EndedJobs.Entry::output);
     }
 
-    void committed(Job job, Committed committed, boolean atStart) {
-        if (isRemoved(job.id())) {
-            abandoned(job, atStart);
-            return;
+    Optional<EndedJobs.Entry> endedJob(String jobId) {
+        return jobs.find(jobId);
+    }
+
+    /** All of its parts go if the job failed or was cancelled, or if its output was removed. */
+    void ended(Job job, Proposal outcome, boolean atStart) {
+        boolean kept = outcome.hasCommitted() && !isRemoved(job.id());
+        EndedJobs.Entry entry = jobs.add(job, kept ? Optional.of(outcome.getCommitted()) : Optional.empty(), atStart);
+        if (kept) {
+            byDataset
+                    .computeIfAbsent(job.dataset().name(), name -> new ArrayList<>())
+                    .add(entry);
         }
-        Copies copies = new Copies(site, job, committed, gone::contains);
-        StoredOutput output = new StoredOutput(
+        if (atStart) {
+            jobs.restSurplus();
+        }
+    }
+
+    private StoredOutput build(Job job, Committed committed, Scrubber.Schedule scrubs) {
+        return new StoredOutput(
                 services,
                 recomputer,
                 job,
                 committed.getResult(),
-                copies,
+                new Copies(site, job, committed, gone::contains),
                 readiness,
+                scrubs,
                 shortage -> shortOutputs.compute(job.id(), (id, last) -> shortage.orElse(null)));
-        outputs.put(job.id(), output);
-        byDataset
-                .computeIfAbsent(job.dataset().name(), name -> new ArrayList<>())
-                .add(output);
-        output.start(scrubber, atStart);
     }
 
     boolean isRemoved(String jobId) {
@@ -78,39 +88,17 @@ final class OutputKeeper {
     /** Only on the register's decision, which takes a client's signature. */
     void remove(String jobId) {
         removed.add(jobId);
-        find(jobId).ifPresent(output -> {
-            outputs.remove(jobId);
-            byDataset.get(output.job().dataset().name()).remove(output);
-            output.stop();
-            abandoned(output.job(), false);
-        });
+        jobs.find(jobId).ifPresent(EndedJobs.Entry::removeOutput);
     }
 
-    /** Those whose output is kept, and could be computed again. */
-    Stream<Job> recomputableJobs() {
-        return outputs.values().stream()
-                .map(StoredOutput::job)
-                .filter(job -> !job.dataset().isRemoved());
-    }
-
-    /** All parts go: the job failed or was cancelled, or its output was removed. Later scrubs catch those written late. */
-    void abandoned(Job job, boolean atStart) {
-        scrubber.schedule(
-                new Scrubber.Subject() {
-                    @Override
-                    public Scrub begin(boolean thorough) {
-                        return Scrub.newBuilder().setJobId(job.id()).build();
-                    }
-
-                    @Override
-                    public void scrubbed(Optional<ByteString> intactParts) {}
-                },
-                !atStart);
+    /** Of the jobs whose output is kept, and could be computed again. */
+    Stream<ByteString> blobsToRecomputeWith() {
+        return jobs.withOutput().filter(job -> !job.dataset().isRemoved()).flatMap(job -> job.blobs().stream());
     }
 
     /** Who could recompute has changed. */
     void inputChanged(String dataset) {
-        byDataset.getOrDefault(dataset, List.of()).forEach(StoredOutput::reconsider);
+        byDataset.getOrDefault(dataset, List.of()).forEach(EndedJobs.Entry::reconsider);
     }
 
     void tick() {
@@ -126,9 +114,10 @@ final class OutputKeeper {
                 changed = gone.remove(peer);
             }
             if (changed) {
-                outputs.values().forEach(StoredOutput::reconsider);
+                jobs.withOutput().forEach(EndedJobs.Entry::reconsider);
             }
         }
+        jobs.tick();
     }
 
     void describe(CustodyView.Builder view) {

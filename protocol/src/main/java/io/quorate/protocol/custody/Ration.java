@@ -18,6 +18,11 @@ final class Ration {
         this.periods = new Backoff(site.allowances(4), site.timing().scrubMillis());
     }
 
+    /** Whether a new one would do in its place. A peer that used it up is forgiven after so long. */
+    boolean isForgettable(long grudgeMillis) {
+        return agenda.nowMillis() - (exhausted ? grudgeMillis : 0) >= periodEndMillis;
+    }
+
     boolean take(long amount, long limit) {
         if (agenda.nowMillis() >= periodEndMillis) {
             if (!exhausted) {

@@ -95,6 +95,16 @@ final class Restoration {
         return recomputing || isFlowing();
     }
 
+    /** Whether a new one would do in its place: nothing is wanted or awaited, and no failure is recent. */
+    boolean isIdle() {
+        boolean atWork = needed || recomputing || awaitingScrub || !copying.isEmpty();
+        boolean hasFailed = overBudget
+                || failedPasses > 0
+                || (failedRuns > 0
+                        && site.nowMillis() - failedRunMillis < site.timing().scrubMillis());
+        return !atWork && !hasFailed && !resting.isSet() && !lookingAgain.isSet();
+    }
+
     private boolean isFlowing() {
         return copying.values().stream().anyMatch(Fetcher.Errand::isFlowing);
     }

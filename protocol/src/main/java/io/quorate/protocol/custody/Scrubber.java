@@ -30,14 +30,8 @@ final class Scrubber {
         this.site = site;
     }
 
-    /** The first scrub starts at once, and the others follow by themselves. */
-    Schedule schedule(Subject subject, boolean justEnded) {
-        Schedule schedule = new Schedule(subject);
-        schedule.enqueue(justEnded ? urgent : routine, true);
-        if (justEnded) {
-            schedule.sweepLater();
-        }
-        return schedule;
+    Schedule schedule(Subject subject) {
+        return new Schedule(subject);
     }
 
     private void proceed() {
@@ -65,6 +59,19 @@ final class Scrubber {
 
         private Schedule(Subject subject) {
             this.subject = subject;
+        }
+
+        /** The first scrub starts at once, and the others follow by themselves. */
+        void start(boolean justEnded) {
+            enqueue(justEnded ? urgent : routine, true);
+            if (justEnded) {
+                sweepLater();
+            }
+        }
+
+        /** Whether the store is at work on it. */
+        boolean isBusy() {
+            return busy;
         }
 
         /** At most once an allowance, however many downloads stumble on the same copy. */

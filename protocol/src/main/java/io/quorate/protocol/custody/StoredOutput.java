@@ -6,12 +6,11 @@ import io.quorate.protocol.model.Names;
 import io.quorate.protocol.wire.Announcement;
 import io.quorate.protocol.wire.JobResult;
 import io.quorate.protocol.wire.OutputCustody;
+import io.quorate.protocol.wire.RestingOutput;
 import io.quorate.protocol.wire.Scrub;
 import io.quorate.protocol.wire.StoredPart;
 import java.util.BitSet;
 import java.util.Comparator;
-import java.util.HashMap;
-import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
@@ -41,14 +40,15 @@ final class StoredOutput implements Scrubber.Subject {
     private final Audit audit;
     private final Agenda.Timer reviewing;
     private final Backoff newsDelays;
-    private final Map<String, Ration> promptNews = new HashMap<>();
+    private final Scrubber.Schedule scrubs;
     private final long costOfAll;
-    private final long knownSinceMillis;
+
     private final BitSet gainedDuringScrub = new BitSet();
-    private Optional<Scrubber.Schedule> scrubs = Optional.empty();
+
     private OptionalLong unattendedSinceMillis = OptionalLong.empty();
     private OptionalLong doubtfulSinceMillis = OptionalLong.empty();
-    private long newsMillis;
+    private long knownSinceMillis;
+    private long calmAfterMillis = Long.MIN_VALUE;
     private boolean hasNews;
     private boolean hasPromptNews;
     private boolean scrubbed;
@@ -63,15 +63,17 @@ final class StoredOutput implements Scrubber.Subject {
             JobResult result,
             Copies copies,
             Readiness readiness,
+            Scrubber.Schedule scrubs,
             Consumer<Optional<OutputCustody>> reportShortage) {
         this.services = services;
         this.site = services.site();
         this.job = job;
         this.result = result;
         this.copies = copies;
+        this.scrubs = scrubs;
         this.reportShortage = reportShortage;
         this.restoration = new Restoration(services, recomputer, job, result, copies, this);
-        this.audit = new Audit(site, job, copies, this);
+        this.audit = new Audit(services, job, copies, this);
         this.reviewing = site.agenda().timer(this::review);
         this.readiness = readiness;
         this.loss = new Loss(site, copies, reviewing, readiness.journalWasLost());
@@ -80,9 +82,9 @@ final class StoredOutput implements Scrubber.Subject {
         this.knownSinceMillis = site.nowMillis();
     }
 
-    void start(Scrubber scrubber, boolean atStart) {
+    void start(boolean atStart) {
         mustAnnounce = atStart;
-        scrubs = Optional.of(scrubber.schedule(this, !atStart));
+        scrubs.start(!atStart);
         if (atStart) {
             loss.doubtEverything();
             readiness.report(job.id(), Loss.State.UNCHECKED);
@@ -91,10 +93,59 @@ final class StoredOutput implements Scrubber.Subject {
         }
     }
 
+    /** Whether nothing is under way that would call this object, and {@link #rest} would leave nothing out. */
+    boolean canRest() {
+        return !scrubs.isBusy()
+                && failedScrubs == 0
+                && site.nowMillis() > calmAfterMillis
+                && loss.isEmpty()
+                && audit.isIdle()
+                && restoration.isIdle();
+    }
+
+    /** The last use of this object. Its successor must be woken by the time of the next review. */
+    RestingOutput rest() {
+        RestingOutput.Builder resting = RestingOutput.newBuilder()
+                .setKnownSinceMillis(knownSinceMillis)
+                .setScrubbed(scrubbed)
+                .setMustAnnounce(mustAnnounce)
+                .setHasNews(hasNews)
+                .setHasPromptNews(hasPromptNews);
+        unattendedSinceMillis.ifPresent(resting::setUnattendedSinceMillis);
+        doubtfulSinceMillis.ifPresent(resting::setDoubtfulSinceMillis);
+        reviewing.dueMillis().ifPresent(resting::setReviewMillis);
+        reviewing.cancel();
+        copies.rest(resting);
+        loss.rest(resting);
+        audit.rest(resting);
+        return resting.build();
+    }
+
+    /** In place of {@link #start}. */
+    void wake(RestingOutput resting) {
+        knownSinceMillis = resting.getKnownSinceMillis();
+        scrubbed = resting.getScrubbed();
+        mustAnnounce = resting.getMustAnnounce();
+        hasNews = resting.getHasNews();
+        hasPromptNews = resting.getHasPromptNews();
+        if (resting.hasUnattendedSinceMillis()) {
+            unattendedSinceMillis = OptionalLong.of(resting.getUnattendedSinceMillis());
+        }
+        if (resting.hasDoubtfulSinceMillis()) {
+            doubtfulSinceMillis = OptionalLong.of(resting.getDoubtfulSinceMillis());
+        }
+        if (resting.hasReviewMillis()) {
+            reviewing.at(resting.getReviewMillis());
+        }
+        copies.wake(resting);
+        loss.wake(resting);
+        audit.wake(resting);
+    }
+
     /** The output was removed, so nothing more is checked, said or restored. */
     void stop() {
         stopped = true;
-        scrubs.orElseThrow().stop();
+        scrubs.stop();
         audit.stop();
         restoration.pursue(new BitSet(), new BitSet());
         reportShortage.accept(Optional.empty());
@@ -135,11 +186,11 @@ final class StoredOutput implements Scrubber.Subject {
     }
 
     void suspect() {
-        scrubs.orElseThrow().suspect();
+        scrubs.suspect();
     }
 
     void sweep() {
-        scrubs.orElseThrow().sweep();
+        scrubs.sweep();
     }
 
     void heard(String peer, Announcement announcement) {
@@ -162,17 +213,16 @@ final class StoredOutput implements Scrubber.Subject {
 
     /** News that keeps coming is acted on ever more slowly, so that a peer cannot stir up traffic by changing its mind. */
     private void reconsider(String source) {
-        if (hasPromptNews
-                || promptNews.computeIfAbsent(source, each -> new Ration(site)).take(1, PROMPT_NEWS_PER_PERIOD)) {
+        if (hasPromptNews || services.rations().takeOne(JobRations.Purpose.NEWS, job, source, PROMPT_NEWS_PER_PERIOD)) {
             hasNews = true;
             hasPromptNews = true;
             reviewing.within(site.timing().heartbeatMillis());
             return;
         }
-        if (site.nowMillis() - newsMillis > site.allowances(8)) {
+        if (site.nowMillis() > calmAfterMillis) {
             newsDelays.reset();
         }
-        newsMillis = site.nowMillis();
+        calmAfterMillis = site.nowMillis() + site.allowances(8);
         if (!hasNews) {
             hasNews = true;
             reviewing.within(newsDelays.nextMillis());

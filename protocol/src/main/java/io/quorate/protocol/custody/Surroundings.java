@@ -1,6 +1,7 @@
 package io.quorate.protocol.custody;
 
 import com.google.protobuf.ByteString;
+import io.quorate.protocol.core.Archive;
 import io.quorate.protocol.core.Backoff;
 import io.quorate.protocol.core.Context;
 import io.quorate.protocol.core.Outbox;
@@ -56,6 +57,10 @@ final class Surroundings {
 
     Outbox outbox() {
         return context.outbox();
+    }
+
+    Archive archive() {
+        return context.archive();
     }
 
     Custody.Host host() {

@@ -55,8 +55,7 @@ final class Tidier {
         Tidy.Builder tidy = Tidy.newBuilder()
                 .setUnusedMillis(SCRUB_PERIODS_UNUSED * site.timing().scrubMillis());
         inputs.kept().forEach(dataset -> tidy.addKeptRoots(dataset.root()).addKeptManifests(dataset.manifestDigest()));
-        Stream.concat(openJobs.stream(), outputs.recomputableJobs())
-                .flatMap(job -> job.blobs().stream())
+        Stream.concat(openJobs.stream().flatMap(job -> job.blobs().stream()), outputs.blobsToRecomputeWith())
                 .distinct()
                 .forEach(tidy::addKeptBlobs);
         blobs.forgetIdle(Sets.union(Set.copyOf(tidy.getKeptBlobsList()), Set.copyOf(tidy.getKeptManifestsList())));

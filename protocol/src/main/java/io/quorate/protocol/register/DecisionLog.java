@@ -5,7 +5,6 @@ import static com.google.common.base.Preconditions.checkState;
 import com.google.common.collect.Iterables;
 import io.quorate.protocol.core.Context;
 import io.quorate.protocol.core.JournalKeys;
-import io.quorate.protocol.core.Recovered;
 import io.quorate.protocol.model.Hasher;
 import io.quorate.protocol.wire.Decision;
 import io.quorate.protocol.wire.RegisterMessage.Fetched;
@@ -14,9 +13,13 @@ import io.quorate.protocol.wire.RegisterMessage.Poll;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.SortedMap;
+import java.util.SortedSet;
+import java.util.TreeSet;
 
-/** The decided names, in order of name for the site and in order of arrival for its peers. */
+/**
+ * The decided names, in order of name for the site and in order of arrival for its peers. The decisions themselves are
+ * on disk. Whether a name is bound never depends on a read, so a failing disk can stop the site but cannot free a name.
+ */
 final class DecisionLog {
     private static final String KEYS = JournalKeys.DECISIONS;
 
@@ -30,26 +33,33 @@ final class DecisionLog {
     private static final int FETCHED_BYTES = 1 << 20;
 
     private final Context context;
-    private final SortedMap<String, Decision> byName;
+    private final SortedSet<String> byName = new TreeSet<>();
     private final List<String> byArrival = new ArrayList<>();
     private long fingerprint;
 
-    DecisionLog(Context context, Recovered journal) {
+    DecisionLog(Context context) {
         this.context = context;
-        byName = journal.readAll(KEYS, Decision.parser());
-        byName.keySet().forEach(this::append);
+        context.archive().synced().keysUnder(KEYS).forEach(this::append);
     }
 
     boolean contains(String name) {
-        return byName.containsKey(name);
+        return byName.contains(name);
     }
 
     Optional<Decision> get(String name) {
-        return Optional.ofNullable(byName.get(name));
+        if (!contains(name)) {
+            return Optional.empty();
+        }
+        Optional<Decision> decision = context.archive().read(KEYS + name, Decision.parser());
+        checkState(
+                decision.isPresent(),
+                "the journal has lost the decision on %s; move it away and restart to catch up from peers",
+                name);
+        return decision;
     }
 
-    List<Decision> startingWith(String prefix) {
-        return List.copyOf(byName.subMap(prefix, prefix + Character.MAX_VALUE).values());
+    List<String> namesStartingWith(String prefix) {
+        return List.copyOf(byName.subSet(prefix, prefix + Character.MAX_VALUE));
     }
 
     /** Equal at two sites that have decided the same names. Only clients choose names, so a sum will do. */
@@ -58,9 +68,9 @@ final class DecisionLog {
     }
 
     void add(String name, Decision decision) {
-        checkState(byName.put(name, decision) == null, "%s was decided twice", name);
+
         append(name);
-        context.outbox().save(KEYS + name, decision);
+        context.archive().save(KEYS + name, decision);
     }
 
     Optional<Listing> list(Poll poll) {
@@ -84,8 +94,8 @@ final class DecisionLog {
         Fetched.Builder fetched = Fetched.newBuilder();
         int bytes = 0;
         for (String name : Iterables.limit(names, NAMES_PER_FETCH)) {
-            Decision decision = byName.get(name);
-            if (decision != null && bytes < FETCHED_BYTES) {
+            if (contains(name) && bytes < FETCHED_BYTES) {
+                Decision decision = get(name).orElseThrow();
                 fetched.addDecisions(decision);
                 bytes += decision.getSerializedSize();
             }
@@ -94,6 +104,7 @@ final class DecisionLog {
     }
 
     private void append(String name) {
+        checkState(byName.add(name), "%s was decided twice", name);
         byArrival.add(name);
         fingerprint += new Hasher("quorate decided name")
                 .add(name)

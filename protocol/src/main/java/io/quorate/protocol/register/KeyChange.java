@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Message;
 import com.google.protobuf.Parser;
+import io.quorate.protocol.core.Archive;
 import io.quorate.protocol.core.Effects;
 import io.quorate.protocol.core.JournalKeys;
 import io.quorate.protocol.core.Recovered;
@@ -21,9 +22,7 @@ import io.quorate.protocol.wire.RegisterInstance;
 import io.quorate.protocol.wire.Signed;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
-import java.util.SortedMap;
 import java.util.stream.Stream;
 
 /**
@@ -48,7 +47,7 @@ public final class KeyChange {
 
     private KeyChange() {}
 
-    public static Finding examine(Notary notary, Signer signer, Recovered journal) {
+    public static Finding examine(Notary notary, Signer signer, Recovered journal, Archive archive) {
         ByteString keys = digestOfKeys(notary.federation());
         ByteString former = journal.entries().get(KEY);
         if (keys.equals(former)) {
@@ -58,7 +57,7 @@ public final class KeyChange {
         if (former == null && notary.federation().retired().bySite().isEmpty()) {
             return new Fit(changes);
         }
-        Optional<String> objection = objectionTo(notary, journal);
+        Optional<String> objection = objectionTo(notary, journal, archive);
         if (objection.isPresent()) {
             return new Unfit("the sites' keys have changed, but " + objection.get() + ". " + FINISH);
         }
@@ -67,14 +66,15 @@ public final class KeyChange {
         return new Fit(changes);
     }
 
-    private static Optional<String> objectionTo(Notary notary, Recovered journal) {
-        SortedMap<String, Decision> decisions = journal.readAll(JournalKeys.DECISIONS, Decision.parser());
-        for (Map.Entry<String, Decision> decision : decisions.entrySet()) {
-            String name = decision.getKey();
-            if (Decisions.open(notary, decision.getValue()).isEmpty()) {
+    private static Optional<String> objectionTo(Notary notary, Recovered journal, Archive archive) {
+        for (String name : archive.synced().keysUnder(JournalKeys.DECISIONS)) {
+            Decision decision = archive.read(JournalKeys.DECISIONS + name, Decision.parser())
+                    .orElseThrow();
+            if (Decisions.open(notary, decision).isEmpty()) {
                 return Optional.of("the federation's file does not list the decision on " + name);
             }
-            if (name.startsWith(Names.JOB) && !decisions.containsKey(Names.OUTCOME + Names.subjectOf(name))) {
+            if (name.startsWith(Names.JOB)
+                    && !archive.contains(JournalKeys.DECISIONS + Names.OUTCOME + Names.subjectOf(name))) {
                 return Optional.of("job " + Names.subjectOf(name) + " has not ended, as far as this site knows");
             }
         }

@@ -30,8 +30,8 @@ import java.util.TreeMap;
  * Names that are bound once: one instance of Byzantine consensus for each, and the catch-up that
  * lets a site take part again after a restart. docs/register.md has the rules and their reasons.
  *
- * <p>Not thread-safe; reads no clock, disk or socket. Its effects go to the context's outbox, and
- * the journal's changes must be synced before the messages are sent.
+ * <p>Not thread-safe; reads no clock or socket, and of the disk only the archive. Its effects go to the context's
+ * outbox, and the journal's changes must be synced before the messages are sent.
  */
 public final class Register {
     /** What the register asks of the site around it, also while it catches up. */
@@ -74,7 +74,7 @@ public final class Register {
     public Register(Context context, Host host, Recovered journal, long nowMillis) {
         this.nowMillis = nowMillis;
         site = new Surroundings(
-                context, host, new Links(context), new Disk(context, journal), new DecisionLog(context, journal));
+                context, host, new Links(context), new Disk(context, journal), new DecisionLog(context));
         context.peers().forEach(peer -> followers.put(peer, new Follower(site, peer, nowMillis)));
         instances = new Instances(
                 site, journal, peer -> followers.get(peer).nudge(this.nowMillis), this::onOwnDecision, nowMillis);
@@ -176,23 +176,23 @@ public final class Register {
                 .formatted(pressingDoubt().orElse("an open name"), site.peersAfterLoss());
     }
 
+    /** Costs no read. */
+    public boolean isDecided(String name) {
+        return site.log().contains(name);
+    }
+
     public Optional<Decision> decision(String name) {
         return site.log().get(name);
     }
 
-    /** The decided value. It is parsed at each call. */
+    /** The decided value. It is read and parsed at each call. */
     public Optional<Proposal> value(String name) {
         return decision(name).map(Register::proposalOf);
     }
 
-    /** Every decided value, in order of name. */
-    public List<Proposal> values() {
-        return decisions("").stream().map(Register::proposalOf).toList();
-    }
-
-    /** In order of name. */
-    public List<Decision> decisions(String namePrefix) {
-        return site.log().startingWith(namePrefix);
+    /** In order. */
+    public List<String> decidedNames(String prefix) {
+        return site.log().namesStartingWith(prefix);
     }
 
     private void onWant(String peer, Want want) {
@@ -278,8 +278,8 @@ public final class Register {
         }
     }
 
-    /** Whether some name is being decided. */
+    /** Whether some name is open, with a value that could still be decided. */
     public boolean isDeciding() {
-        return instances.openAfter("").findAny().isPresent();
+        return instances.openAfter("").anyMatch(Instance::hasProspect);
     }
 }

@@ -55,7 +55,7 @@ final class Admission {
     }
 
     SiteCore.Answer offer(Proposal offered, long nowMillis) {
-        if (register.decision(offered.getName()).isPresent()) {
+        if (register.isDecided(offered.getName())) {
             return new SiteCore.Taken();
         }
         Proposal proposal = offered;
@@ -65,7 +65,7 @@ final class Admission {
                     .orElse(Request.getDefaultInstance())
                     .getSubmitJob();
             String dataset = job.getSpecification().getDataset();
-            if (register.decision(Names.REMOVAL + dataset).isPresent()) {
+            if (register.isDecided(Names.REMOVAL + dataset)) {
                 return new SiteCore.Refused("dataset " + dataset + " was removed; put it again under a new name");
             }
             Proposal.Builder ordered = offered.toBuilder();

@@ -2,71 +2,75 @@ package io.quorate.protocol.site;
 
 import io.quorate.protocol.evidence.Requests;
 import io.quorate.protocol.model.Names;
-import io.quorate.protocol.wire.Proposal;
+import io.quorate.protocol.register.Register;
 import java.util.ArrayList;
-import java.util.Comparator;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.Function;
+import java.util.Set;
 
 /**
  * A site that catches up learns decisions in any order. This holds each back until those that it
- * builds on are known: a dataset comes before its jobs, and a job before its outcome.
+ * builds on are known: a dataset comes before its jobs, and a job before its outcome. It holds only
+ * their names, since at the start it has them all.
  */
 final class DecisionQueue {
-    private final Function<String, Optional<Proposal>> decided;
-    private final List<Proposal> waiting = new ArrayList<>();
+    /** A removal comes last, so that the jobs that still need its files are known by then. */
+    private static final List<String> KINDS =
+            List.of(Names.DATASET, Names.JOB, Names.OUTCOME, Names.OUTPUT_REMOVAL, Names.REMOVAL);
+
+    private final Register register;
+    private Set<String> waiting = new LinkedHashSet<>();
     private boolean grown;
 
-    DecisionQueue(Function<String, Optional<Proposal>> decided) {
-        this.decided = decided;
+    DecisionQueue(Register register) {
+        this.register = register;
+        register.decidedNames("").forEach(this::add);
     }
 
-    void add(Proposal decision) {
-        waiting.add(decision);
+    void add(String name) {
+        waiting.add(name);
         grown = true;
     }
 
-    List<Proposal> takeReady() {
+    List<String> takeReady() {
         if (!grown) {
             return List.of();
         }
         grown = false;
-        List<Proposal> ready = waiting.stream()
-                .filter(this::isReady)
-                .sorted(Comparator.comparingInt(DecisionQueue::stage))
-                .toList();
-        waiting.removeIf(this::isReady);
+        List<String> ready = new ArrayList<>();
+        for (String kind : KINDS) {
+            List<String> ofKind = waiting.stream()
+                    .filter(name -> name.startsWith(kind) && isReady(name))
+                    .toList();
+            ofKind.forEach(waiting::remove);
+            ready.addAll(ofKind);
+        }
+        // A set keeps the table of its largest size.
+        waiting = new LinkedHashSet<>(waiting);
         return ready;
     }
 
-    private boolean isReady(Proposal decision) {
-        return basisOf(decision)
-                .map(name -> decided.apply(name).filter(this::isReady).isPresent())
+    /** The name that this one builds on. */
+    Optional<String> basisOf(String name) {
+        String subject = Names.subjectOf(name);
+        if (name.startsWith(Names.JOB)) {
+            return register.value(name)
+                    .map(job -> Names.DATASET
+                            + Requests.submitOf(job.getJob()).getSpecification().getDataset());
+        }
+        if (name.startsWith(Names.OUTCOME)) {
+            return Optional.of(Names.JOB + subject);
+        }
+        if (name.startsWith(Names.OUTPUT_REMOVAL)) {
+            return Optional.of(Names.OUTCOME + subject);
+        }
+        return name.startsWith(Names.REMOVAL) ? Optional.of(Names.DATASET + subject) : Optional.empty();
+    }
+
+    private boolean isReady(String name) {
+        return basisOf(name)
+                .map(basis -> register.isDecided(basis) && !waiting.contains(basis))
                 .orElse(true);
-    }
-
-    static Optional<String> basisOf(Proposal decision) {
-        return switch (decision.getValueCase()) {
-            case DATASET, VALUE_NOT_SET -> Optional.empty();
-            case OUTPUT_REMOVAL -> Optional.of(Names.OUTCOME + Names.subjectOf(decision.getName()));
-            case REMOVAL -> Optional.of(Names.DATASET + Names.subjectOf(decision.getName()));
-            case JOB ->
-                Optional.of(Names.DATASET
-                        + Requests.submitOf(decision.getJob())
-                                .getSpecification()
-                                .getDataset());
-            case COMMITTED, FAILED, CANCELLED -> Optional.of(Names.JOB + Names.subjectOf(decision.getName()));
-        };
-    }
-
-    /** A removal comes last, so that the jobs that still need its files are known by then. */
-    private static int stage(Proposal decision) {
-        return switch (decision.getValueCase()) {
-            case DATASET, VALUE_NOT_SET -> 0;
-            case JOB -> 1;
-            case COMMITTED, FAILED, CANCELLED -> 2;
-            case REMOVAL, OUTPUT_REMOVAL -> 3;
-        };
     }
 }

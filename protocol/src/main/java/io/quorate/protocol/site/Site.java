@@ -51,7 +51,8 @@ public final class Site implements SiteCore {
     private Optional<String> engineAbsence = Optional.of("it is starting");
     private boolean started;
 
-    public Site(Context context, QueueLimits limits, Recovered journal, long nowMillis) {
+    /** @param recentJobs see {@link Custody#RECENT_JOBS} */
+    public Site(Context context, QueueLimits limits, int recentJobs, Recovered journal, long nowMillis) {
         this.context = context;
         Wiring wiring = new Wiring();
         clock = new SteadyClock(nowMillis);
@@ -59,7 +60,7 @@ public final class Site implements SiteCore {
         heartbeats = new Heartbeats(context, presence, nowMillis);
         trust = new Trust(context, journal);
         register = new Register(context, wiring, journal, nowMillis);
-        custody = new Custody(context, wiring, journal, nowMillis);
+        custody = new Custody(context, wiring, recentJobs, journal, nowMillis);
         jobs = new Jobs(context, presence, trust, wiring, limits, journal);
         admission = new Admission(
                 context,
@@ -67,8 +68,7 @@ public final class Site implements SiteCore {
                 custody,
                 new SiteOrder(context.federation(), presence, trust),
                 new Vacancies(limits, jobs::count, register));
-        decisions = new DecisionQueue(register::value);
-        register.values().forEach(decisions::add);
+        decisions = new DecisionQueue(register);
     }
 
     @Override
@@ -145,10 +145,10 @@ public final class Site implements SiteCore {
         if (!register.isCaughtUp()) {
             return;
         }
-        List<Proposal> ready = decisions.takeReady();
+        List<String> ready = decisions.takeReady();
         ready.forEach(this::tellJobs);
         if (started) {
-            ready.forEach(decision -> custody.decided(decision, clock.millis()));
+            ready.forEach(name -> custody.decided(valueOf(name), clock.millis()));
             return;
         }
         started = true;
@@ -158,21 +158,24 @@ public final class Site implements SiteCore {
         }
     }
 
-    private void tellJobs(Proposal decision) {
-        if (decision.getName().startsWith(Names.OUTCOME)) {
-            jobs.end(basisOf(decision).getJob(), decision);
-        } else if (decision.hasJob()
-                && register.decision(Names.OUTCOME + Names.subjectOf(decision.getName()))
-                        .isEmpty()) {
+    private void tellJobs(String name) {
+        String id = Names.subjectOf(name);
+        if (name.startsWith(Names.OUTCOME) && !jobs.hasEnded(id)) {
+            jobs.end(basisOf(name).getJob(), valueOf(name));
+        } else if (name.startsWith(Names.JOB) && !register.isDecided(Names.OUTCOME + id)) {
             jobs.begin(
-                    decision.getJob(),
-                    Requests.datasetOf(basisOf(decision).getDataset()).getRoot(),
+                    valueOf(name).getJob(),
+                    Requests.datasetOf(basisOf(name).getDataset()).getRoot(),
                     clock.millis());
         }
     }
 
-    private Proposal basisOf(Proposal decision) {
-        return DecisionQueue.basisOf(decision).flatMap(register::value).orElseThrow();
+    private Proposal valueOf(String name) {
+        return register.value(name).orElseThrow();
+    }
+
+    private Proposal basisOf(String name) {
+        return valueOf(decisions.basisOf(name).orElseThrow());
     }
 
     private void greetEngine() {
@@ -215,8 +218,8 @@ public final class Site implements SiteCore {
     }
 
     @Override
-    public List<Decision> decisions(String namePrefix) {
-        return register.decisions(namePrefix);
+    public List<String> decidedNames(String prefix) {
+        return register.decidedNames(prefix);
     }
 
     @Override
@@ -287,7 +290,12 @@ public final class Site implements SiteCore {
 
         @Override
         public void decided(Proposal proposal) {
-            decisions.add(proposal);
+            decisions.add(proposal.getName());
+        }
+
+        @Override
+        public Proposal decidedValue(String name) {
+            return valueOf(name);
         }
 
         @Override
@@ -312,8 +320,7 @@ public final class Site implements SiteCore {
 
         @Override
         public long inputBytes(String jobId) {
-            Proposal binding = register.value(Names.JOB + jobId).orElseThrow();
-            return Requests.datasetOf(basisOf(binding).getDataset()).getTotalBytes();
+            return Requests.datasetOf(basisOf(Names.JOB + jobId).getDataset()).getTotalBytes();
         }
 
         @Override

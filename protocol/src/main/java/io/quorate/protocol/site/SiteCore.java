@@ -34,8 +34,8 @@ public interface SiteCore {
 
     Optional<Decision> decision(String name);
 
-    /** In order of name. */
-    List<Decision> decisions(String namePrefix);
+    /** In order. */
+    List<String> decidedNames(String prefix);
 
     Optional<JobView> jobView(String jobId, boolean withIncidents);
 

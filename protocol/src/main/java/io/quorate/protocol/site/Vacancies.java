@@ -28,10 +28,7 @@ final class Vacancies {
 
     /** Holds a place until the name is bound, or says why there is none. */
     Optional<String> hold(String name, long nowMillis) {
-        heldUntilMillis
-                .entrySet()
-                .removeIf(held -> nowMillis > held.getValue()
-                        || register.decision(held.getKey()).isPresent());
+        heldUntilMillis.entrySet().removeIf(held -> nowMillis > held.getValue() || register.isDecided(held.getKey()));
         if (!heldUntilMillis.containsKey(name)
                 && unendedJobs.getAsInt() + heldUntilMillis.size() >= limits.capacity()) {
             return Optional.of("the queue is full, with " + limits.capacity()

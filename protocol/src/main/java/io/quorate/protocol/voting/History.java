@@ -72,6 +72,10 @@ final class History {
         archive.save(VIEWS + view.getJobId(), view);
     }
 
+    boolean hasLastView(String jobId) {
+        return archive.contains(VIEWS + jobId);
+    }
+
     Optional<JobView> lastView(String jobId) {
         return archive.read(VIEWS + jobId, JobView.parser());
     }

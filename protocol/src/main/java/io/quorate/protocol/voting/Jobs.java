@@ -104,12 +104,15 @@ public final class Jobs {
         early.deliver(bound.id(), (from, message) -> job.onMessage(from, message, nowMillis));
     }
 
-    /** Also for a job that ended while this site was away. */
+    /** Whether {@link #end} was called for it, in this life or an earlier one. */
+    public boolean hasEnded(String jobId) {
+        return history.hasLastView(jobId);
+    }
+
+    /** Once for each job, also for one that ended while this site was away. */
     public void end(JobBinding binding, Proposal outcome) {
         BoundJob bound = BoundJob.of(binding, context.federation());
-        if (history.lastView(bound.id()).isPresent()) {
-            return;
-        }
+
         Optional<Job> job = Optional.ofNullable(open.remove(bound.id()));
         JobView.Builder view = job
                 .map(Job::view)
@@ -158,7 +161,7 @@ public final class Jobs {
     public void onMessage(String from, VotingMessage message, long nowMillis) {
         if (isOpen(message.getJobId())) {
             open.get(message.getJobId()).onMessage(from, message, nowMillis);
-        } else if (history.lastView(message.getJobId()).isEmpty()) {
+        } else if (!hasEnded(message.getJobId())) {
             early.keep(from, message);
             queue.heardOf(message.getJobId());
         }

@@ -185,7 +185,7 @@ final class Chaos {
     }
 
     private void checkDecisions(Node node) {
-        List<Decision> decisions = node.register().decisions("");
+        List<Decision> decisions = node.decisions();
         if (checked.getOrDefault(node, 0) != decisions.size()) {
             checked.put(node, decisions.size());
             for (Decision decision : decisions) {

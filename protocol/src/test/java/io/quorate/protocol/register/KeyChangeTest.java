@@ -6,6 +6,8 @@ import com.google.common.collect.ImmutableListMultimap;
 import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.ImmutableSortedMap;
 import com.google.protobuf.ByteString;
+import io.quorate.protocol.core.Archive;
+import io.quorate.protocol.core.Outbox;
 import io.quorate.protocol.core.Recovered;
 import io.quorate.protocol.model.Digests;
 import io.quorate.protocol.model.Federation;
@@ -37,7 +39,7 @@ class KeyChangeTest {
 
     @Test
     void sitesThatMissedOrLostADecisionLearnItAcrossTheChange() {
-        replaceKey(b.register().decisions(""));
+        replaceKey(b.decisions());
         c.journal.clear();
         network.nodes.forEach(this::restart);
         network.run(5_000);
@@ -61,7 +63,7 @@ class KeyChangeTest {
     void aSiteWillNotStartWhileAJobHasNotEnded() {
         a.offer("job/night", "v");
         network.run(5_000);
-        replaceKey(b.register().decisions(""));
+        replaceKey(b.decisions());
         assertThat(examine(b).toString()).contains("job night has not ended");
     }
 
@@ -70,7 +72,7 @@ class KeyChangeTest {
         network.hold(packet -> packet.message().getStanding().hasPrecommit());
         a.offer(network.nameProposedBy("a"), "v");
         network.run(500);
-        replaceKey(b.register().decisions(""));
+        replaceKey(b.decisions());
         assertThat(List.of(a, b, c)).anyMatch(node -> examine(node).toString().contains("is still being decided"));
     }
 
@@ -80,7 +82,7 @@ class KeyChangeTest {
         String name = network.nameProposedBy("a");
         a.offer(name, "v");
         network.run(5_000);
-        replaceKey(b.register().decisions(""));
+        replaceKey(b.decisions());
         List.of(a, b, c).forEach(this::restart);
         network.run(60_000);
         assertThat(c.label(name)).contains("v");
@@ -109,7 +111,9 @@ class KeyChangeTest {
     }
 
     private KeyChange.Finding examine(Node node) {
-        return KeyChange.examine(network.notary, network.signer(node.site), new Recovered(node.journal));
+        Recovered journal = new Recovered(node.journal);
+        return KeyChange.examine(
+                network.notary, network.signer(node.site), journal, new Archive(journal, new Outbox()));
     }
 
     private void restart(Node node) {

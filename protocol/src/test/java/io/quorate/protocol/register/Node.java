@@ -10,6 +10,7 @@ import io.quorate.protocol.core.Recovered;
 import io.quorate.protocol.core.Timing;
 import io.quorate.protocol.evidence.Verdict;
 import io.quorate.protocol.model.Names;
+import io.quorate.protocol.wire.Decision;
 import io.quorate.protocol.wire.JobBinding;
 import io.quorate.protocol.wire.Proposal;
 import java.util.ArrayList;
@@ -47,6 +48,12 @@ final class Node implements Register.Host {
 
     Register register() {
         return register.orElseThrow();
+    }
+
+    List<Decision> decisions() {
+        return register().decidedNames("").stream()
+                .map(name -> register().decision(name).orElseThrow())
+                .toList();
     }
 
     boolean isUp() {

@@ -129,7 +129,7 @@ final class Node {
                 site, world.dice().anyLong(), world.keys().notary(), this::sign, world.timing(), new Outbox(), disk);
         world.oracle().starting(this);
         try {
-            core = new Site(context, world.queueLimits, recovered, nowMillis());
+            core = new Site(context, world.queueLimits, world.recentJobs, recovered, nowMillis());
         } catch (IllegalStateException refusal) {
             // What a liar signs with a site's own key can poison that site's journal. It then stays down.
             if (isByzantine()) {

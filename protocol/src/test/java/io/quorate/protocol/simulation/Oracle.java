@@ -206,7 +206,8 @@ final class Oracle {
 
     private void readDecisions(Node node) {
         Set<String> names = new TreeSet<>();
-        for (Decision decision : node.core().decisions("")) {
+        for (String name : node.core().decidedNames("")) {
+            Decision decision = node.core().decision(name).orElseThrow();
             names.add(checked.computeIfAbsent(decision, fresh -> check(node, fresh)));
         }
         require(names.containsAll(knownTo(node)), ONE_VALUE_PER_NAME, "%s forgot one of %s", node, knownTo(node));

@@ -4,6 +4,7 @@ import static io.quorate.protocol.simulation.Violation.Promise.COMPLETION;
 import static io.quorate.protocol.simulation.Violation.Promise.OUTPUT_IS_STORED;
 
 import io.quorate.protocol.core.Timing;
+import io.quorate.protocol.custody.Custody;
 import io.quorate.protocol.model.Names;
 import io.quorate.protocol.voting.QueueLimits;
 import io.quorate.protocol.wire.JobView;
@@ -32,6 +33,8 @@ final class SeededRun {
     SeededRun(long seed) {
         dice = new Dice(seed);
         world = new World(drawShape(dice), dice);
+        // Not by the dice, so that each seed keeps its faults.
+        world.recentJobs = List.of(0, 0, 1, Custody.RECENT_JOBS).get(Math.floorMod(seed, 4));
     }
 
     SeededRun tracedTo(Consumer<String> lines) {

@@ -37,6 +37,9 @@ final class World {
     /** Read by each site as it starts. */
     QueueLimits queueLimits = QueueLimits.DEFAULT;
 
+    /** Read by each site as it starts. With none, every job that has ended rests whenever it can. */
+    int recentJobs;
+
     /** Whether a reducer may throw when it is fed a wrong segment. */
     boolean garbageThrows;
     /** From an output's error to the partitions that it spoils: see {@link Output}. */

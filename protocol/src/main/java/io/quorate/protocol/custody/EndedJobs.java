@@ -1,0 +1,213 @@
+package io.quorate.protocol.custody;
+
+import com.google.common.collect.ImmutableList;
+import com.google.common.collect.Interner;
+import com.google.common.collect.Interners;
+import com.google.common.collect.Iterables;
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import io.quorate.protocol.model.Names;
+import io.quorate.protocol.wire.Committed;
+import io.quorate.protocol.wire.RestingOutput;
+import io.quorate.protocol.wire.Scrub;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+
+/**
+ * The jobs that have ended. The recent ones, and those for which something is under way, are awake. The others rest:
+ * they keep their schedule of scrubs and a {@link RestingOutput}, and are built again from the journal by whatever
+ * needs them. Jobs go to rest only between steps, so an object that a step was given stays good for that step.
+ */
+final class EndedJobs {
+    // Each takes two reads and some parsing. When a peer goes, this keeps the core's turns short.
+    private static final int WAKINGS_PER_TICK = 64;
+    // Well above that, and above what peers' announcements wake.
+    private static final int RESTS_PER_TICK = 1_024;
+
+    interface Outputs {
+        StoredOutput build(Job job, Committed committed, Scrubber.Schedule scrubs);
+    }
+
+    private record Awake(Job job, Optional<StoredOutput> output) {}
+
+    private final Surroundings site;
+    private final InputKeeper inputs;
+    private final Scrubber scrubber;
+    private final Outputs outputs;
+    private final int recentJobs;
+    private final SortedMap<String, Entry> byId = new TreeMap<>();
+
+    /** The one that was used longest ago comes first. */
+    private final Map<Entry, Awake> awake = new LinkedHashMap<>(16, 0.75f, true);
+
+    private final Map<Entry, Agenda.Timer> alarms = new LinkedHashMap<>();
+    private final Set<Entry> toReconsider = new LinkedHashSet<>();
+
+    /** Most jobs share their code and input with others. */
+    private final Interner<ImmutableList<ByteString>> blobLists = Interners.newWeakInterner();
+
+    EndedJobs(Surroundings site, InputKeeper inputs, Outputs outputs, int recentJobs) {
+        this.site = site;
+        this.inputs = inputs;
+        this.scrubber = new Scrubber(site);
+        this.outputs = outputs;
+        this.recentJobs = recentJobs;
+    }
+
+    /** @param kept empty if all of its parts are to go */
+    Entry add(Job job, Optional<Committed> kept, boolean atStart) {
+        Entry entry = new Entry(job, kept.isPresent());
+        byId.put(job.id(), entry);
+        Optional<StoredOutput> output = kept.map(committed -> outputs.build(job, committed, entry.scrubs));
+        awake.put(entry, new Awake(job, output));
+        output.ifPresentOrElse(each -> each.start(atStart), () -> entry.scrubs.start(!atStart));
+        return entry;
+    }
+
+    Optional<Entry> find(String id) {
+        return Optional.ofNullable(byId.get(id));
+    }
+
+    Stream<Entry> withOutput() {
+        return byId.values().stream().filter(entry -> entry.hasOutput);
+    }
+
+    void tick() {
+        for (Entry entry : ImmutableList.copyOf(Iterables.limit(toReconsider, WAKINGS_PER_TICK))) {
+            toReconsider.remove(entry);
+            entry.output().ifPresent(StoredOutput::reconsider);
+        }
+        restSurplus();
+    }
+
+    /** One that cannot rest yet goes to the back. */
+    void restSurplus() {
+        int surplus = Math.min(awake.size() - recentJobs, RESTS_PER_TICK);
+        if (surplus > 0) {
+            ImmutableList.copyOf(Iterables.limit(awake.keySet(), surplus)).forEach(Entry::maybeRest);
+        }
+    }
+
+    /** All that stays in memory of one job, so every field counts. */
+    final class Entry implements Scrubber.Subject {
+        private final String id;
+        private final Dataset dataset;
+        private final ImmutableList<ByteString> blobs;
+        private Scrubber.Schedule scrubs = scrubber.schedule(this);
+        private boolean hasOutput;
+
+        /** A {@link RestingOutput}, as of the last rest. */
+        private byte[] resting;
+
+        private Entry(Job job, boolean hasOutput) {
+            this.id = job.id();
+            this.dataset = job.dataset();
+            this.blobs = blobLists.intern(ImmutableList.copyOf(job.blobs()));
+            this.hasOutput = hasOutput;
+        }
+
+        Dataset dataset() {
+            return dataset;
+        }
+
+        List<ByteString> blobs() {
+            return blobs;
+        }
+
+        Job job() {
+            return wake().job();
+        }
+
+        Optional<StoredOutput> output() {
+            return hasOutput ? wake().output() : Optional.empty();
+        }
+
+        /** Does not wake it. */
+        long sentBytes() {
+            return awake.containsKey(this)
+                    ? job().budget().custodyBytes()
+                    : Budget.ledgerOf(site, id).getCustodyBytes();
+        }
+
+        /** See {@link StoredOutput#reconsider}. One that rests waits its turn. */
+        void reconsider() {
+            if (awake.containsKey(this)) {
+                output().ifPresent(StoredOutput::reconsider);
+            } else if (hasOutput) {
+                toReconsider.add(this);
+            }
+        }
+
+        /** Its parts are deleted from now on. */
+        void removeOutput() {
+            output().ifPresent(output -> {
+                output.stop();
+                awake.put(this, new Awake(output.job(), Optional.empty()));
+                hasOutput = false;
+                scrubs = scrubber.schedule(this);
+                scrubs.start(true);
+            });
+        }
+
+        /** A job without output has no part to keep. Later scrubs catch those that are written late. */
+        @Override
+        public Scrub begin(boolean thorough) {
+            return output().map(output -> output.begin(thorough))
+                    .orElseGet(() -> Scrub.newBuilder().setJobId(id).build());
+        }
+
+        @Override
+        public void scrubbed(Optional<ByteString> intactParts) {
+            output().ifPresent(output -> output.scrubbed(intactParts));
+        }
+
+        private void maybeRest() {
+            Awake state = awake.get(this);
+            if (inputs.of(state.job()).needs(state.job())
+                    || !state.output().map(StoredOutput::canRest).orElse(true)) {
+                return;
+            }
+            awake.remove(this);
+            state.job().budget().save();
+            state.output().map(StoredOutput::rest).ifPresent(rest -> {
+                resting = rest.toByteArray();
+                if (rest.hasReviewMillis()) {
+                    Agenda.Timer alarm = site.agenda().timer(this::wake);
+                    alarm.at(rest.getReviewMillis());
+                    alarms.put(this, alarm);
+                }
+            });
+        }
+
+        private Awake wake() {
+            Awake state = awake.get(this);
+            if (state != null) {
+                return state;
+            }
+            Optional.ofNullable(alarms.remove(this)).ifPresent(Agenda.Timer::cancel);
+            Job job = Job.of(
+                    site, inputs, id, site.host().decidedValue(Names.JOB + id).getJob());
+            Committed committed = site.host().decidedValue(Names.OUTCOME + id).getCommitted();
+            job.budget().end(committed.getResult().getIntermediateBytes());
+            state = new Awake(job, hasOutput ? Optional.of(outputs.build(job, committed, scrubs)) : Optional.empty());
+            state.output().ifPresent(output -> output.wake(parseResting()));
+            awake.put(this, state);
+            return state;
+        }
+
+        private RestingOutput parseResting() {
+            try {
+                return RestingOutput.parseFrom(resting);
+            } catch (InvalidProtocolBufferException e) {
+                throw new IllegalStateException("what this site remembers of job " + id + " is damaged", e);
+            }
+        }
+    }
+}
