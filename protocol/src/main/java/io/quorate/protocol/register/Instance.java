@@ -62,6 +62,11 @@ final class Instance {
         return isOpen;
     }
 
+    /** Votes are never forgotten, so a name stays open when its only value has become invalid. It then has no prospect. */
+    boolean hasProspect() {
+        return consensus.values.candidate().isPresent() || consensus.locks.latest().isPresent();
+    }
+
     boolean isInDoubt() {
         return doubt.isPresent();
     }

@@ -54,7 +54,7 @@ final class InstanceJournal {
         consensus.enter(new Round(state.getRound(), state.getRoundProofList()));
         consensus.supportNothingBefore(state.getFirstSupportedRound());
         if (!state.getCandidateSha256().isEmpty()) {
-            consensus.values.offer(valueOf.apply(state.getCandidateSha256()));
+            consensus.values.restoreCandidate(valueOf.apply(state.getCandidateSha256()));
         }
         if (state.hasPrevote()) {
             Vote prevote = intact(Vote.open(site.notary(), Vote.Step.PREVOTE, state.getPrevote()));

@@ -33,6 +33,7 @@ final class Values {
     private final SortedMap<String, Received> received = new TreeMap<>();
     private Optional<Value> candidate = Optional.empty();
     private Optional<Value> prevoted = Optional.empty();
+    private boolean isCandidateFromJournal;
 
     Values(Surroundings site) {
         this.site = site;
@@ -45,6 +46,12 @@ final class Values {
 
     void offer(Value value) {
         candidate = Optional.of(value);
+    }
+
+    /** It was valid when it was saved, but its client may have been revoked since, so it is judged again. */
+    void restoreCandidate(Value value) {
+        offer(value);
+        isCandidateFromJournal = true;
     }
 
     void notePrevoted(Value value) {
@@ -69,6 +76,10 @@ final class Values {
 
     /** Tells {@code mayKnowMore} of each peer whose value rests on a decision that this site lacks. */
     void judge(long nowMillis, Consumer<String> mayKnowMore) {
+        if (isCandidateFromJournal) {
+            isCandidateFromJournal = false;
+            candidate = candidate.filter(value -> !(site.host().judge(value.proposal()) instanceof Verdict.Invalid));
+        }
         received.forEach((peer, held) -> {
             if (held.verdict instanceof Verdict.Valid || held.verdict instanceof Verdict.Invalid) {
                 return;

@@ -1,0 +1,80 @@
+package io.quorate.protocol.register;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.quorate.protocol.core.Recovered;
+import io.quorate.protocol.evidence.Verdict;
+import io.quorate.protocol.wire.RegisterInstance;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A client is revoked while its request is being decided. Sites tidy only while they are deciding nothing. */
+class RevocationTest {
+    private static final String REVOKED = "revoked";
+
+    private final Network network = Network.caughtUp(4, 1);
+    private final String name = network.nameProposedBy("a");
+
+    @BeforeEach
+    void start() {
+        network.nodes.forEach(Node::start);
+        network.run(1_000);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void aRequestThatTooFewSitesHadTakenHoldsNothingUp(int sites) {
+        List<Node> takers = network.nodes.subList(0, sites);
+        network.nodes.subList(sites, 4).forEach(Node::crash);
+        takers.forEach(node -> node.offer(name, REVOKED));
+        network.run(5_000);
+        assertThat(takers).allMatch(node -> node.register().isDeciding());
+
+        revokeAndRestart();
+
+        assertThat(network.nodes).allMatch(node -> node.label(name).isEmpty());
+        assertThat(network.nodes).noneMatch(node -> node.register().isDeciding());
+        network.nodes.forEach(node -> node.offer(name, "another client's"));
+        network.run(300_000);
+        assertThat(network.nodes)
+                .allSatisfy(node -> assertThat(node.label(name)).contains("another client's"));
+    }
+
+    @Test
+    void aRequestThatMayHaveBeenDecidedIsDecided() {
+        network.node("d").crash();
+        network.node("a").offer(name, REVOKED);
+        for (int millis = 0; millis < 5_000 && !hasLocked(); millis++) {
+            network.run(1);
+        }
+        assertThat(hasLocked()).isTrue();
+        assertThat(network.nodes).allMatch(node -> node.label(name).isEmpty());
+
+        revokeAndRestart();
+
+        assertThat(network.nodes)
+                .allSatisfy(node -> assertThat(node.label(name)).contains(REVOKED));
+    }
+
+    private boolean hasLocked() {
+        return network.nodes.stream()
+                .flatMap(node -> new Recovered(node.journal)
+                        .read(InstanceJournal.KEYS + name + InstanceJournal.STATE, RegisterInstance.parser()).stream())
+                .anyMatch(state -> state.getLockCount() > 0);
+    }
+
+    private void revokeAndRestart() {
+        network.nodes.forEach(Node::crash);
+        network.run(1_000);
+        for (Node node : network.nodes) {
+            node.judge = value -> value.equals(Node.proposal(name, REVOKED))
+                    ? new Verdict.Invalid("its client is revoked")
+                    : node.judgeByLabel(value);
+            node.start();
+        }
+        network.run(120_000);
+    }
+}
