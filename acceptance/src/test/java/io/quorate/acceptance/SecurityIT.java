@@ -6,6 +6,8 @@ import static io.grpc.Status.Code.UNAVAILABLE;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.stream.IntStream;
+import java.util.concurrent.CompletableFuture;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.gson.JsonObject;
 import com.google.gson.JsonParser;
@@ -74,6 +76,7 @@ class SecurityIT {
     private static Identity reader;
     private static Identity revoked;
     private static Identity stranger;
+ private static List<Identity> mob;
 
     private final List<AutoCloseable> opened = new ArrayList<>();
 
@@ -90,6 +93,8 @@ class SecurityIT {
                 .withClient(submitter.member(), ClientRole.SUBMIT)
                 .withClient(reader.member(), ClientRole.READ)
                 .withClient(revoked.member(), ClientRole.REVOKED);
+        mob = IntStream.range(0, 20).mapToObj(each -> Identity.create(lab.file("mob-" + each), "mob-" + each)).toList();
+        mob.forEach(each -> federation = federation.withClient(each.member(), ClientRole.SUBMIT));
         federation.write(lab.home().resolve(FederationFile.NAME));
         target = new SiteEntry(
                 federation.site("a").member(),
@@ -261,8 +266,31 @@ class SecurityIT {
         assertThat(process("coordinator")).isEqualTo(coordinator);
     }
 
+    /** Each keeps within its own limit of 64 MiB, and together they send more than the heap holds. */
     @Test
-    void aDeliveredLinkDoesNotLeadOutOfTheStore() throws IOException {
+    void clientsThatFloodTogetherShareOneBudgetAndKeepNobodyOut() {
+        ProcessHandle coordinator = process("coordinator");
+        long heapBefore = Footprint.of(coordinator).heapBytes();
+        ByteString offer = OfferRequest.newBuilder()
+                .setProposal(Proposal.newBuilder()
+                        .setRemoval(Signed.newBuilder().setPayload(ByteString.copyFrom(new byte[3_000_000]))))
+                .build()
+                .toByteString();
+        CompletableFuture<Status> modest = as(submitter).leaveUnfinished(ClientServiceGrpc.getOfferMethod(), offer);
+
+        List<CompletableFuture<Status>> flood = mob.stream().map(this::as).toList().parallelStream()
+                .flatMap(intruder -> Stream.generate(() -> intruder.leaveUnfinished(ClientServiceGrpc.getOfferMethod(), offer))
+                        .limit(20))
+                .toList();
+
+        lab.commit("mobbed", "--input prey --job wordcount --prefer a,b --via a");
+        assertThat(process("coordinator")).isEqualTo(coordinator);
+        assertThat(Footprint.of(coordinator).heapBytes() - heapBefore).isLessThan(280L << 20);
+        assertThat(flood).as("the site still holds a part of the flood").anyMatch(call -> !call.isDone());
+        assertThat(modest).isNotDone();
+    }
+
+    @Test void aDeliveredLinkDoesNotLeadOutOfTheStore() throws IOException {
         Path outside = lab.write("private", Map.of("ledger", "not for the federation\n"));
         for (String site : federation.federation().sites()) {
             Path store = lab.home().resolve("sites/" + site + "/store");

@@ -14,8 +14,9 @@ import java.util.Map;
  * @param role the least that it takes. What may be offered is judged with the value's evidence
  * @param requestBytes the largest message
  * @param atOnce how many of this kind one client may have open
+ * @param unseenBytes what one may hold beside the messages that are counted as they pass
  */
-record CallRule(ClientRole role, int requestBytes, int atOnce) {
+record CallRule(ClientRole role, int requestBytes, int atOnce, int unseenBytes) {
     /** A name or a path, with room for one that is too long to be refused in words. */
     private static final int NAME_BYTES = 16 << 10;
 
@@ -34,20 +35,26 @@ record CallRule(ClientRole role, int requestBytes, int atOnce) {
     /** These can each hold a window of 4 MiB, a listing or a manifest. One {@code put} has one. */
     private static final int WRITES = 32;
 
-    private static final CallRule QUESTION = new CallRule(READ, NAME_BYTES, QUESTIONS);
-    private static final CallRule UNLISTED = new CallRule(OPERATE, NAME_BYTES, WRITES);
+    /** A call's own objects, and its headers. */
+    private static final int CALL_BYTES = 16 << 10;
+
+    /** A thread, and a piece or page on its way out. */
+    private static final int WORK_BYTES = 512 << 10;
+
+    private static final CallRule QUESTION = new CallRule(READ, NAME_BYTES, QUESTIONS, CALL_BYTES);
+    private static final CallRule UNLISTED = new CallRule(OPERATE, NAME_BYTES, WRITES, WORK_BYTES);
     private static final Map<String, CallRule> BY_METHOD = Map.ofEntries(
             Map.entry("Lookup", QUESTION),
             Map.entry("DescribeJob", QUESTION),
             Map.entry("DescribeSite", QUESTION),
             Map.entry("Examine", QUESTION),
-            Map.entry("List", new CallRule(READ, NAME_BYTES, READS)),
-            Map.entry("Download", new CallRule(READ, NAME_BYTES, READS)),
-            Map.entry("Offer", new CallRule(SUBMIT, OFFER_BYTES, QUESTIONS)),
-            Map.entry("MissingBlobs", new CallRule(SUBMIT, PIECE_BYTES, READS)),
-            Map.entry("MissingFiles", new CallRule(SUBMIT, NAME_BYTES, WRITES)),
-            Map.entry("Upload", new CallRule(SUBMIT, PIECE_BYTES, WRITES)),
-            Map.entry("Survey", new CallRule(SUBMIT, NAME_BYTES, WRITES)));
+            Map.entry("List", new CallRule(READ, NAME_BYTES, READS, WORK_BYTES)),
+            Map.entry("Download", new CallRule(READ, NAME_BYTES, READS, WORK_BYTES)),
+            Map.entry("Offer", new CallRule(SUBMIT, OFFER_BYTES, QUESTIONS, CALL_BYTES)),
+            Map.entry("MissingBlobs", new CallRule(SUBMIT, PIECE_BYTES, READS, WORK_BYTES)),
+            Map.entry("MissingFiles", new CallRule(SUBMIT, NAME_BYTES, WRITES, WORK_BYTES)),
+            Map.entry("Upload", new CallRule(SUBMIT, PIECE_BYTES, WRITES, Transport.WINDOW_BYTES)),
+            Map.entry("Survey", new CallRule(SUBMIT, NAME_BYTES, WRITES, WORK_BYTES)));
 
     static CallRule of(MethodDescriptor<?, ?> method) {
         return BY_METHOD.getOrDefault(method.getBareMethodName(), UNLISTED);

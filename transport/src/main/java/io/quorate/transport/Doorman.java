@@ -1,5 +1,7 @@
 package io.quorate.transport;
 
+import java.util.Comparator;
+import java.util.List;
 import com.google.protobuf.ByteString;
 import io.grpc.Attributes;
 import io.grpc.Grpc;
@@ -29,6 +31,9 @@ final class Doorman extends ServerTransportFilter {
 
     /** Each running command has one, and a full queue of jobs may have 288 commands waiting. */
     static final int MAX_PER_CLIENT = 512;
+
+    /** Each may hold some tens of KB of TLS buffers, which no call is charged for. */
+    static final int MAX_OF_ALL_CLIENTS = 4 * MAX_PER_CLIENT;
 
     /** A site has one, and up to six while it dials. A revoked client needs only to be told so. */
     static final int MAX_PER_OTHER = 16;
@@ -78,8 +83,8 @@ final class Doorman extends ServerTransportFilter {
             own.put(ends, channel);
             var unused = channel.closeFuture().addListener(closed -> forget(own.values(), channel));
             if (own.size() > limitOf(caller.get())) {
-                close(own.remove(own.keySet().iterator().next()));
-            }
+                closeOldest(own); }
+ limitAllClients();
         }
         return transport;
     }
@@ -109,6 +114,20 @@ final class Doorman extends ServerTransportFilter {
                 .findFirst()
                 .orElseThrow()
                 .getKey();
+    }
+
+    private void limitAllClients() {
+        List<Map<Ends, Channel>> clients = admitted.entrySet().stream()
+                .filter(each -> each.getKey().kind() == Caller.Kind.CLIENT)
+                .map(Map.Entry::getValue)
+                .toList();
+        if (clients.stream().mapToInt(Map::size).sum() > MAX_OF_ALL_CLIENTS) {
+            closeOldest(Collections.max(clients, Comparator.comparingInt(Map::size)));
+        }
+    }
+
+    private static void closeOldest(Map<Ends, Channel> connections) {
+        close(connections.remove(connections.keySet().iterator().next()));
     }
 
     private int limitOf(Caller caller) {

@@ -1,5 +1,6 @@
 package io.quorate.transport;
 
+import java.util.Optional;
 import io.grpc.Context;
 import io.grpc.ForwardingServerCallListener.SimpleForwardingServerCallListener;
 import io.grpc.Metadata;
@@ -15,8 +16,8 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicLong;
 
 /**
- * Holds each client to its {@link CallRule}s, and to a share of the site's memory. A client that is at a limit
- * of its own takes nothing from another. Sites' streams are bounded by their service.
+ * Holds each client to its {@link CallRule}s, and to a share of the site's memory, and all clients together to the
+ * {@link CallBudget}. Sites' streams are bounded by their service.
  */
 final class Rationer extends ServerStreamTracer.Factory implements ServerInterceptor {
     /** Requests that are not yet dealt with, and answers not yet taken: 32 of the largest decisions. */
@@ -26,6 +27,9 @@ final class Rationer extends ServerStreamTracer.Factory implements ServerInterce
 
     private final Map<Caller, Share> shares = new ConcurrentHashMap<>();
     private final Doorman doorman;
+
+    /** A request is copied as it is parsed, so half of the heap is left even then. */
+    private final CallBudget budget = new CallBudget(Runtime.getRuntime().maxMemory() / 4);
 
     private static final class Share {
         final Map<String, Semaphore> places = new ConcurrentHashMap<>();
@@ -54,19 +58,27 @@ final class Rationer extends ServerStreamTracer.Factory implements ServerInterce
         Semaphore places =
                 share.places.computeIfAbsent(method.getFullMethodName(), first -> new Semaphore(rule.atOnce()));
         if (!places.tryAcquire()) {
-            String sentence = "client %s has %s such calls open at this site, which is the most"
-                    .formatted(caller.name(), rule.atOnce());
-            call.close(Status.UNAVAILABLE.withDescription(sentence), Busy.trailers());
-            return new ServerCall.Listener<>() {};
+            return refuse(call, "client %s has %s such calls open at this site, which is the most".formatted(caller.name(), rule.atOnce()));
         }
-        Tab tab = new Tab(method, share, places, () -> doorman.hangUp(caller, call.getAttributes()));
-        METER.get().tab = tab;
+        Runnable hangUp = () -> doorman.hangUp(caller, call.getAttributes());
+        Optional<CallBudget.Claim> claim = budget.open(caller, rule.unseenBytes(), hangUp);
+        if (claim.isEmpty()) {
+            places.release();
+            return refuse(call, "this site has no memory for more calls, and client " + caller.name() + " holds most of it");
+        }
+        Tab tab = new Tab(method, share, places, claim.get(), hangUp);
+METER.get().tab = tab;
         try {
             return settling(next.startCall(call, headers), tab);
         } catch (RuntimeException failure) {
             tab.close();
             throw failure;
         }
+    }
+
+    private static <Q> ServerCall.Listener<Q> refuse(ServerCall<Q, ?> call, String reason) {
+        call.close(Status.UNAVAILABLE.withDescription(reason), Busy.trailers());
+        return new ServerCall.Listener<>() {};
     }
 
     /** gRPC tells of a call's end only once its handler has returned, so hanging up frees no place that is in use. */
@@ -95,15 +107,16 @@ final class Rationer extends ServerStreamTracer.Factory implements ServerInterce
     }
 
     /** What one call holds. An excess ends the connection, which unlike the call can be ended from any thread. */
-    private static final class Tab implements AutoCloseable {
+    private final class Tab implements AutoCloseable {
         private final MethodDescriptor<?, ?> method;
         private final Share share;
         private final Semaphore places;
-        private final Runnable hangUp;
+        private final CallBudget.Claim claim;
+ private final Runnable hangUp;
         private long bytes;
         private boolean closed;
 
-        Tab(MethodDescriptor<?, ?> method, Share share, Semaphore places, Runnable hangUp) {
+        Tab(MethodDescriptor<?, ?> method, Share share, Semaphore places, CallBudget.Claim claim, Runnable hangUp) { this.claim = claim;
             this.method = method;
             this.share = share;
             this.places = places;
@@ -135,14 +148,13 @@ final class Rationer extends ServerStreamTracer.Factory implements ServerInterce
         public synchronized void close() {
             if (!closed) {
                 closed = true;
-                release();
-                places.release();
+                release(); budget.close(claim); places.release();
             }
         }
 
         private void hold(long more) {
             if (!closed) {
-                bytes += more;
+                bytes += more; budget.add(claim, more);
                 if (share.heldBytes.addAndGet(more) > MAX_HELD_BYTES) {
                     hangUp.run();
                 }
@@ -150,7 +162,7 @@ final class Rationer extends ServerStreamTracer.Factory implements ServerInterce
         }
 
         private void release() {
-            share.heldBytes.addAndGet(-bytes);
+            share.heldBytes.addAndGet(-bytes); budget.add(claim, -bytes);
             bytes = 0;
         }
     }

@@ -2,6 +2,12 @@ package io.quorate.acceptance.harness;
 
 import static java.util.concurrent.TimeUnit.MINUTES;
 
+import static com.google.common.base.Preconditions.checkState;
+import com.google.common.util.concurrent.Uninterruptibles;
+import io.grpc.Metadata;
+import io.grpc.ClientCall;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.CompletableFuture;
 import com.google.protobuf.ByteString;
 import io.grpc.CallOptions;
 import io.grpc.ManagedChannel;
@@ -55,8 +61,37 @@ public final class Intruder implements AutoCloseable {
         }
     }
 
-    @Override
-    public void close() {
+    /** Sends one message and never finishes the call, so the site must keep it. The result says how the site ended it. */
+    public CompletableFuture<Status> leaveUnfinished(MethodDescriptor<?, ?> method, ByteString request) {
+        // gRPC would keep a call's only message back until the call is finished.
+        var call = channel.newCall(
+                method.toBuilder(BYTES, BYTES).setType(MethodDescriptor.MethodType.BIDI_STREAMING).build(),
+                CallOptions.DEFAULT);
+        CompletableFuture<Status> ended = new CompletableFuture<>();
+        Semaphore news = new Semaphore(0);
+        call.start(
+                new ClientCall.Listener<>() {
+                    @Override
+                    public void onReady() {
+                        news.release();
+                    }
+
+                    @Override
+                    public void onClose(Status status, Metadata trailers) {
+                        ended.complete(status);
+                        news.release();
+                    }
+                },
+                new Metadata());
+        call.sendMessage(request);
+        // Or the flood would fill this JVM first.
+        while (!call.isReady() && !ended.isDone()) {
+            checkState(Uninterruptibles.tryAcquireUninterruptibly(news, 1, MINUTES), "the site takes no more bytes");
+        }
+        return ended;
+    }
+
+    @Override public void close() {
         channel.shutdownNow();
     }
 }
