@@ -1,5 +1,6 @@
 package io.quorate.protocol.custody;
 
+import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import io.quorate.protocol.core.Backoff;
 import io.quorate.protocol.wire.Scrub;
@@ -13,6 +14,7 @@ import java.util.Set;
 /** Has the store check ended jobs' output, two jobs at a time, so that a restart's long queue leaves the disk to others. */
 final class Scrubber {
     private static final int AT_ONCE = 2;
+ private static final long NEVER = Long.MAX_VALUE;
 
     private final Surroundings site;
     private final Set<Schedule> urgent = new LinkedHashSet<>();
@@ -40,18 +42,16 @@ final class Scrubber {
         }
     }
 
+    /** Every job there has been keeps one, so it makes do with one timer for its three times. */
     final class Schedule {
         private final Subject subject;
-        private final Agenda.Timer periodic = site.agenda().timer(() -> enqueue(routine, true));
-        private final Agenda.Timer suspecting = site.agenda().timer(() -> enqueue(urgent, true));
-        private final Agenda.Timer sweeping = site.agenda().timer(() -> {
-            enqueue(routine, false);
-            sweepLater();
-        });
-        private final Backoff sweepDelays =
-                new Backoff(site.allowances(2), site.timing().scrubMillis());
-        private final Backoff retries = site.retries();
-        private long suspectedMillis = Long.MIN_VALUE;
+        private final Agenda.Timer timer = site.agenda().timer(this::ring);
+        private Optional<Backoff> retries = Optional.empty();
+        private long periodicMillis = NEVER;
+        private long suspectingMillis = NEVER;
+        private long sweepingMillis = NEVER;
+        private int sweeps;
+private long suspectedMillis = Long.MIN_VALUE;
         private boolean thorough;
         private boolean busy;
         private boolean again;
@@ -76,16 +76,16 @@ final class Scrubber {
 
         /** At most once an allowance, however many downloads stumble on the same copy. */
         void suspect() {
-            if (!suspecting.isSet()) {
+            if (suspectingMillis == NEVER) {
                 suspectedMillis = Math.max(site.nowMillis(), suspectedMillis + site.allowances(1));
-                suspecting.after(suspectedMillis - site.nowMillis());
+                suspectingMillis = suspectedMillis; setTimer();
             }
         }
 
         /** The subject hears no more, not even of a scrub that is running. */
         void stop() {
             stopped = true;
-            List.of(periodic, suspecting, sweeping).forEach(Agenda.Timer::cancel);
+            timer.cancel();
             urgent.remove(this);
             routine.remove(this);
         }
@@ -100,13 +100,38 @@ final class Scrubber {
          * when the job ended leaves its part later, and these are the hours in which the output is wanted.
          */
         private void sweepLater() {
-            long delayMillis = sweepDelays.nextMillis();
-            if (delayMillis < site.timing().scrubMillis()) {
-                sweeping.after(delayMillis);
+            long delayMillis = site.allowances(2) << sweeps++;
+            sweepingMillis = delayMillis < site.timing().scrubMillis() ? site.nowMillis() + delayMillis : NEVER;
+            setTimer();
+        }
+
+        private void ring() {
+            long dueMillis = dueMillis();
+            if (dueMillis == periodicMillis) {
+                periodicMillis = NEVER;
+                enqueue(routine, true);
+            } else if (dueMillis == suspectingMillis) {
+                suspectingMillis = NEVER;
+                enqueue(urgent, true);
+            } else {
+                enqueue(routine, false);
+                sweepLater();
+            }
+            setTimer();
+        }
+
+        private long dueMillis() {
+            return Longs.min(periodicMillis, suspectingMillis, sweepingMillis);
+        }
+
+        private void setTimer() {
+            timer.cancel();
+            if (!stopped && dueMillis() != NEVER) {
+                timer.at(dueMillis());
             }
         }
 
-        private void enqueue(Set<Schedule> queue, boolean mustBeThorough) {
+private void enqueue(Set<Schedule> queue, boolean mustBeThorough) {
             if (stopped) {
                 return;
             }
@@ -125,7 +150,7 @@ final class Scrubber {
             busy = true;
             running++;
             if (thorough) {
-                periodic.after(site.timing().scrubMillis());
+                periodicMillis = site.nowMillis() + site.timing().scrubMillis(); setTimer();
             }
             Scrub scrub = subject.begin(thorough);
             thorough = false;
@@ -140,10 +165,12 @@ final class Scrubber {
                 return;
             }
             if (event.hasIntactParts()) {
-                retries.reset();
+                retries = Optional.empty();
                 subject.scrubbed(Optional.of(event.getIntactParts()));
             } else {
-                periodic.within(retries.nextMillis());
+                retries = Optional.of(retries.orElseGet(site::retries));
+ periodicMillis = Math.min(periodicMillis, site.nowMillis() + retries.orElseThrow().nextMillis());
+ setTimer();
                 subject.scrubbed(Optional.empty());
             }
             if (again) {
