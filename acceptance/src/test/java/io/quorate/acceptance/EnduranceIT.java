@@ -33,8 +33,8 @@ class EnduranceIT {
     /** Pools and caches fill during the first jobs. */
     private static final int WARM_STAGE = 2;
 
-    /** A coordinator keeps each job's signed decisions for ever, so that its ID stays bound. */
-    private static final long RECORD_BYTES_PER_JOB = 16 << 10;
+    /** A coordinator keeps each job's names, its schedule of scrubs and who holds its output: about half of this. */
+    private static final long RECORD_BYTES_PER_JOB = 1_536;
 
     /** Far less than one for each job, and more than pools vary by. */
     private static final int SLACK_THREADS_OR_FILES = 25;
@@ -107,7 +107,9 @@ class EnduranceIT {
         lab.processes().parallelStream()
                 .forEach(process -> roles.forEach((main, role) -> {
                     if (Lab.commandLine(process).contains(main)) {
-                        footprints.put(role + " " + process.pid(), Footprint.of(process));
+                        footprints.put(
+                                role + " " + process.pid(),
+                                role.equals("coordinator") ? Footprint.compacted(process) : Footprint.of(process));
                     }
                 }));
         assertThat(footprints).hasSize(4 + 4 + 8);

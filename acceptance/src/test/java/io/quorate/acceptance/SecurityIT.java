@@ -6,8 +6,6 @@ import static io.grpc.Status.Code.UNAVAILABLE;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.stream.IntStream;
-import java.util.concurrent.CompletableFuture;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.gson.JsonObject;
 import com.google.gson.JsonParser;
@@ -48,8 +46,10 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
@@ -76,7 +76,7 @@ class SecurityIT {
     private static Identity reader;
     private static Identity revoked;
     private static Identity stranger;
- private static List<Identity> mob;
+    private static List<Identity> mob;
 
     private final List<AutoCloseable> opened = new ArrayList<>();
 
@@ -93,7 +93,9 @@ class SecurityIT {
                 .withClient(submitter.member(), ClientRole.SUBMIT)
                 .withClient(reader.member(), ClientRole.READ)
                 .withClient(revoked.member(), ClientRole.REVOKED);
-        mob = IntStream.range(0, 20).mapToObj(each -> Identity.create(lab.file("mob-" + each), "mob-" + each)).toList();
+        mob = IntStream.range(0, 20)
+                .mapToObj(each -> Identity.create(lab.file("mob-" + each), "mob-" + each))
+                .toList();
         mob.forEach(each -> federation = federation.withClient(each.member(), ClientRole.SUBMIT));
         federation.write(lab.home().resolve(FederationFile.NAME));
         target = new SiteEntry(
@@ -279,7 +281,8 @@ class SecurityIT {
         CompletableFuture<Status> modest = as(submitter).leaveUnfinished(ClientServiceGrpc.getOfferMethod(), offer);
 
         List<CompletableFuture<Status>> flood = mob.stream().map(this::as).toList().parallelStream()
-                .flatMap(intruder -> Stream.generate(() -> intruder.leaveUnfinished(ClientServiceGrpc.getOfferMethod(), offer))
+                .flatMap(intruder -> Stream.generate(
+                                () -> intruder.leaveUnfinished(ClientServiceGrpc.getOfferMethod(), offer))
                         .limit(20))
                 .toList();
 
@@ -290,7 +293,8 @@ class SecurityIT {
         assertThat(modest).isNotDone();
     }
 
-    @Test void aDeliveredLinkDoesNotLeadOutOfTheStore() throws IOException {
+    @Test
+    void aDeliveredLinkDoesNotLeadOutOfTheStore() throws IOException {
         Path outside = lab.write("private", Map.of("ledger", "not for the federation\n"));
         for (String site : federation.federation().sites()) {
             Path store = lab.home().resolve("sites/" + site + "/store");

@@ -1,7 +1,5 @@
 package io.quorate.transport;
 
-import java.util.Comparator;
-import java.util.List;
 import com.google.protobuf.ByteString;
 import io.grpc.Attributes;
 import io.grpc.Grpc;
@@ -16,8 +14,10 @@ import java.net.InetSocketAddress;
 import java.net.SocketAddress;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 
@@ -83,8 +83,9 @@ final class Doorman extends ServerTransportFilter {
             own.put(ends, channel);
             var unused = channel.closeFuture().addListener(closed -> forget(own.values(), channel));
             if (own.size() > limitOf(caller.get())) {
-                closeOldest(own); }
- limitAllClients();
+                closeOldest(own);
+            }
+            limitAllClients();
         }
         return transport;
     }

@@ -1,6 +1,5 @@
 package io.quorate.transport;
 
-import java.util.Optional;
 import io.grpc.Context;
 import io.grpc.ForwardingServerCallListener.SimpleForwardingServerCallListener;
 import io.grpc.Metadata;
@@ -11,6 +10,7 @@ import io.grpc.ServerInterceptor;
 import io.grpc.ServerStreamTracer;
 import io.grpc.Status;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicLong;
@@ -58,16 +58,20 @@ final class Rationer extends ServerStreamTracer.Factory implements ServerInterce
         Semaphore places =
                 share.places.computeIfAbsent(method.getFullMethodName(), first -> new Semaphore(rule.atOnce()));
         if (!places.tryAcquire()) {
-            return refuse(call, "client %s has %s such calls open at this site, which is the most".formatted(caller.name(), rule.atOnce()));
+            return refuse(
+                    call,
+                    "client %s has %s such calls open at this site, which is the most"
+                            .formatted(caller.name(), rule.atOnce()));
         }
         Runnable hangUp = () -> doorman.hangUp(caller, call.getAttributes());
         Optional<CallBudget.Claim> claim = budget.open(caller, rule.unseenBytes(), hangUp);
         if (claim.isEmpty()) {
             places.release();
-            return refuse(call, "this site has no memory for more calls, and client " + caller.name() + " holds most of it");
+            return refuse(
+                    call, "this site has no memory for more calls, and client " + caller.name() + " holds most of it");
         }
         Tab tab = new Tab(method, share, places, claim.get(), hangUp);
-METER.get().tab = tab;
+        METER.get().tab = tab;
         try {
             return settling(next.startCall(call, headers), tab);
         } catch (RuntimeException failure) {
@@ -112,11 +116,12 @@ METER.get().tab = tab;
         private final Share share;
         private final Semaphore places;
         private final CallBudget.Claim claim;
- private final Runnable hangUp;
+        private final Runnable hangUp;
         private long bytes;
         private boolean closed;
 
-        Tab(MethodDescriptor<?, ?> method, Share share, Semaphore places, CallBudget.Claim claim, Runnable hangUp) { this.claim = claim;
+        Tab(MethodDescriptor<?, ?> method, Share share, Semaphore places, CallBudget.Claim claim, Runnable hangUp) {
+            this.claim = claim;
             this.method = method;
             this.share = share;
             this.places = places;
@@ -148,13 +153,16 @@ METER.get().tab = tab;
         public synchronized void close() {
             if (!closed) {
                 closed = true;
-                release(); budget.close(claim); places.release();
+                release();
+                budget.close(claim);
+                places.release();
             }
         }
 
         private void hold(long more) {
             if (!closed) {
-                bytes += more; budget.add(claim, more);
+                bytes += more;
+                budget.add(claim, more);
                 if (share.heldBytes.addAndGet(more) > MAX_HELD_BYTES) {
                     hangUp.run();
                 }
@@ -162,7 +170,8 @@ METER.get().tab = tab;
         }
 
         private void release() {
-            share.heldBytes.addAndGet(-bytes); budget.add(claim, -bytes);
+            share.heldBytes.addAndGet(-bytes);
+            budget.add(claim, -bytes);
             bytes = 0;
         }
     }

@@ -13,7 +13,8 @@ class CallBudgetTest {
 
     @Test
     void whoeverHoldsMostMakesRoomForAModestClient() {
-        assertThat(List.of(open("greedy", 20), open("greedy", 40), open("busy", 40))).allMatch(Optional::isPresent);
+        assertThat(List.of(open("greedy", 20), open("greedy", 40), open("busy", 40)))
+                .allMatch(Optional::isPresent);
 
         CallBudget.Claim modest = open("modest", 5).orElseThrow();
         assertThat(hungUp).containsExactly("greedy 40");

@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Comparator;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -38,6 +39,14 @@ public record Footprint(long heapBytes, long threads, long openFiles, long class
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
+    }
+
+    /** A JVM compacts its whole heap only at every fourth full collection, and until then counts the gaps as live. */
+    public static Footprint compacted(ProcessHandle process) {
+        return Stream.generate(() -> of(process))
+                .limit(4)
+                .min(Comparator.comparingLong(Footprint::heapBytes))
+                .orElseThrow();
     }
 
     private static long number(String histogram, String pattern) {

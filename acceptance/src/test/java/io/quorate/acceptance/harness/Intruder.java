@@ -1,16 +1,14 @@
 package io.quorate.acceptance.harness;
 
+import static com.google.common.base.Preconditions.checkState;
 import static java.util.concurrent.TimeUnit.MINUTES;
 
-import static com.google.common.base.Preconditions.checkState;
 import com.google.common.util.concurrent.Uninterruptibles;
-import io.grpc.Metadata;
-import io.grpc.ClientCall;
-import java.util.concurrent.Semaphore;
-import java.util.concurrent.CompletableFuture;
 import com.google.protobuf.ByteString;
 import io.grpc.CallOptions;
+import io.grpc.ClientCall;
 import io.grpc.ManagedChannel;
+import io.grpc.Metadata;
 import io.grpc.MethodDescriptor;
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
@@ -21,6 +19,8 @@ import io.quorate.transport.SiteEntry;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
 
 /** Makes any call to a site with any bytes, under whichever keys it was given. */
 public final class Intruder implements AutoCloseable {
@@ -65,7 +65,9 @@ public final class Intruder implements AutoCloseable {
     public CompletableFuture<Status> leaveUnfinished(MethodDescriptor<?, ?> method, ByteString request) {
         // gRPC would keep a call's only message back until the call is finished.
         var call = channel.newCall(
-                method.toBuilder(BYTES, BYTES).setType(MethodDescriptor.MethodType.BIDI_STREAMING).build(),
+                method.toBuilder(BYTES, BYTES)
+                        .setType(MethodDescriptor.MethodType.BIDI_STREAMING)
+                        .build(),
                 CallOptions.DEFAULT);
         CompletableFuture<Status> ended = new CompletableFuture<>();
         Semaphore news = new Semaphore(0);
@@ -91,7 +93,8 @@ public final class Intruder implements AutoCloseable {
         return ended;
     }
 
-    @Override public void close() {
+    @Override
+    public void close() {
         channel.shutdownNow();
     }
 }

@@ -7,14 +7,13 @@ import io.quorate.protocol.wire.Scrub;
 import io.quorate.protocol.wire.StoreCommand;
 import io.quorate.protocol.wire.StoreEvent;
 import java.util.LinkedHashSet;
-import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 
 /** Has the store check ended jobs' output, two jobs at a time, so that a restart's long queue leaves the disk to others. */
 final class Scrubber {
     private static final int AT_ONCE = 2;
- private static final long NEVER = Long.MAX_VALUE;
+    private static final long NEVER = Long.MAX_VALUE;
 
     private final Surroundings site;
     private final Set<Schedule> urgent = new LinkedHashSet<>();
@@ -51,7 +50,7 @@ final class Scrubber {
         private long suspectingMillis = NEVER;
         private long sweepingMillis = NEVER;
         private int sweeps;
-private long suspectedMillis = Long.MIN_VALUE;
+        private long suspectedMillis = Long.MIN_VALUE;
         private boolean thorough;
         private boolean busy;
         private boolean again;
@@ -78,7 +77,8 @@ private long suspectedMillis = Long.MIN_VALUE;
         void suspect() {
             if (suspectingMillis == NEVER) {
                 suspectedMillis = Math.max(site.nowMillis(), suspectedMillis + site.allowances(1));
-                suspectingMillis = suspectedMillis; setTimer();
+                suspectingMillis = suspectedMillis;
+                setTimer();
             }
         }
 
@@ -131,7 +131,7 @@ private long suspectedMillis = Long.MIN_VALUE;
             }
         }
 
-private void enqueue(Set<Schedule> queue, boolean mustBeThorough) {
+        private void enqueue(Set<Schedule> queue, boolean mustBeThorough) {
             if (stopped) {
                 return;
             }
@@ -150,7 +150,8 @@ private void enqueue(Set<Schedule> queue, boolean mustBeThorough) {
             busy = true;
             running++;
             if (thorough) {
-                periodicMillis = site.nowMillis() + site.timing().scrubMillis(); setTimer();
+                periodicMillis = site.nowMillis() + site.timing().scrubMillis();
+                setTimer();
             }
             Scrub scrub = subject.begin(thorough);
             thorough = false;
@@ -169,8 +170,9 @@ private void enqueue(Set<Schedule> queue, boolean mustBeThorough) {
                 subject.scrubbed(Optional.of(event.getIntactParts()));
             } else {
                 retries = Optional.of(retries.orElseGet(site::retries));
- periodicMillis = Math.min(periodicMillis, site.nowMillis() + retries.orElseThrow().nextMillis());
- setTimer();
+                periodicMillis = Math.min(
+                        periodicMillis, site.nowMillis() + retries.orElseThrow().nextMillis());
+                setTimer();
                 subject.scrubbed(Optional.empty());
             }
             if (again) {

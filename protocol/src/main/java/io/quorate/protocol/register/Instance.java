@@ -64,7 +64,8 @@ final class Instance {
 
     /** Votes are never forgotten, so a name stays open when its only value has become invalid. It then has no prospect. */
     boolean hasProspect() {
-        return consensus.values.candidate().isPresent() || consensus.locks.latest().isPresent();
+        return consensus.values.candidate().isPresent()
+                || consensus.locks.latest().isPresent();
     }
 
     boolean isInDoubt() {

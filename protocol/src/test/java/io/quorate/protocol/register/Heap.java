@@ -1,5 +1,6 @@
 package io.quorate.protocol.register;
 
+import io.quorate.protocol.core.JournalReader;
 import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
 import java.util.ArrayDeque;
@@ -14,18 +15,22 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 
-/** Counts what a register keeps alive. Unlike a reading of the heap's size, the count repeats exactly. */
-final class Heap {
+/** Counts what a state machine keeps alive. Unlike a reading of the heap's size, the count repeats exactly. */
+public final class Heap {
     private Heap() {}
 
     static int objectsKeptBy(Node node) {
+        return objectsKeptBy(node.register(), node);
+    }
+
+    /** It leaves out the journal, which stands for the disk, and the host, through which lies the whole test. */
+    public static int objectsKeptBy(Object root, Object host) {
         Set<Object> seen = Collections.newSetFromMap(new IdentityHashMap<>());
-        // The register knows its host, and through it the whole test.
-        seen.add(node);
-        Deque<Object> unvisited = new ArrayDeque<>(List.of(node.register()));
+        seen.add(host);
+        Deque<Object> unvisited = new ArrayDeque<>(List.of(root));
         while (!unvisited.isEmpty()) {
             visit(unvisited.remove(), next -> {
-                if (next != null && seen.add(next)) {
+                if (next != null && !(next instanceof JournalReader) && seen.add(next)) {
                     unvisited.add(next);
                 }
             });

@@ -1,0 +1,116 @@
+package io.quorate.protocol.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.quorate.protocol.core.Timing;
+import io.quorate.protocol.model.Names;
+import io.quorate.protocol.register.Heap;
+import io.quorate.protocol.wire.Decision;
+import io.quorate.protocol.wire.JobView;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.TreeMap;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** More jobs have ended than a site keeps in memory. The others lose nothing by being on disk. */
+class ManyJobsScenarioTest {
+    /** The thorough number is more than one message of announcements may wake. */
+    private static final int JOBS = Boolean.getBoolean("quorate.thorough") ? 1_200 : 16;
+
+    private static final int RECENT_JOBS = 4;
+    private static final Timing TIMING = new Timing(500, 4_000, 4_000, 120_000);
+
+    private final Scenario scenario = new Scenario(new World.Shape(4, 1, 2, TIMING, 250), 2);
+    private final List<FakeJob> jobs = new ArrayList<>();
+
+    @BeforeEach
+    void runManyJobs() {
+        scenario.world.recentJobs = RECENT_JOBS;
+        scenario.world.nodes().forEach(this::restart);
+        runJobs();
+    }
+
+    @Test
+    void aJobLeavesAFewSmallObjectsBehindAlsoAfterARestart() {
+        Node node = scenario.site("a");
+        int before = Heap.objectsKeptBy(node.core(), node);
+        runJobs();
+        int after = Heap.objectsKeptBy(node.core(), node);
+        // Each of these jobs has code of its own, which accounts for some.
+        assertThat(after - before).isLessThan(30 * JOBS);
+
+        scenario.world.nodes().forEach(this::restart);
+        scenario.pass(40_000);
+        // And now what every site has announced about every job.
+        assertThat(Heap.objectsKeptBy(node.core(), node) - after).isLessThan(15 * jobs.size());
+    }
+
+    @Test
+    void theOldestIdStaysBoundAndItsStoryIsStillTold() {
+        FakeJob oldest = jobs.get(0);
+        Node node = scenario.site("a");
+        Decision binding = node.core().decision(Names.JOB + oldest.id()).orElseThrow();
+        JobView view = scenario.view("a", oldest);
+        assertThat(view.getSentBytes()).isPositive();
+        restart(node);
+
+        scenario.submit(new FakeJob(oldest.id(), "rival", scenario.dataset, List.of(1)));
+        scenario.pass(30_000);
+
+        assertThat(node.core().decision(Names.JOB + oldest.id())).contains(binding);
+        assertThat(scenario.view("a", oldest)).isEqualTo(view);
+    }
+
+    @Test
+    void oldOutputThatRotsIsFoundAndRestored() {
+        scenario.pass(2 * TIMING.scrubMillis());
+        scenario.site("a").store().rotParts();
+        scenario.site("c").store().rotParts();
+        assertThat(scenario.fewestCopies()).isEqualTo(1);
+
+        scenario.pass(TIMING.scrubMillis() + 60_000);
+        assertThat(scenario.fewestCopies()).isGreaterThanOrEqualTo(2);
+    }
+
+    @Test
+    void oldOutputOfASiteThatIsGoneGetsAnotherCopy() {
+        Node gone = scenario.site("a");
+        gone.crash();
+        gone.store().loseParts();
+        assertThat(scenario.fewestCopies()).isEqualTo(2);
+
+        scenario.pass(TIMING.scrubMillis() + 60_000);
+        assertThat(scenario.fewestCopies()).isEqualTo(3);
+    }
+
+    @Test
+    void aSiteWithAnEmptyDiskLearnsEveryJobFromItsPeersDisks() {
+        Node wiped = scenario.site("a");
+        wiped.crash();
+        wiped.replaceJournal(new TreeMap<>());
+        wiped.store().loseParts();
+        wiped.start();
+        scenario.await(wiped::isReady);
+
+        assertThat(wiped.core().decidedNames("")).hasSize(2 * JOBS + 1);
+        assertThat(jobs).allMatch(job -> scenario.view("a", job).getEnded());
+        assertThat(scenario.fewestCopies()).isGreaterThanOrEqualTo(2);
+    }
+
+    private void runJobs() {
+        for (int count = 0; count < JOBS; count++) {
+            FakeJob job = scenario.job("job-" + jobs.size()).taking(10);
+            jobs.add(job);
+            scenario.run(job);
+        }
+        // Until the audits are over, and peers' rations have run out.
+        scenario.pass(40_000);
+    }
+
+    private void restart(Node node) {
+        node.crash();
+        node.start();
+        scenario.await(node::isReady);
+    }
+}
