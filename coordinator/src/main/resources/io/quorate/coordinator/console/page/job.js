@@ -23,8 +23,8 @@ const VERDICTS = {
   committed_late: ['warn', 'Committed late', 'Committed, after its deadline'],
   committed: ['good', 'Committed', 'Committed: the result is certified'],
 };
-const HAPPENINGS = { note: 'idle', task: 'task', takeover: 'takeover', outage: 'bad', return: 'good' };
-const HAPPENINGS_SHOWN = 8;
+const TIMELINE_ICONS = { note: 'idle', task: 'task', takeover: 'takeover', outage: 'bad', return: 'good' };
+const TASK_ENTRIES_SHOWN = 8;
 const QUIET_MILLIS = 60_000;
 const LONG_JOB_MILLIS = 20 * 60_000;
 
@@ -108,13 +108,13 @@ function failureCard({ failures }) {
 /** Outages and takeovers are always listed. Single tasks, of which there may be dozens, are folded away. */
 function timelineCard({ job, timeline }, unfolded) {
   let tasks = 0;
-  const listed = timeline.filter(({ kind }) => unfolded || kind !== 'task' || tasks++ < HAPPENINGS_SHOWN);
+  const listed = timeline.filter(({ kind }) => unfolded || kind !== 'task' || tasks++ < TASK_ENTRIES_SHOWN);
   return card('timeline', 'What happened',
     timeline.length === 0 && note('This site has seen no dispute, outage or takeover.'),
     h('ol.timeline', listed.map(({ afterMillis, kind, text }) => h('li',
       h('span.when', { title: `${duration(afterMillis)} into the job` },
         job.submittedAt ? time(Date.parse(job.submittedAt) + afterMillis) : `+${duration(afterMillis)}`),
-      icon(HAPPENINGS[kind]),
+      icon(TIMELINE_ICONS[kind]),
       h('span', text)))),
     listed.length < timeline.length &&
       h('a', { href: `#/jobs/${encodeURIComponent(job.id)}/all` }, `Show ${timeline.length - listed.length} more about single tasks`));
