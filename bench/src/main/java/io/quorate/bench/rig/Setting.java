@@ -27,8 +27,7 @@ public final class Setting {
     @Option(
             names = "--work",
             paramLabel = "DIR",
-            description =
-                    "Where the data is kept meanwhile (${DEFAULT-VALUE}). It needs three times the size and 2 GiB.")
+            description = "Where the data is kept meanwhile (${DEFAULT-VALUE}). It needs 2.5 times the size and 2 GiB.")
     private Path work = Path.of(System.getProperty("java.io.tmpdir"));
 
     @Option(

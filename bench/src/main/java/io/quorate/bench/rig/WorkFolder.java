@@ -22,8 +22,8 @@ import java.util.stream.Stream;
 public final class WorkFolder implements AutoCloseable {
     private static final String NAME = "quorate-bench.scratch";
 
-    /** The input, once; and at most as much again for each of two contenders' shuffles. */
-    private static final int NIGHTS_OF_SPACE = 3;
+    /** The input, about as much again for the shuffles of a peer or of four sites, and half a night to spare. */
+    private static final double NIGHTS_OF_SPACE = 2.5;
     /** The gibibyte that a site's store keeps free, and as much for logs and journals. */
     private static final long SLACK_BYTES = 2L << 30;
 
@@ -44,7 +44,7 @@ public final class WorkFolder implements AutoCloseable {
             checkState(lock.tryLock() != null, "another benchmark works in %s; wait, or give another --work", path);
             WorkFolder folder = new WorkFolder(path, lock);
             folder.clear();
-            long neededBytes = NIGHTS_OF_SPACE * nightBytes + SLACK_BYTES;
+            long neededBytes = Math.round(NIGHTS_OF_SPACE * (double) nightBytes) + SLACK_BYTES;
             checkState(
                     folder.freeBytes() >= neededBytes,
                     "%s has %s free, and %s are needed; free some, lower --size or give another --work",
