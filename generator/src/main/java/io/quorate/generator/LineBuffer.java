@@ -130,8 +130,8 @@ final class LineBuffer {
         add(',');
     }
 
-    @SuppressWarnings(
-            "deprecation") // It keeps each character's low byte, which is this encoding, and allocates nothing.
+    // The deprecated method keeps each character's low byte, which is this encoding, and allocates nothing.
+    @SuppressWarnings("deprecation")
     private void add(String text) {
         text.getBytes(0, text.length(), bytes, length);
         length += text.length();

@@ -36,10 +36,9 @@ final class Encoder {
             }
         };
         serializer.open(new DataOutputStream(plain) {
+            // The task's lock is held, and a second costs as much as the copy.
             @Override
-            @SuppressWarnings(
-                    "UnsynchronizedOverridesSynchronized") // The task's lock is held, and a second costs as much as the
-            // copy.
+            @SuppressWarnings("UnsynchronizedOverridesSynchronized")
             public void write(byte[] source, int offset, int length) {
                 bytes.append(source, offset, length);
             }

@@ -13,7 +13,6 @@ import io.quorate.protocol.wire.Specification;
  * still to come is set aside, and bulk bytes get what is left.
  */
 final class Budget {
-
     // At n = 4: an active site's votes and reveals take about 205 bytes a task, and any site's
     // part in binding a job and its outcome about 10 KB.
     private static final long CONTROL_BYTES_PER_TASK = 250;
@@ -82,7 +81,6 @@ final class Budget {
     }
 
     long availableBytes() {
-
         long tasksToCome = ended ? 0 : layout.tasks() - mapsAgreed;
         long bulkBytes = share(intermediateBytes) - setAside(tasksToCome) - controlBytes;
         return (forfeited ? Math.min(bulkBytes, BYTES_AFTER_FORFEIT) : bulkBytes) - custodyBytes;

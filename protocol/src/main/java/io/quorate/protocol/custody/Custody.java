@@ -55,7 +55,6 @@ public final class Custody {
     private final OutputKeeper outputs;
     private final PieceServer server;
     private final Tidier tidier;
-
     private final SortedMap<String, Job> openJobs = new TreeMap<>();
     private final Agenda.Timer watchingBlobs;
     private boolean ledgersLost;
@@ -89,7 +88,6 @@ public final class Custody {
         outputs = new OutputKeeper(services, inputs, recomputer, recentJobs, journal);
         server = new PieceServer(site, this::job, outputs);
         tidier = new Tidier(site, blobs, inputs, outputs, openJobs.values());
-
         ledgersLost = journal.entries().containsKey(LEDGERS_LOST);
         watchingBlobs = site.agenda().timer(this::watchBlobs);
     }

@@ -29,7 +29,6 @@ final class Loss {
     private final Copies copies;
     private final Agenda.Timer reviewing;
     private final boolean journalWasLost;
-
     private final Set<String> unheard = new HashSet<>();
     private final BitSet parts = new BitSet();
     private boolean unchecked;

@@ -24,7 +24,6 @@ final class OutputKeeper {
 
     private final Services services;
     private final Surroundings site;
-
     private final Recomputer recomputer;
     private final Readiness readiness;
     private final EndedJobs jobs;

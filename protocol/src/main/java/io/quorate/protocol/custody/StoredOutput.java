@@ -42,9 +42,7 @@ final class StoredOutput implements Scrubber.Subject {
     private final Backoff newsDelays;
     private final Scrubber.Schedule scrubs;
     private final long costOfAll;
-
     private final BitSet gainedDuringScrub = new BitSet();
-
     private OptionalLong unattendedSinceMillis = OptionalLong.empty();
     private OptionalLong doubtfulSinceMillis = OptionalLong.empty();
     private long knownSinceMillis;

@@ -68,7 +68,6 @@ final class DecisionLog {
     }
 
     void add(String name, Decision decision) {
-
         append(name);
         context.archive().save(KEYS + name, decision);
     }

@@ -112,7 +112,6 @@ public final class Jobs {
     /** Once for each job, also for one that ended while this site was away. */
     public void end(JobBinding binding, Proposal outcome) {
         BoundJob bound = BoundJob.of(binding, context.federation());
-
         Optional<Job> job = Optional.ofNullable(open.remove(bound.id()));
         JobView.Builder view = job
                 .map(Job::view)

@@ -69,7 +69,6 @@ final class Tally {
 
     /** False if the vote was known. */
     boolean add(int task, Ballot.Vote vote) {
-
         if (!ballot(task).add(vote)) {
             return false;
         }
