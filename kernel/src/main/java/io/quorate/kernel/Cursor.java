@@ -61,7 +61,7 @@ class Cursor {
     }
 
     final boolean hasKey(byte[] other, int offset, int length) {
-        return keyLength == length && Records.equal(array, keyOffset, other, offset, length);
+        return keyLength == length && Records.commonBytes(array, keyOffset, other, offset, length) == length;
     }
 
     /** The canonical order within a partition: by key, then by value, as unsigned bytes. */

@@ -16,6 +16,7 @@ import java.util.Arrays;
  */
 final class Records {
     private static final VarHandle LONGS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
+    private static final VarHandle LITTLE_LONGS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
     private static final VarHandle INTS = MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.LITTLE_ENDIAN);
 
     private static final int MAX_SHORT_BYTES = 32;
@@ -123,8 +124,38 @@ final class Records {
 
     /** How many bytes at the two offsets are alike, up to the length. */
     static int commonBytes(byte[] left, int leftOffset, byte[] right, int rightOffset, int length) {
+        if (leftOffset > left.length - MAX_SHORT_BYTES || rightOffset > right.length - MAX_SHORT_BYTES) {
+            return commonBytesByVectors(left, leftOffset, right, rightOffset, length);
+        }
+        // Calling the JDK, or setting up a loop, costs more than four words do.
+        int word = 0;
+        long differences = differences(left, leftOffset, right, rightOffset, word);
+        if (differences == 0 && length > 8) {
+            if (length > MAX_SHORT_BYTES) {
+                return commonBytesByVectors(left, leftOffset, right, rightOffset, length);
+            }
+            word = 8;
+            differences = differences(left, leftOffset, right, rightOffset, word);
+            if (differences == 0 && length > 16) {
+                word = 16;
+                differences = differences(left, leftOffset, right, rightOffset, word);
+                if (differences == 0 && length > 24) {
+                    word = 24;
+                    differences = differences(left, leftOffset, right, rightOffset, word);
+                }
+            }
+        }
+        return Math.min(length, word + (Long.numberOfTrailingZeros(differences) >> 3));
+    }
+
+    private static int commonBytesByVectors(byte[] left, int leftOffset, byte[] right, int rightOffset, int length) {
         int index = Arrays.mismatch(left, leftOffset, leftOffset + length, right, rightOffset, rightOffset + length);
         return index < 0 ? length : index;
+    }
+
+    /** The first byte is the lowest. */
+    private static long differences(byte[] left, int leftOffset, byte[] right, int rightOffset, int word) {
+        return (long) LITTLE_LONGS.get(left, leftOffset + word) ^ (long) LITTLE_LONGS.get(right, rightOffset + word);
     }
 
     /** For bookkeeping between records in memory. No stored or hashed byte is written so. */

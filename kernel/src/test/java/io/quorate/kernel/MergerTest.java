@@ -50,16 +50,17 @@ class MergerTest {
         return merged;
     }
 
-    /** Lengths cluster at the borders of digits, and at the length where codes give up. */
+    /** Lengths cluster at the borders of words and digits, and where codes give up, which is sooner with many runs. */
     private static List<List<Cursor>> runs(Random random) {
-        int[] lengths = {0, 0, 3, 9, 180, 369, 375};
+        int[] lengths = {0, 0, 3, 9, 18, 28, 36, 78, 84, 180, 369, 375};
         int keyLength = lengths[random.nextInt(lengths.length)];
         int valueLength = lengths[random.nextInt(lengths.length)];
         List<List<Cursor>> runs = new ArrayList<>();
-        for (int left = random.nextInt(12); left > 0; left--) {
+        boolean many = random.nextInt(8) == 0;
+        for (int left = random.nextInt(many ? 2 * Merger.MAX_RUNS + 12 : 12); left > 0; left--) {
             runs.add(new ArrayList<>(Stream.generate(
-                            () -> record(bytes(random, keyLength), bytes(random, valueLength), random.nextInt(2)))
-                    .limit(random.nextInt(40))
+                            () -> record(bytes(random, keyLength), bytes(random, valueLength), random))
+                    .limit(random.nextInt(many ? 4 : 40))
                     .toList()));
         }
         return runs;
@@ -73,12 +74,14 @@ class MergerTest {
         return Bytes.of(bytes);
     }
 
-    private static Cursor record(Bytes key, Bytes value, int partition) {
-        byte[] encoded = new byte[Records.size(key, value)];
+    private static Cursor record(Bytes key, Bytes value, Random random) {
+        // What follows a record must not matter, and neither must the array's end.
+        byte[] encoded = new byte[Records.size(key, value) + random.nextInt(48)];
+        random.nextBytes(encoded);
         Records.write(key, value, encoded, 0);
         Cursor record = new Cursor();
         record.moveTo(encoded, 0);
-        record.partition = partition;
+        record.partition = random.nextInt(2);
         return record;
     }
 }
