@@ -100,7 +100,8 @@ final class ReportParser {
         long fourth = line.longAt(28);
         uetrHigh = Words.hexDigits(first) << 4 | Words.hexDigits(second);
         uetrLow = Words.hexDigits(third) << 4 | Words.hexDigits(fourth);
-        return (Words.markHex(first) & Words.markHex(second) & Words.markHex(third) & Words.markHex(fourth)) == ALL;
+        return (Words.hexFaults(first) | Words.hexFaults(second) | Words.hexFaults(third) | Words.hexFaults(fourth))
+                == 0;
     }
 
     /** The eight characters of "xxxx-xxxx". */
@@ -111,19 +112,27 @@ final class ReportParser {
     /** Returns where the digits end, if the line has room for what must follow them. */
     private int parseAmount(Bytes line) {
         int latestEnd = Math.min(AMOUNT + MAX_AMOUNT_DIGITS, line.length() - DATE_AND_STATUS_BYTES - LAST_COMMAS);
-        int end = AMOUNT;
-        long value = 0;
-        int digits;
-        do {
-            long word = line.longAt(end);
-            digits = Long.numberOfLeadingZeros(Words.markDigits(word) ^ ALL) / Byte.SIZE;
-            // In two steps, since Java takes a shift by 64 for a shift by 0.
-            int halfShift = 4 * (Long.BYTES - digits);
-            value = value * POWERS_OF_TEN[digits] + Words.parseDecimal(word >>> halfShift >>> halfShift);
-            end += digits;
-        } while (digits == Long.BYTES && end <= latestEnd);
+        // Amounts have more than eight digits about as often as not, so both words are always taken.
+        long first = line.longAt(AMOUNT);
+        long second = line.longAt(AMOUNT + Long.BYTES);
+        int firstDigits = Words.countLeadingDigits(first);
+        int secondDigits = Words.countLeadingDigits(second) & -(firstDigits >> 3);
+        long value = appendDigits(appendDigits(0, first, firstDigits), second, secondDigits);
+        int end = AMOUNT + firstDigits + secondDigits;
+        if (secondDigits == Long.BYTES && end <= latestEnd) {
+            long third = line.longAt(end);
+            int thirdDigits = Words.countLeadingDigits(third);
+            value = appendDigits(value, third, thirdDigits);
+            end += thirdDigits;
+        }
         amount = value;
         return end > AMOUNT && end <= latestEnd && line.byteAt(AMOUNT) != '0' ? end : INVALID;
+    }
+
+    private static long appendDigits(long value, long word, int digits) {
+        // In two steps, since Java takes a shift by 64 for a shift by 0.
+        int halfShift = 4 * (Long.BYTES - digits);
+        return value * POWERS_OF_TEN[digits] + Words.parseDecimal(word >>> halfShift >>> halfShift);
     }
 
     private static int countCommas(Bytes line, int start) {
@@ -166,15 +175,16 @@ final class ReportParser {
         long creditor = line.longAt(CREDITOR);
         long currency = line.longAt(CURRENCY) >>> 40;
         // Who reports and who pays are coin tosses, so these are computed without branches to mispredict.
+        long aPays = (debtor - creditor) >> 63;
+        long textOfA = creditor ^ ((debtor ^ creditor) & aPays);
+        long textOfB = debtor ^ creditor ^ textOfA;
         if (Words.oneIfNotZero(reporter ^ debtor) == Words.oneIfNotZero(reporter ^ creditor)
-                || (Words.markDigitsAndCapitals(debtor) & Words.markDigitsAndCapitals(creditor)) != ALL
+                || (Words.base36Faults(textOfA) | Words.base36Faults(textOfB)) != 0
                 || Words.markBetween(currency, 'A', 'Z') != 0x808080) {
             return false;
         }
-        long aPays = (debtor - creditor) >> 63;
-        long textOfA = creditor ^ ((debtor ^ creditor) & aPays);
         long bankA = Words.parseBase36(textOfA);
-        long bankB = Words.parseBase36(debtor ^ creditor ^ textOfA);
+        long bankB = Words.parseBase36(textOfB);
         setHigh = NettingSet.high(date, NettingSet.currency((int) currency), bankA);
         setLow = NettingSet.low(bankA, bankB);
         report = cancelled ? Reports.CANCELLED : Reports.of(reporter == textOfA, aPays != 0, amount);

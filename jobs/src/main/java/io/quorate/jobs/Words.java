@@ -26,12 +26,8 @@ final class Words {
         return markBetween(word, '0', '9');
     }
 
-    static long markHex(long word) {
-        return markDigits(word) | markBetween(word, 'a', 'f');
-    }
-
-    static long markDigitsAndCapitals(long word) {
-        return markDigits(word) | markBetween(word, 'A', 'Z');
+    static int countLeadingDigits(long word) {
+        return Long.numberOfLeadingZeros(markDigits(word) ^ ALL) >> 3;
     }
 
     /** Zero bytes count as the digit 0. */
@@ -44,9 +40,18 @@ final class Words {
         return joinPairs(word & (0x0F * ONES), 10);
     }
 
-    /** Each digit's value in the low half of its byte. */
+    /** Each digit's value in its byte, if {@link #hexFaults} finds none. */
     static long hexDigits(long word) {
-        return (word & (0x0F * ONES)) + 9 * letters(word);
+        return word - '0' * ONES - ('a' - '9' - 1) * letters(word);
+    }
+
+    /**
+     * Zero if every character is of 0-9a-f: its value is below 16, and above 9 just if it is a letter. A borrow or a
+     * carry may spoil a byte's neighbour, but only where that byte is at fault itself.
+     */
+    static long hexFaults(long word) {
+        long digits = hexDigits(word);
+        return (digits | ((digits + 6 * ONES) ^ letters(word) << 4)) & ~(0x0F * ONES);
     }
 
     static long oneIfNotZero(long word) {
@@ -54,7 +59,17 @@ final class Words {
     }
 
     static long parseBase36(long word) {
-        return join(word - '0' * ONES - ('A' - '9' - 1) * letters(word), 36);
+        return join(base36Digits(word), 36);
+    }
+
+    /** Zero if every character is of 0-9A-Z. It works as {@link #hexFaults} does. */
+    static long base36Faults(long word) {
+        long digits = base36Digits(word);
+        return (digits | (digits + (0x80 - 36) * ONES) | ((digits + (0x80 - 10) * ONES) ^ letters(word) << 7)) & ALL;
+    }
+
+    private static long base36Digits(long word) {
+        return word - '0' * ONES - ('A' - '9' - 1) * letters(word);
     }
 
     /** One in each byte that is a letter, zero in each that is a digit. */

@@ -90,7 +90,8 @@ final class OrderCodes {
     }
 
     private int commonBytes(Cursor left, int leftOffset, Cursor right, int rightOffset, int length) {
-        return Records.commonBytes(left.array, leftOffset, right.array, rightOffset, Math.min(length, digitLimit * DIGIT_BYTES));
+        return Records.commonBytes(
+                left.array, leftOffset, right.array, rightOffset, Math.min(length, digitLimit * DIGIT_BYTES));
     }
 
     private static long digit(byte[] array, int offset, int bytesLeft) {

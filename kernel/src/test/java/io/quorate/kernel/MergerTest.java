@@ -58,10 +58,10 @@ class MergerTest {
         List<List<Cursor>> runs = new ArrayList<>();
         boolean many = random.nextInt(8) == 0;
         for (int left = random.nextInt(many ? 2 * Merger.MAX_RUNS + 12 : 12); left > 0; left--) {
-            runs.add(new ArrayList<>(Stream.generate(
-                            () -> record(bytes(random, keyLength), bytes(random, valueLength), random))
-                    .limit(random.nextInt(many ? 4 : 40))
-                    .toList()));
+            runs.add(new ArrayList<>(
+                    Stream.generate(() -> record(bytes(random, keyLength), bytes(random, valueLength), random))
+                            .limit(random.nextInt(many ? 4 : 40))
+                            .toList()));
         }
         return runs;
     }
