@@ -15,9 +15,6 @@ import java.util.Optional;
  * @param runMillis what one whole run takes at the fastest site
  */
 record Estimate(long remainingMillis, long runMillis) {
-    /** The maps' share of a run, from the settlement job's profile. */
-    private static final double MAP_SHARE = 0.7;
-
     /** Before this, starting up says more than the job does. */
     private static final double LEAST_PROGRESS = 0.05;
 
@@ -65,8 +62,8 @@ record Estimate(long remainingMillis, long runMillis) {
 
     /** The share of a run that these tasks are. */
     static double shareOf(List<Integer> edges, TaskLayout layout) {
-        return MAP_SHARE * count(edges, 0, layout.maps()) / layout.maps()
-                + (1 - MAP_SHARE) * count(edges, layout.maps(), layout.tasks()) / layout.reduces();
+        return TaskLayout.MAP_SHARE * count(edges, 0, layout.maps()) / layout.maps()
+                + (1 - TaskLayout.MAP_SHARE) * count(edges, layout.maps(), layout.tasks()) / layout.reduces();
     }
 
     private static double remainingMillisAt(SiteChart site, JobChart chart, TaskLayout layout, double fastestMillis) {

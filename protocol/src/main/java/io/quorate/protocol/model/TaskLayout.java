@@ -6,6 +6,9 @@ import io.quorate.protocol.wire.Specification;
 
 /** Numbers a job's tasks from zero: the maps, which are round 0, then each reduce round's partitions. */
 public final class TaskLayout {
+    /** The maps' share of a run's time, for estimates. It is from the settlement job's profile. */
+    public static final double MAP_SHARE = 0.7;
+
     private final int[] firstTasks;
 
     public TaskLayout(Specification specification) {

@@ -1,12 +1,10 @@
 package io.quorate.protocol.voting;
 
+import io.quorate.protocol.model.TaskLayout;
 import java.util.Optional;
 
 /** Estimates how long one whole run takes, from the pace of the first vote on each task. It serves the deadline. */
 final class Forecast {
-    /** The maps' share of a run, from the settlement job's profile. */
-    private static final double MAP_SHARE = 0.7;
-
     /** Before this, cold caches say more than the job does. */
     private static final double LEAST_PROGRESS = 0.1;
 
@@ -45,8 +43,8 @@ final class Forecast {
         }
         lastVoteAtMillis = clock.millis();
         progress += task < job.layout().maps()
-                ? MAP_SHARE / job.layout().maps()
-                : (1 - MAP_SHARE) / job.layout().reduces();
+                ? TaskLayout.MAP_SHARE / job.layout().maps()
+                : (1 - TaskLayout.MAP_SHARE) / job.layout().reduces();
         if (lastVoteAtMillis <= firstVoteAtMillis * FIRST_WAVE_SPREAD) {
             firstWaveProgress = progress;
         }
