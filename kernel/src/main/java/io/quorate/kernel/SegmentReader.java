@@ -88,12 +88,18 @@ final class SegmentReader {
         checkPlace(piece, trailer);
         long address = pages.allocate(trailer.recordsLength());
         trailer.unpack(piece, pages.pageOf(address), Pages.offsetOf(address));
-        sample.offer(pages.pageOf(address), Pages.offsetOf(address), trailer.recordsLength());
         // A piece is sorted in itself, so joining it to the one before only makes the merge narrower.
         if (latest == null || latestTask != piece.task()) {
             latest = new HeldRun(pages);
             latestTask = piece.task();
             held.add(latest);
+            // A reduce of few segments is spared the sampling.
+            if (held.size() == FEW_RUNS + 1) {
+                held.forEach(run -> run.offerTo(sample));
+            }
+        }
+        if (areMany()) {
+            sample.offer(pages.pageOf(address), Pages.offsetOf(address), trailer.recordsLength());
         }
         latest.add(address, trailer.recordsLength());
         heldPieces++;
@@ -169,6 +175,12 @@ final class SegmentReader {
             }
             extents[extentsLength++] = address;
             extents[extentsLength++] = length;
+        }
+
+        void offerTo(RecordSample sample) {
+            for (int index = 0; index < extentsLength; index += 2) {
+                sample.offer(pages.pageOf(extents[index]), Pages.offsetOf(extents[index]), (int) extents[index + 1]);
+            }
         }
 
         @Override

@@ -15,6 +15,7 @@ import io.quorate.protocol.wire.OpenJob;
 import io.quorate.protocol.wire.RunTasks;
 import io.quorate.protocol.wire.Specification;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -23,6 +24,7 @@ import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.Random;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -41,8 +43,8 @@ class MapOrderTest {
     @ParameterizedTest
     @CsvSource({"1, 41", "2, 41", "3, 41", "1, 15"})
     void equalSitesVoteOnEachMapWellWithinAnAllowanceOfEachOther(long seed, int mapsThatFitMemory) {
-        Site one = new Site(new Random(seed), mapsThatFitMemory).run();
-        Site other = new Site(new Random(-seed), mapsThatFitMemory).run();
+        Site one = new Site(new Random(seed), mapsThatFitMemory, MOST_MAP_MILLIS).run();
+        Site other = new Site(new Random(-seed), mapsThatFitMemory, MOST_MAP_MILLIS).run();
 
         long driftMillis = IntStream.range(0, MAPS)
                 .mapToLong(map -> Math.abs(one.votedAtMillis[map] - other.votedAtMillis[map]))
@@ -50,6 +52,34 @@ class MapOrderTest {
                 .orElseThrow();
         assertThat(driftMillis).isLessThan(Timing.DEFAULT.allowanceMillis() * 3 / 4);
         assertThat(one.remoteMaps).as("maps that are read from another machine").isLessThan(MAPS / 10);
+    }
+
+    /** A standby gives any one map three allowances, as long as the number of agreed maps lags by less than one. */
+    @Test
+    void sitesWhoseMachinesDifferFourfoldKeepPaceByTheNumberOfAgreedMaps() {
+        List<long[]> sites = IntStream.rangeClosed(1, Boolean.getBoolean("quorate.thorough") ? 20 : 2)
+                .mapToObj(seed -> new Site(new Random(seed * 7919L), 41, 4 * LEAST_MAP_MILLIS).run().votedAtMillis)
+                .toList();
+        for (int index = 1; index < sites.size(); index++) {
+            long[] one = sites.get(index);
+            for (long[] other : sites.subList(0, index)) {
+                long[] firstVotes = new long[MAPS];
+                long[] agreements = new long[MAPS];
+                Arrays.setAll(firstVotes, map -> Math.min(one[map], other[map]));
+                Arrays.setAll(agreements, map -> Math.max(one[map], other[map]));
+                assertThat(longestWait(firstVotes, agreements)).isLessThan(Timing.DEFAULT.allowanceMillis() * 2);
+                Arrays.sort(firstVotes);
+                Arrays.sort(agreements);
+                assertThat(longestWait(firstVotes, agreements)).isLessThan(Timing.DEFAULT.allowanceMillis() * 3 / 4);
+            }
+        }
+    }
+
+    private static long longestWait(long[] fromMillis, long[] untilMillis) {
+        return IntStream.range(0, MAPS)
+                .mapToLong(map -> untilMillis[map] - fromMillis[map])
+                .max()
+                .orElseThrow();
     }
 
     private static final class Site {
@@ -69,13 +99,13 @@ class MapOrderTest {
         private final int mapsThatFitMemory;
         private long nowMillis;
 
-        Site(Random random, int mapsThatFitMemory) {
+        Site(Random random, int mapsThatFitMemory, double mostMapMillis) {
             this.mapsThatFitMemory = mapsThatFitMemory;
             this.random = random;
             for (int index = 0; index < MACHINES; index++) {
                 String name = "m" + index;
                 machines.add(new Machine(name, name, name, 0, 1));
-                mapMillis.put(name, random.nextDouble(LEAST_MAP_MILLIS, MOST_MAP_MILLIS));
+                mapMillis.put(name, random.nextDouble(LEAST_MAP_MILLIS, mostMapMillis));
             }
             List<String> holders = List.of();
             for (int map = 0; map < MAPS; map++) {
