@@ -5,6 +5,7 @@ import com.google.common.io.RecursiveDeleteOption;
 import com.google.common.net.HostAndPort;
 import com.google.common.reflect.ClassPath;
 import io.grpc.Server;
+import io.quorate.hadoop.launch.Launcher;
 import io.quorate.transport.FederationFile;
 import io.quorate.transport.Identity;
 import io.quorate.transport.Servers;
@@ -17,17 +18,18 @@ import java.util.function.Function;
 
 /**
  * Loads what a command loads, so that the launcher can have the JVM archive those classes. It runs one
- * command against a site of its own, on the loopback interface, that does nothing but shake hands.
+ * command against a site of its own, on the loopback interface, that does nothing but shake hands; and a Hadoop driver.
  */
 public final class ClassArchiving {
     private static final String LOOPBACK = "127.0.0.1";
 
     private ClassArchiving() {}
 
-    public static void main(String[] unused) throws IOException, ClassNotFoundException {
+    public static void main(String[] unused) throws IOException, ReflectiveOperationException {
         Path home = Files.createTempDirectory("quorate-archiving");
         try {
             runOneCommand(home);
+            Launcher.runSampleDriver(home);
         } finally {
             MoreFiles.deleteRecursively(home, RecursiveDeleteOption.ALLOW_INSECURE);
         }

@@ -1,14 +1,17 @@
 package io.quorate.cli;
 
+import com.google.common.util.concurrent.Futures;
 import com.google.common.util.concurrent.ThreadFactoryBuilder;
 import io.quorate.client.Accepted;
 import io.quorate.client.Client;
+import io.quorate.client.HashedFile;
 import io.quorate.client.JobCode;
 import io.quorate.client.JobRequest;
 import io.quorate.client.JobState;
 import io.quorate.client.JobStatus;
 import io.quorate.client.Outcome;
 import io.quorate.client.QuorateException;
+import io.quorate.hadoop.launch.Launcher;
 import io.quorate.hadoop.launch.Step;
 import io.quorate.protocol.model.Names;
 import java.io.IOException;
@@ -24,8 +27,9 @@ import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
-import java.util.concurrent.Executor;
+import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.IModelTransformer;
 import picocli.CommandLine.Mixin;
@@ -58,7 +62,7 @@ final class HadoopCommand implements Callable<Integer> {
     private static final int WORDS_TO_LOOK_UP = 8;
 
     /** All of this work waits for the sites, so a pool of the machine's size would only put it in a queue. */
-    private static final Executor THREADS = Executors.newCachedThreadPool(
+    private static final ExecutorService THREADS = Executors.newCachedThreadPool(
             new ThreadFactoryBuilder().setDaemon(true).build());
 
     /** Whatever follows the first positional word belongs to the driver, even if it looks like an option. */
@@ -129,6 +133,8 @@ final class HadoopCommand implements Callable<Integer> {
 
     private final class AtSites extends DriverRun {
         private final CompletableFuture<Client> connecting;
+        private final Future<List<HashedFile>> libraries = THREADS.submit(
+                () -> Launcher.libraries().stream().map(HashedFile::read).toList());
 
         AtSites(Terminal terminal, CompletableFuture<Client> connecting) {
             super(terminal);
@@ -208,6 +214,7 @@ final class HadoopCommand implements Callable<Integer> {
                     .splitBytes(step.splitBytes());
             step.parameters().forEach(request::parameter);
             step.files().forEach(request::file);
+            Futures.getChecked(libraries, IOException.class).forEach(request::knowing);
             sites.applyTo(request);
             return request;
         }

@@ -5,7 +5,9 @@ import io.quorate.protocol.evidence.Limits;
 import io.quorate.protocol.wire.SubmitJob;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.OptionalLong;
@@ -19,6 +21,7 @@ public final class JobRequest {
     final JobCode code;
     final SortedMap<String, String> parameters = new TreeMap<>();
     final SortedMap<String, Path> files = new TreeMap<>();
+    final Map<Path, HashedFile> hashed = new HashMap<>();
     final SubmitJob.Builder options = SubmitJob.newBuilder();
     OptionalInt partitions = OptionalInt.empty();
     OptionalLong splitBytes = OptionalLong.empty();
@@ -72,6 +75,13 @@ public final class JobRequest {
         if (files.putIfAbsent(name, file) != null) {
             throw QuorateException.refused("two shipped files are called " + name + "; rename one");
         }
+        return this;
+    }
+
+    /** Spares the submission reading this file, should the job ship it. For large files that many jobs share. */
+    @CanIgnoreReturnValue
+    public JobRequest knowing(HashedFile file) {
+        hashed.put(file.path, file);
         return this;
     }
 

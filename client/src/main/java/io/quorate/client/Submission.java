@@ -20,7 +20,6 @@ import io.quorate.protocol.wire.SubmitJob;
 import io.quorate.transport.wire.BlobDigests;
 import io.quorate.transport.wire.Nothing;
 import io.quorate.transport.wire.UploadPiece;
-import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Collection;
 import java.util.LinkedHashMap;
@@ -122,13 +121,9 @@ final class Submission {
     }
 
     private ByteString addBlob(Path file) {
-        try {
-            ByteString digest = Content.of(file).sha256();
-            blobs.put(digest, file);
-            return digest;
-        } catch (IOException e) {
-            throw QuorateException.refused("read " + file, e);
-        }
+        ByteString digest = Optional.ofNullable(request.hashed.get(file)).orElseGet(() -> HashedFile.read(file)).sha256;
+        blobs.put(digest, file);
+        return digest;
     }
 
     private SubmitJob checked(Specification.Builder specification) {

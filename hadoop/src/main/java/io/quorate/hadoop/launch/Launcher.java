@@ -15,6 +15,8 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.jar.Attributes;
 import java.util.jar.JarEntry;
 import java.util.jar.JarFile;
@@ -23,6 +25,7 @@ import java.util.stream.Stream;
 /** Does what {@code hadoop jar} does, with a Hadoop that hands its jobs to a {@link Backend}. */
 public final class Launcher {
     private static final String SESSION = "io.quorate.hadoop.driver.Session";
+    private static final String SAMPLE_DRIVER = "io.quorate.hadoop.driver.SampleDriver";
 
     private Launcher() {}
 
@@ -43,7 +46,7 @@ public final class Launcher {
             userJars.addAll(unpackLibraries(open, scratch));
         }
         Path adapter = adapterJar();
-        Program program = new Program(adapter, libraries(adapter), userJars, arguments, splitBytes, scratch);
+        Program program = new Program(adapter, libraries(), userJars, arguments, splitBytes, scratch);
         ClassLoader hadoop = new URLClassLoader(
                 UserClassLoader.urls(Stream.concat(Stream.of(adapter), program.libraries().stream())
                         .toList()),
@@ -62,6 +65,11 @@ public final class Launcher {
         } finally {
             Thread.currentThread().setContextClassLoader(before);
         }
+    }
+
+    /** Loads the classes that a driver needs to submit a job, which goes nowhere. */
+    public static void runSampleDriver(Path scratch) throws IOException, InvocationTargetException {
+        run(adapterJar(), List.of(SAMPLE_DRIVER, scratch.toString()), OptionalLong.empty(), scratch, new Nowhere());
     }
 
     private static String takeMainClass(JarFile jar, List<String> words) throws IOException {
@@ -120,9 +128,9 @@ public final class Launcher {
         }
     }
 
-    /** On the command's own classpath, these 50 MB would slow the start of every other command. */
-    private static List<Path> libraries(Path adapter) throws IOException {
-        Path folder = adapter.resolveSibling("hadoop");
+    /** Hadoop's jars. On the command's own classpath, these 50 MB would slow the start of every other command. */
+    public static List<Path> libraries() throws IOException {
+        Path folder = adapterJar().resolveSibling("hadoop");
         if (!Files.isDirectory(folder)) {
             throw new IllegalArgumentException(
                     "Hadoop's jars are not in " + folder + "; build or install Quorate again");
@@ -132,6 +140,21 @@ public final class Launcher {
                     .sorted()
                     .toList();
         }
+    }
+
+    private static final class Nowhere implements Backend {
+        @Override
+        public Optional<SortedMap<String, Long>> filesOf(String dataset) {
+            return Optional.empty();
+        }
+
+        @Override
+        public Result run(Step step) {
+            return new Result(Optional.of("it is only a sample"), new TreeMap<>());
+        }
+
+        @Override
+        public void refuse(String reason) {}
     }
 
     /** Shows the JDK, the job API and this package, and none of the caller's libraries. */

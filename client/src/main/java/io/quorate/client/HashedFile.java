@@ -1,0 +1,24 @@
+package io.quorate.client;
+
+import com.google.protobuf.ByteString;
+import java.io.IOException;
+import java.nio.file.Path;
+
+/** A file as it was when it was read. Jobs that ship it mean those bytes, and a site takes no others in their name. */
+public final class HashedFile {
+    final Path path;
+    final ByteString sha256;
+
+    private HashedFile(Path path, ByteString sha256) {
+        this.path = path;
+        this.sha256 = sha256;
+    }
+
+    public static HashedFile read(Path file) {
+        try {
+            return new HashedFile(file, Content.of(file).sha256());
+        } catch (IOException e) {
+            throw QuorateException.refused("read " + file, e);
+        }
+    }
+}
