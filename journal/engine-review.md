@@ -31,7 +31,11 @@ No test had run a job beside a rehearsal, though that is the default in service.
 - **Parts that are named before they are read back.** Every attempt's name has a nonce, so a wrong one neither replaces nor deletes a good copy,
   and whoever finds two copies reads both.
 
-## Read, but not shown
+## A paused holder of an edition
 
 A large edition is fetched through Spark's broadcast, perhaps from another executor. If that one has just been paused, the fetch waits for
 Spark's own timeouts, up to two minutes, and not for the planner's six seconds. A backup covers that on large sites.
+
+That was first only read. It was then shown with 1,100 maps on two executors of a busy host: one ran a reduce and was paused, and the other was given the next. Spark picks
+a holder at random, and the reduce took 30.3, 30.1, 0.06 and 0.05 s. Sending every edition from the driver would end that, but put a copy for each machine on the
+driver's link in every job. So an executor asks the driver only after 2 s (`Editions`), and the same trial took 2.2 s once and under 0.2 s four times.

@@ -60,10 +60,27 @@ last file and checks the step from it (`Succession`). Going back is allowed, bec
 Links were followed so that a delivery could live on another disk. I considered trusting those in the store's top folder, which only the operator
 should write to. But nothing says who writes there, and a mount does the same job, so the rule is the plain one: a link must end inside the store.
 
-## Spark
+## Spark's ports
 
-A probe of every port showed that Spark's secret guards calls but not requests for chunks or streams, which reach their handlers unauthenticated. That is Spark's to mend;
-the documents send its ports behind the firewall. Its pages cannot be turned off. I first gave them Spark's token filter with no key, expecting it to refuse
+A first probe showed that Spark's secret guards only calls. We left that to Spark and the firewall, and wrote that a transfer's number was all that protected it. A second probe sent
+every kind of request, without the secret, to a running site on Spark 4.3.0. It found that guess unfounded, and two worse things:
+
+| A stranger sends | The driver's port for calls | A block manager, the driver's or an executor's |
+|---|---|---|
+| A call, an upload, a request for a merged block | Refused, with a stack trace | The same |
+| A request for a chunk or a stream | **Serves any file shipped with `spark.files`**, by its name | Looks the number up. By its code, it then refuses any connection but the transfer's own |
+| A failure that answers nothing | Logs the stranger's words | The same |
+| The start of a frame of 2 GB | **Buffers it: 968 MiB, and then the direct memory is gone** | The same; the executor held all 1,000 MiB that were sent |
+
+| Option | |
+|---|---|
+| Spark's TLS with client certificates | Closes all of it, but needs an authority for each site, and encrypts every shuffled byte. Not built |
+| Checks in our shuffle manager and endpoints | They are never reached: all of the above happens before them |
+| **A handler of ours on each new connection, until the handshake is done** | Chosen. It reads three private fields, and then takes itself out, so fetches pay nothing |
+
+With the gate, each of those closes the connection, except a call, which Spark takes for a failed handshake. We found no hook earlier than the plugin's, so the first moments of a port stay open.
+
+The master's and workers' pages cannot be turned off. I first gave them Spark's token filter with no key, expecting it to refuse
 everyone, and the master failed to start. With a random key, master and worker answer 403.
 
 ## Can the tests fail?

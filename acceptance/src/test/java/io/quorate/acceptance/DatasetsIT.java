@@ -36,6 +36,11 @@ class DatasetsIT {
         lab.run("dataset from-job sorted first-link").expect(0);
         lab.commit("second-link", "--input sorted --job wordcount --partitions 1");
         assertThat(lab.result("second-link")).isEqualTo("a\t1\nb\t2\nc\t1\n");
+
+        lab.run("output rm first-link").expect(0);
+        lab.run("dataset from-job sorted first-link").expect(0);
+        assertThat(lab.run("dataset from-job unsorted first-link").expect(2).err())
+                .contains("was removed");
     }
 
     @Test

@@ -60,6 +60,8 @@ import org.junit.jupiter.api.Test;
 @Order(32)
 class SecurityIT {
     private static final int PATIENCE_MILLIS = 60_000;
+    private static final int SPARKS_TYPES_OF_MESSAGE = 13;
+    private static final byte SPARKS_CALL = 3;
     private static final List<MethodDescriptor<?, ?>> CLIENTS_CALLS = Stream.of(
                     ClientServiceGrpc.getServiceDescriptor(),
                     FileServiceGrpc.getServiceDescriptor(),
@@ -138,6 +140,35 @@ class SecurityIT {
         assertThat(found)
                 .containsOnly(
                         "spark", "page", "control", "port " + target.address().getPort());
+    }
+
+    /** Spark alone answers those for a chunk, a stream and a merged block, and waits for the rest of a long frame. */
+    @Test
+    void theEnginesSparkPortsHangUpOnAnythingButAHandshake() throws IOException {
+        List<InetSocketAddress> ports = new ArrayList<>();
+        for (ProcessHandle process : processes()) {
+            if (process.equals(process("engine")) || Lab.commandLine(process).contains("ExecutorBackend")) {
+                ports.addAll(Ports.of(process));
+            }
+        }
+        ports.removeIf(port -> port.getPort() == controlPort().getPort());
+        assertThat(ports).hasSize(4);
+        for (InetSocketAddress port : ports) {
+            for (int type = 0; type < SPARKS_TYPES_OF_MESSAGE; type++) {
+                // Zeros are a number, an empty name or an empty body, whichever the type expects.
+                byte[] frame =
+                        ByteBuffer.allocate(64).putLong(64).put((byte) type).array();
+                if (type != SPARKS_CALL) {
+                    assertHangsUp(port, frame);
+                }
+            }
+            assertHangsUp(
+                    port,
+                    ByteBuffer.allocate(20_000)
+                            .putLong(1 << 30)
+                            .put(SPARKS_CALL)
+                            .array());
+        }
     }
 
     @Test
@@ -385,9 +416,8 @@ class SecurityIT {
     private static byte[] sparkCall() {
         byte[] body = ("x".repeat(100) + "\r\n\r\n").getBytes(ISO_8859_1);
         ByteBuffer frame = ByteBuffer.allocate(21 + body.length);
-        byte rpcRequest = 3;
         return frame.putLong(frame.capacity())
-                .put(rpcRequest)
+                .put(SPARKS_CALL)
                 .putLong(1)
                 .putInt(body.length)
                 .put(body)
@@ -421,6 +451,20 @@ class SecurityIT {
             return new String(socket.getInputStream().readNBytes(100), ISO_8859_1);
         } catch (SocketException reset) {
             return "";
+        }
+    }
+
+    private static void assertHangsUp(InetSocketAddress port, byte[] bytes) throws IOException {
+        Socket socket = connect(port);
+        try (socket) {
+            // Below the time that the port allows a handshake, after which it would hang up anyway.
+            socket.setSoTimeout(PATIENCE_MILLIS / 2);
+            socket.getOutputStream().write(bytes);
+            assertThat(socket.getInputStream().read())
+                    .as("the answer of %s to type %s", port, bytes[8])
+                    .isEqualTo(-1);
+        } catch (SocketException reset) {
+            // Also a way to hang up.
         }
     }
 

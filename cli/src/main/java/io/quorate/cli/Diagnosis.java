@@ -11,6 +11,7 @@ import io.quorate.transport.Versions;
 import io.quorate.transport.wire.Examination;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 
@@ -46,6 +47,20 @@ final class Diagnosis {
                 .ifPresent(
                         warning -> diagnosis.add("versions", warning, "set JAVA_HOME to one major version everywhere"));
         return diagnosis.problems;
+    }
+
+    /** What an operator may have chosen, and so does not keep a federation from being healthy. */
+    static List<Problem> warnings(Upkeep.Checkups checkups) {
+        List<String> open = checkups.bySite().entrySet().stream()
+                .filter(site -> !site.getValue().examination().getEngineSandboxed())
+                .map(Map.Entry::getKey)
+                .toList();
+        return open.isEmpty()
+                ? List.of()
+                : List.of(new Problem(
+                        "keys",
+                        "a job can read the private keys at " + String.join(", ", open) + ": the engine has no sandbox",
+                        "there, set engine.sandbox to \"bubblewrap\" and restart the site"));
     }
 
     private void unreachable(String site, String words) {

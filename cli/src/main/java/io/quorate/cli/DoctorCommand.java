@@ -48,27 +48,25 @@ final class DoctorCommand extends Subcommand {
                     "other users may read this client's private keys",
                     "chmod 600 " + keys.resolve(Identity.FILE)));
         }
+        List<Diagnosis.Problem> warnings = Diagnosis.warnings(checkups);
         List<String> examined = List.copyOf(checkups.bySite().keySet());
         terminal.result(
                 Json.object(
                         "healthy", problems.isEmpty(),
                         "examined", examined,
                         "fingerprint", federation.fingerprint(),
-                        "problems",
-                                Lists.transform(
-                                        problems,
-                                        each -> Json.object(
-                                                "subject",
-                                                each.subject(),
-                                                "finding",
-                                                each.finding(),
-                                                "remedy",
-                                                each.remedy()))),
-                lines(problems, examined));
+                        "problems", Lists.transform(problems, DoctorCommand::json),
+                        "warnings", Lists.transform(warnings, DoctorCommand::json)),
+                lines(problems, warnings, examined));
         return problems.isEmpty() ? DONE : QuorateException.Kind.NO_ANSWER.exitCode();
     }
 
-    private static List<String> lines(List<Diagnosis.Problem> problems, List<String> examined) {
+    private static Object json(Diagnosis.Problem problem) {
+        return Json.object("subject", problem.subject(), "finding", problem.finding(), "remedy", problem.remedy());
+    }
+
+    private static List<String> lines(
+            List<Diagnosis.Problem> problems, List<Diagnosis.Problem> warnings, List<String> examined) {
         Table table = new Table();
         for (String subject : Diagnosis.SUBJECTS) {
             List<Diagnosis.Problem> own = problems.stream()
@@ -83,6 +81,8 @@ final class DoctorCommand extends Subcommand {
             own.forEach(
                     each -> table.row(subject, "PROBLEM", each.finding()).row("", "", "to mend it: " + each.remedy()));
         }
+        warnings.forEach(each ->
+                table.row(each.subject(), "warning", each.finding()).row("", "", "to mend it: " + each.remedy()));
         return table.lines();
     }
 }

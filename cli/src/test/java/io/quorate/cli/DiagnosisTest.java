@@ -18,6 +18,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -80,6 +81,16 @@ class DiagnosisTest {
         assertThat(Diagnosis.of(federation, checkups))
                 .map(Diagnosis.Problem::subject)
                 .containsExactly(subject);
+    }
+
+    @Test
+    void anEngineWithoutASandboxIsWarnedOf() {
+        Upkeep.Checkup a = new Upkeep.Checkup(
+                view.build(), examination.setEngineSandboxed(true).build(), 0);
+        assertThat(Diagnosis.warnings(
+                        new Upkeep.Checkups(new TreeMap<>(Map.of("a", a, "b", healthy)), new TreeMap<>())))
+                .map(Diagnosis.Problem::finding)
+                .containsExactly("a job can read the private keys at b: the engine has no sandbox");
     }
 
     private List<Diagnosis.Problem> diagnose() {

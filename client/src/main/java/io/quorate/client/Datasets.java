@@ -54,10 +54,23 @@ final class Datasets {
 
     /** @param jobId the job whose parts the files are, if they are */
     Holding put(String name, Supplier<LocalDataset> files, Optional<String> jobId, Deadline deadline) {
-        CompletableFuture<Optional<Dataset>> earlier = sites.meanwhile(() -> earlier(name, deadline));
-        LocalDataset local = files.get();
+        CompletableFuture<Optional<Proposal>> earlier = sites.meanwhile(() -> earlier(name, deadline));
+        LocalDataset local;
+        try {
+            local = files.get();
+        } catch (QuorateException failure) {
+            if (jobId.isEmpty() || failure.kind() != QuorateException.Kind.REFUSED) {
+                throw failure;
+            }
+            // The output may have been removed since it was copied, and a repeat must do no harm.
+            BindDataset copy = Sites.join(earlier)
+                    .map(binding -> Requests.datasetOf(binding.getDataset()))
+                    .filter(dataset -> dataset.getFromJob().equals(jobId.get()))
+                    .orElseThrow(() -> failure);
+            return adopt(name, copy.getRoot(), deadline);
+        }
         lastManifest = new Known(local.manifestDigest(), local.manifest());
-        Optional<Dataset> bound = Sites.join(earlier);
+        Optional<Dataset> bound = Sites.join(earlier).map(Dataset::of);
         if (bound.isPresent()) {
             requireSame(bound.get(), local.manifestDigest());
             if (!bound.get().root().equals(local.root())) {
@@ -73,7 +86,7 @@ final class Datasets {
             throw QuorateException.refused(
                     "the sites see other files than those in " + local.folder() + "; did they change? Repeat this");
         }
-        return bind(name, local.root(), agreement, deadline);
+        return bind(name, local.root(), jobId, agreement, deadline);
     }
 
     /** A name that is bound already is adopted again to refill a site, which must then read all that it holds. */
@@ -83,7 +96,12 @@ final class Datasets {
                 sites,
                 root,
                 earlier(name, deadline).isPresent() ? Surveys.Reading.EVERY_FILE : Surveys.Reading.NEW_FILES);
-        return bind(name, root, surveys.collect(surveys::ask, () -> 0, "dataset " + name, deadline), deadline);
+        return bind(
+                name,
+                root,
+                Optional.empty(),
+                surveys.collect(surveys::ask, () -> 0, "dataset " + name, deadline),
+                deadline);
     }
 
     Hashing hash(String path, Deadline deadline) {
@@ -142,28 +160,28 @@ final class Datasets {
                 .value();
     }
 
-    long countSplits(BindDataset dataset, long splitBytes) {
-        return Manifests.countSplits(manifest(dataset), splitBytes);
+    long countSplits(BindDataset dataset, long splitBytes, Deadline deadline) {
+        return Manifests.countSplits(manifest(dataset, Download.lastTurn(sites).minimum(deadline)), splitBytes);
     }
 
     SortedMap<String, Long> filesOf(String name, Deadline deadline) {
         SortedMap<String, Long> lengths = new TreeMap<>();
-        manifest(Requests.datasetOf(find(name, deadline).getDataset()))
+        manifest(Requests.datasetOf(find(name, deadline).getDataset()), Download.lastTurn(sites))
                 .getFilesList()
                 .forEach(file -> lengths.put(file.getPath(), file.getLengthBytes()));
         return lengths;
     }
 
-    Manifest manifest(BindDataset dataset) {
+    private Manifest manifest(BindDataset dataset, Deadline lastTurn) {
         Known known = lastManifest;
         if (known == null || !known.digest().equals(dataset.getManifestDigest())) {
-            known = new Known(dataset.getManifestDigest(), fetchManifest(dataset));
+            known = new Known(dataset.getManifestDigest(), fetchManifest(dataset, lastTurn));
             lastManifest = known;
         }
         return known.manifest();
     }
 
-    private Manifest fetchManifest(BindDataset dataset) {
+    private Manifest fetchManifest(BindDataset dataset, Deadline lastTurn) {
         ByteString digest = dataset.getManifestDigest();
         Transfer.Wanted wanted = new Transfer.Wanted(
                 DownloadRequest.newBuilder().setBlob(digest).build(),
@@ -173,7 +191,7 @@ final class Datasets {
         int atOnce = dataset.getFiles() <= FILES_OF_A_SMALL_MANIFEST ? order.size() : 1;
         try {
             Path file = Files.createTempFile("quorate-manifest", "");
-            try (Download download = new Download(sites, wanted, file, passedOver -> {})) {
+            try (Download download = new Download(sites, wanted, file, passedOver -> {}, lastTurn)) {
                 download.run(order, atOnce, "the manifest of dataset " + dataset.getName());
                 return Manifest.parseFrom(Files.readAllBytes(file));
             } finally {
@@ -189,7 +207,7 @@ final class Datasets {
     }
 
     /** Spares an upload that is bound to fail. Should it miss a binding, the register still shows it later. */
-    private Optional<Dataset> earlier(String name, Deadline deadline) {
+    private Optional<Proposal> earlier(String name, Deadline deadline) {
         Deadline soon = Patience.after(sites.patience().report()).minimum(deadline);
         CompletableFuture<Optional<Register.Proof>> removal =
                 sites.meanwhile(() -> register.peek(Names.REMOVAL + name, soon));
@@ -199,13 +217,15 @@ final class Datasets {
                     QuorateException.Kind.CONFLICT,
                     "dataset " + name + " was removed, and a name is bound only once; choose another");
         }
-        return binding.map(proof -> Dataset.of(proof.value()));
+        return binding.map(Register.Proof::value);
     }
 
-    private Holding bind(String name, String root, Surveys.Agreement agreement, Deadline deadline) {
+    private Holding bind(
+            String name, String root, Optional<String> jobId, Surveys.Agreement agreement, Deadline deadline) {
         BindDataset.Builder request = BindDataset.newBuilder()
                 .setName(name)
                 .setRoot(root)
+                .setFromJob(jobId.orElse(""))
                 .setManifestDigest(agreement.manifestDigest())
                 .setFiles(agreement.files())
                 .setTotalBytes(agreement.totalBytes());

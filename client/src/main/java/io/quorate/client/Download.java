@@ -41,17 +41,21 @@ final class Download implements AutoCloseable {
     private final Deadline lastTurn;
     private Deadline lastStart;
 
-    /** {@code passedOver} hears of each site that was asked and did not deliver. */
-    Download(Sites sites, Transfer.Wanted wanted, Path target, Consumer<String> passedOver) {
+    /**
+     * @param passedOver hears of each site that was asked and did not deliver
+     * @param lastTurn until when a site that says it is busy is asked again
+     */
+    Download(Sites sites, Transfer.Wanted wanted, Path target, Consumer<String> passedOver, Deadline lastTurn) {
         this.sites = sites;
         this.wanted = wanted;
         this.target = target;
         this.passedOver = passedOver;
         lastStart = Patience.after(sites.patience().answer());
-        // A manifest is asked of every site, and for a caller that has a deadline of its own.
-        lastTurn = wanted.request().hasPart()
-                ? Patience.after(sites.patience().answer().multipliedBy(PATIENCES_FOR_A_TURN))
-                : lastStart;
+        this.lastTurn = lastTurn;
+    }
+
+    static Deadline lastTurn(Sites sites) {
+        return Patience.after(sites.patience().answer().multipliedBy(PATIENCES_FOR_A_TURN));
     }
 
     /** Puts the verified file at the target. The first {@code atOnce} sites race from the start. */

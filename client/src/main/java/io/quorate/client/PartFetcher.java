@@ -69,7 +69,7 @@ final class PartFetcher {
                 .setPart(PartOfJob.newBuilder().setJobId(outcome.job().getId()).setIndex(index))
                 .build();
         Transfer.Wanted wanted = new Transfer.Wanted(request, content.sha256(), content.lengthBytes());
-        try (Download download = new Download(sites, wanted, target, passedOver::add)) {
+        try (Download download = new Download(sites, wanted, target, passedOver::add, Download.lastTurn(sites))) {
             download.run(order(index, stored), 1, target.getFileName().toString());
         }
     }

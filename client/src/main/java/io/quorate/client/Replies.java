@@ -66,9 +66,13 @@ record Replies<T>(
             return QuorateException.refused(
                     subject + " is refused: " + Claims.inWords(refusals, federation.witnesses()));
         }
+        // TLS does not say why it ends a handshake.
+        String remedy = troubles.values().stream().anyMatch(trouble -> trouble.contains("_ALERT_"))
+                ? "A site ends the handshake if its federation's file does not list this client; `quorate doctor` tells more"
+                : "Mend that, or wait; it is safe to repeat this";
         return QuorateException.noAnswer("no proven answer on " + subject + ": it takes " + needed + " of the "
                 + federation.size() + " sites (" + Claims.attributed(missing())
-                + "). Mend that, or wait; it is safe to repeat this");
+                + "). " + remedy);
     }
 
     private static <V> SortedMap<String, V> with(SortedMap<String, V> map, String site, V value) {

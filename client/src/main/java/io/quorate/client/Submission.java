@@ -87,7 +87,7 @@ final class Submission {
                                 bound.get().getSpecification().getMaps())));
                 return new Accepted(bound.get(), true, List.of());
             }
-            long maps = datasets.countSplits(dataset, specification.getSplitBytes());
+            long maps = datasets.countSplits(dataset, specification.getSplitBytes(), deadline);
             SubmitJob job = checked(specification.setMaps(Ints.saturatedCast(maps)));
             SubmitJob winner =
                     offer(signer.sign(Request.newBuilder().setSubmitJob(job).build()), through, missing);

@@ -4,13 +4,16 @@ import static io.quorate.client.QuorateException.Kind.CONFLICT;
 import static io.quorate.client.QuorateException.Kind.REFUSED;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.grpc.Status;
 import io.quorate.protocol.wire.Proposal;
+import io.quorate.transport.Busy;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -41,6 +44,27 @@ class SubmitTest extends WithFakeSites {
                 "(sites c, d: does not answer)",
                 () -> client.submit(request("second"), Duration.ofSeconds(6)));
         assertThat(federation.client().submit(request("job"), AMPLE).repeated()).isTrue();
+    }
+
+    @Test
+    void waitsItsTurnForTheManifestAtSitesThatAreBusy() {
+        federation.sites.values().forEach(site -> {
+            var serving = site.download;
+            // It is asked for once a second, so these outlast the client's patience.
+            AtomicInteger refusals = new AtomicInteger(4);
+            site.download = (bytes, out) -> {
+                if (refusals.getAndDecrement() > 0) {
+                    out.onError(Status.UNAVAILABLE.asException(Busy.trailers()));
+                } else {
+                    serving.accept(bytes, out);
+                }
+            };
+        });
+        assertThat(federation
+                        .client(FakeFederation.HASTY)
+                        .submit(request("second"), AMPLE)
+                        .repeated())
+                .isFalse();
     }
 
     @Test

@@ -89,7 +89,7 @@ final class Coordinator implements Shell {
                     return fileHost.relay(event);
                 },
                 metrics);
-        Store files = Store.open(site.store().toString(), site.hadoop());
+        Store files = site.openStore();
         store = new StoreWorker(files, event -> {
             // Each event answers a command, so the core itself bounds how many can wait.
             var unused = loop.post(new Event.FromStore(event));

@@ -19,6 +19,7 @@ final class DoctorService extends DoctorServiceGrpc.DoctorServiceImplBase {
                 .setRelease(Versions.release())
                 .setFederationFingerprint(site.federation().fingerprint())
                 .setKeysExposed(Identity.isExposed(site.identityFolder()))
+                .setEngineSandboxed(site.engine().sandbox().isPresent())
                 .build();
     }
 

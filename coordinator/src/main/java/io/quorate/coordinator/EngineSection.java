@@ -2,7 +2,9 @@ package io.quorate.coordinator;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.google.common.base.Splitter;
 import io.quorate.coordinator.engine.EngineSettings;
+import io.quorate.coordinator.engine.Sandbox;
 import io.quorate.transport.Settings;
 import io.quorate.transport.Units;
 import io.quorate.transport.Versions;
@@ -14,6 +16,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
@@ -33,28 +36,61 @@ final class EngineSection {
 
     private EngineSection() {}
 
-    static EngineSettings read(Settings engine, Path state, URI store, Map<String, String> hadoop) {
+    static EngineSettings read(Settings engine, Path state, Path keys, URI store, Map<String, String> hadoop) {
         Path folder = state.resolve("engine");
         Path scratch = engine.optional("scratch", engine::resolve).orElse(folder.resolve("scratch"));
         SortedMap<String, String> properties = properties(engine);
         properties.put("store", store.toString());
         properties.put("work", scratch.toString());
         hadoop.forEach((key, value) -> properties.put("hadoop." + key, value));
+        SortedMap<String, String> environment =
+                new TreeMap<>(engine.table("environment").passThrough());
+        if (!properties.containsKey("master")) {
+            // Spark would look this host's name up, and not start if it has no address.
+            environment.putIfAbsent("SPARK_LOCAL_IP", "127.0.0.1");
+        }
         return new EngineSettings(
                 folder,
                 scratch,
                 javaArguments(engine),
                 properties,
-                engine.table("environment").passThrough());
+                environment,
+                sandbox(engine, folder, scratch, store, List.of(state, keys)));
     }
 
-    private static List<String> javaArguments(Settings engine) {
+    private static Optional<Sandbox> sandbox(Settings engine, Path folder, Path scratch, URI store, List<Path> hidden) {
+        List<Path> readable = new ArrayList<>(engine.list("sandbox_readable", engine::resolve));
+        readable.add(Path.of(System.getProperty("java.home")));
+        readable.add(EngineSettings.propertiesIn(folder));
+        for (String entry : Splitter.on(File.pathSeparator).split(ownClasspath(engine))) {
+            readable.add(Path.of(entry.replaceFirst("\\*$", "")).toAbsolutePath());
+        }
+        List<Path> writable = new ArrayList<>(engine.list("sandbox_writable", engine::resolve));
+        writable.add(scratch);
+        if (store.getScheme().equals("file")) {
+            writable.add(Path.of(store.getPath()).normalize());
+        }
+        return engine.optional("sandbox", EngineSection::isSandboxed).orElse(false)
+                ? Optional.of(new Sandbox(readable, writable, hidden, folder.resolve("tmp")))
+                : Optional.empty();
+    }
+
+    private static boolean isSandboxed(String name) {
+        checkArgument(name.equals("bubblewrap") || name.equals("none"), "write bubblewrap or none, not '%s'", name);
+        return name.equals("bubblewrap");
+    }
+
+    private static String ownClasspath(Settings engine) {
         String classpath = Stream.of(System.getProperty(RELEASE_CLASSPATH, ""), classpath(engine, "classpath"))
                 .filter(entries -> !entries.isEmpty())
                 .collect(Collectors.joining(File.pathSeparator));
         if (classpath.isEmpty()) {
             throw engine.refuse("classpath", "is missing; list the engine's jar and its lib/*");
         }
+        return classpath;
+    }
+
+    private static List<String> javaArguments(Settings engine) {
         List<String> options = engine.texts("jvm_options");
         // A job's failure is voted on, so its stack trace must not depend on what the JIT has compiled.
         List<String> arguments = new ArrayList<>(List.of("-Dfile.encoding=UTF-8", "-XX:-OmitStackTraceInFastThrow"));
@@ -68,7 +104,7 @@ final class EngineSection {
         arguments.add("-XX:+UseTransparentHugePages");
         OPENED.forEach(name -> arguments.add("--add-opens=java.base/" + name + "=ALL-UNNAMED"));
         engine.optional("heap", EngineSection::heap).ifPresent(heap -> arguments.add("-Xmx" + heap));
-        return Stream.of(arguments, options, List.of("-cp", classpath, MAIN_CLASS))
+        return Stream.of(arguments, options, List.of("-cp", ownClasspath(engine), MAIN_CLASS))
                 .flatMap(List::stream)
                 .toList();
     }

@@ -2,6 +2,7 @@ package io.quorate.coordinator;
 
 import com.google.common.base.Throwables;
 import io.quorate.coordinator.core.Journal;
+import io.quorate.coordinator.engine.Sandbox;
 import io.quorate.protocol.core.Effects;
 import io.quorate.protocol.register.Register;
 import io.quorate.transport.ConfigurationException;
@@ -27,7 +28,7 @@ public final class Main {
             Usage: quorate site COMMAND SITE.toml
             Runs one provider's site. docs/operating.md has the steps.
               init   Writes the first journal. Only when the federation is founded, and never again.
-              check  Tries the file, the keys, the store, the Spark master and the peers' ports.
+              check  Tries the file, the keys, the sandbox, the store, the Spark master and the peers' ports.
               run    Runs the coordinator and its engine, until SIGTERM or Ctrl-C.
               stop   Sends it SIGTERM, and waits until both are gone.
 
@@ -95,6 +96,7 @@ public final class Main {
         try (StateFolder state = StateFolder.lock(site.state())) {
             state.moveIn();
             requireSuccessor(site, state.federation());
+            requireSandbox(site.engine().sandbox());
             try (Journal journal = Journal.open(state.journal(), site.journalOwner())) {
                 Coordinator coordinator = new Coordinator(site, journal);
                 site.federation().write(state.federation());
@@ -118,6 +120,13 @@ public final class Main {
             throw new ConfigurationException("the federation's file cannot follow from " + formerFile
                     + ", which this site last ran with: " + objection.get()
                     + ". Take that for an attack and tell the other operators; see docs/security.md");
+        }
+    }
+
+    private static void requireSandbox(Optional<Sandbox> sandbox) throws InterruptedException {
+        Optional<String> trouble = sandbox.isPresent() ? sandbox.get().trouble() : Optional.empty();
+        if (trouble.isPresent()) {
+            throw new ConfigurationException("engine.sandbox does not work (" + trouble.get() + "); " + Sandbox.REMEDY);
         }
     }
 

@@ -2,6 +2,7 @@ package io.quorate.coordinator;
 
 import com.google.common.base.Splitter;
 import com.google.common.net.HostAndPort;
+import io.quorate.coordinator.engine.Sandbox;
 import io.quorate.store.Store;
 import io.quorate.transport.Identity;
 import io.quorate.transport.Settings;
@@ -13,6 +14,7 @@ import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.ForkJoinPool;
 
 /** What can be found out at a site's own machine, whether or not its coordinator runs. */
@@ -30,10 +32,11 @@ final class SiteCheck {
     }
 
     /** Whether nothing stands in the way of a start. A peer that is down does not. */
-    boolean run() {
+    boolean run() throws InterruptedException {
         fine("the site's file is valid, and the federation lists the keys of " + site.name());
         fine("the federation's fingerprint is " + site.federation().fingerprint());
         checkKeys();
+        checkSandbox();
         checkStore();
         checkEngine();
         site.peers().forEach(this::checkPeer);
@@ -48,11 +51,24 @@ final class SiteCheck {
         }
     }
 
+    private void checkSandbox() throws InterruptedException {
+        Optional<Sandbox> sandbox = site.engine().sandbox();
+        if (sandbox.isEmpty()) {
+            out.println("note     the engine has no sandbox, so a job can read the keys; see engine.sandbox");
+            return;
+        }
+        sandbox.get()
+                .trouble()
+                .ifPresentOrElse(
+                        trouble -> problem("engine.sandbox does not work: " + trouble, Sandbox.REMEDY),
+                        () -> fine("the engine's sandbox can be made"));
+    }
+
     private void checkStore() {
         String trouble;
         try {
             // Left open: closing a store that hangs would hang too, and the process is about to end.
-            Store store = Store.open(site.store().toString(), site.hadoop());
+            Store store = site.openStore();
             trouble = new StoreProbe(store, ForkJoinPool.commonPool()).problem().join();
         } catch (IOException e) {
             trouble = e.toString();

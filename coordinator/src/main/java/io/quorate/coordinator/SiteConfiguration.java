@@ -6,11 +6,13 @@ import io.quorate.coordinator.engine.EngineSettings;
 import io.quorate.protocol.core.Timing;
 import io.quorate.protocol.model.Digests;
 import io.quorate.protocol.voting.QueueLimits;
+import io.quorate.store.Store;
 import io.quorate.transport.FederationFile;
 import io.quorate.transport.Identity;
 import io.quorate.transport.Settings;
 import io.quorate.transport.SiteEntry;
 import io.quorate.transport.Units;
+import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Path;
 import java.util.List;
@@ -52,6 +54,12 @@ record SiteConfiguration(
         return identity.name();
     }
 
+    Store openStore() throws IOException {
+        return engine.sandbox().isPresent()
+                ? Store.openFenced(store.toString(), hadoop)
+                : Store.open(store.toString(), hadoop);
+    }
+
     String journalOwner() {
         return "site " + name() + " of federation "
                 + Digests.hex(federation.federation().id());
@@ -86,7 +94,7 @@ record SiteConfiguration(
                 storeUri,
                 store.optional("reserve", Units::bytes).orElse(DEFAULT_RESERVE_BYTES),
                 hadoop,
-                EngineSection.read(site.table("engine"), state, storeUri, hadoop),
+                EngineSection.read(site.table("engine"), state, identityFolder, storeUri, hadoop),
                 timing(site.table("timing")),
                 queue(site.table("jobs")));
     }

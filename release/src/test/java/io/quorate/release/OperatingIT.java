@@ -2,6 +2,7 @@ package io.quorate.release;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.quorate.generator.Night;
 import io.quorate.generator.NightKind;
@@ -35,6 +36,7 @@ class OperatingIT {
     static Path root;
 
     private static byte[] answer;
+    private static boolean sandboxed;
 
     @BeforeAll
     static void followTheGuide() throws IOException {
@@ -54,9 +56,17 @@ class OperatingIT {
             own.putAll(Map.of("SITE", site, "ADDRESS", freeAddress()));
             DESKS.put(site, new Desk(root.resolve(site), own));
         }
+        sandboxed = "required".equals(System.getProperty("quorate.tools"))
+                || DESKS.get("office")
+                                .run("bwrap --unshare-user --ro-bind / / true")
+                                .exitCode()
+                        == 0;
         for (Guide.Step step : Guide.steps(Path.of("../docs/operating.md"))) {
             partiesOf(step.who()).parallelStream()
                     .forEach(party -> DESKS.get(party).expect(0, step.commands()));
+            if (!sandboxed) {
+                DESKS.get("office").expect(0, "sed -i '/^sandbox =/d' $QUORATE/conf/site.toml");
+            }
         }
     }
 
@@ -95,6 +105,54 @@ class OperatingIT {
     @Test
     void privateKeysNeverTravelled() {
         DESKS.get("office").expect(1, "grep -r private_ $MAIL ../*/site.log ../*/state/engine");
+    }
+
+    /** The same script runs at a site's own desk, to show that each of its tries can succeed. */
+    @Test
+    void aJobGetsAtNoKeyNorAtTheProcessThatHoldsThem() throws IOException {
+        if (!sandboxed) {
+            System.err.println("SKIPPED: the engine's sandbox, since bwrap does not work here; .ci/run installs it");
+        }
+        assumeTrue(sandboxed);
+        StringBuilder script = new StringBuilder("try() { if (eval \"$2\") &> /dev/null; then echo $1; fi; }\n");
+        for (String site : SITES) {
+            Path folder = root.resolve(site);
+            script.append("""
+                    site=%s process=/proc/%s
+                    try keys 'cat $site/keys*/identity.toml'
+                    try settings 'grep identity $site/site.toml && : >> $site/site.toml'
+                    try journal 'head -c1 $site/state/journal.db'
+                    try memory ': < $process/mem'
+                    try files 'cat $process/root/$site/keys/identity.toml'
+                    try descriptors 'readlink $process/fd/1'
+                    try attach 'ls $process/cwd/ || ls $process/root/tmp/'
+                    """.formatted(
+                    folder,
+                    Files.readString(folder.resolve("state/coordinator.pid")).strip()));
+        }
+        script.append("try jars ': >> %s'\necho tried\n".formatted(root.resolve("opt/lib/engine/quorate-engine.jar")));
+        Files.writeString(root.resolve("office/burglar"), script);
+        Desk office = DESKS.get("office");
+
+        assertThat(DESKS.get("north").expect(0, "bash ../office/burglar").lines())
+                .containsOnly(
+                        "keys", "settings", "journal", "memory", "files", "descriptors", "attach", "jars", "tried");
+        office.expect(
+                0,
+                "quorate submit burglary --input night --file burglar --mapper 'cat > /dev/null; bash burglar' --reducer uniq");
+        office.expect(0, "quorate get burglary loot");
+        assertThat(Files.readString(root.resolve("office/loot/part-r-00000")).strip())
+                .isEqualTo("tried");
+        assertThat(office.expect(0, "quorate doctor --wait 5m")).doesNotContain("warning");
+    }
+
+    @Test
+    void aLinkThatAJobLeavesInTheStoreLeadsTheCoordinatorNowhere() {
+        assumeTrue(sandboxed);
+        assertThat(DESKS.get("south").expect(2, """
+                        mkdir baited; ln -s ../keys baited/drafts
+                        sed 's|/store"|/baited"|' site.toml > baited.toml; quorate site check baited.toml
+                        """)).contains("leads out of the store");
     }
 
     @Test

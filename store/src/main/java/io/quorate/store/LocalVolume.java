@@ -23,6 +23,7 @@ import java.nio.file.attribute.BasicFileAttributes;
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 
 /**
@@ -34,9 +35,29 @@ final class LocalVolume implements Volume {
     private static final int STEP_BYTES = 256 * 1024;
 
     private final Path base;
+    private final Optional<Fence> fence;
 
     LocalVolume(Path base) {
-        this.base = base.toAbsolutePath().normalize();
+        this(base.toAbsolutePath().normalize(), Optional.empty());
+    }
+
+    private LocalVolume(Path base, Optional<Fence> fence) {
+        this.base = base;
+        this.fence = fence;
+    }
+
+    @Override
+    public Volume fenced() {
+        return new LocalVolume(base, Optional.of(new Fence(base)));
+    }
+
+    /** Making, moving and deleting follow every link in a path but the last. */
+    private Path toChange(String path) throws IOException {
+        Path file = base.resolve(path);
+        if (fence.isPresent()) {
+            fence.get().check(file.getParent());
+        }
+        return file;
     }
 
     @Override
@@ -46,7 +67,7 @@ final class LocalVolume implements Volume {
             throw new FileNotFoundException(file + " is missing");
         }
         try {
-            return new LocalSource(file, FileChannel.open(file, READ));
+            return new LocalSource(file, fence.isPresent() ? fence.get().open(file) : FileChannel.open(file, READ));
         } catch (NoSuchFileException justDeleted) {
             throw new FileNotFoundException(file + " is missing");
         }
@@ -59,16 +80,16 @@ final class LocalVolume implements Volume {
 
     @Override
     public Sink create(String path) throws IOException {
-        Path file = base.resolve(path);
+        Path file = toChange(path);
         Files.createDirectories(file.getParent());
         return new LocalSink(FileChannel.open(file, CREATE_NEW, WRITE));
     }
 
     @Override
     public void move(String from, String to) throws IOException {
-        Path target = base.resolve(to);
+        Path target = toChange(to);
         Files.createDirectories(target.getParent());
-        Files.move(base.resolve(from), target, StandardCopyOption.ATOMIC_MOVE);
+        Files.move(toChange(from), target, StandardCopyOption.ATOMIC_MOVE);
         syncFoldersAbove(target);
     }
 
@@ -102,7 +123,7 @@ final class LocalVolume implements Volume {
         }
         // Whoever delivers files can make links, and must not get the site's own files read that way.
         // Nothing is delivered to the site's own folders, so an operator may link those to another disk.
-        Path boundary = (StorePaths.isReserved(folder) ? top : base).toRealPath();
+        Path boundary = (fence.isEmpty() && StorePaths.isReserved(folder) ? top : base).toRealPath();
         Files.walkFileTree(top, EnumSet.of(FileVisitOption.FOLLOW_LINKS), Integer.MAX_VALUE, new SimpleFileVisitor<>() {
             @Override
             public FileVisitResult preVisitDirectory(Path each, BasicFileAttributes attributes) throws IOException {
@@ -158,7 +179,7 @@ final class LocalVolume implements Volume {
 
     @Override
     public void delete(String path) throws IOException {
-        Path target = base.resolve(path);
+        Path target = toChange(path);
         if (Files.isDirectory(target, LinkOption.NOFOLLOW_LINKS)) {
             MoreFiles.deleteRecursively(target, RecursiveDeleteOption.ALLOW_INSECURE);
         } else {

@@ -41,6 +41,11 @@ public final class Store implements Closeable {
                         : new HadoopVolume(uri, hadoopSettings));
     }
 
+    /** For a process that may open more than others who write to the store: see {@link Fence}. */
+    public static Store openFenced(String location, Map<String, String> hadoopSettings) throws IOException {
+        return new Store(open(location, hadoopSettings).volume.fenced());
+    }
+
     public Blobs blobs() {
         return new Blobs(volume);
     }

@@ -20,6 +20,7 @@ import java.time.Instant;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -89,6 +90,27 @@ class StoreTest {
             }
             assertThat(local.outputs().list("job")).hasSize(1);
         }
+    }
+
+    @Test
+    void noLinkLeadsOutOfAFencedStore() throws IOException {
+        Path base = Files.createDirectories(folder.resolve("store"));
+        Path keys = Files.write(Files.createDirectories(folder.resolve("keys")).resolve("identity"), BYTES);
+        Files.createSymbolicLink(base.resolve("window"), keys);
+        Files.createSymbolicLink(base.resolve("outputs"), keys.getParent());
+        Files.createSymbolicLink(base.resolve("alias"), Files.write(base.resolve("own"), BYTES));
+        Volume fenced = new LocalVolume(Files.createSymbolicLink(folder.resolve("top"), base)).fenced();
+
+        assertThat(fenced.read("alias", 0, BYTES.length).toByteArray()).isEqualTo(BYTES);
+        assertThat(fenced.list("outputs")).isEmpty();
+        List<ThrowingCallable> escapes = List.of(
+                () -> fenced.open("window").close(),
+                () -> fenced.open("outputs/identity").close(),
+                () -> fenced.create("outputs/new/file").close(),
+                () -> fenced.move("own", "outputs/identity"),
+                () -> fenced.move("outputs/identity", "stolen"),
+                () -> fenced.delete("outputs/identity"));
+        escapes.forEach(escape -> assertThatThrownBy(escape).hasMessageContaining("leads out of the store"));
     }
 
     @Test

@@ -97,7 +97,7 @@ final class EngineProcess {
         }
     }
 
-    private static EngineProcess start(EngineSettings settings) throws IOException {
+    private static EngineProcess start(EngineSettings settings) throws IOException, InterruptedException {
         Files.createDirectories(settings.folder());
         Files.createDirectories(settings.scratch());
         // It holds Spark's secret and the store's credentials, and a temporary file is readable by its owner only.
@@ -109,6 +109,10 @@ final class EngineProcess {
         command.add(mark(settings));
         command.addAll(settings.javaArguments());
         command.add(propertiesFile(settings).toString());
+        if (settings.sandbox().isPresent()) {
+            settings.sandbox().get().emptyTemporary();
+            command = settings.sandbox().get().around(command);
+        }
         ProcessBuilder builder = new ProcessBuilder(command)
                 .directory(settings.folder().toFile())
                 .redirectInput(new File("/dev/null"))
@@ -117,9 +121,22 @@ final class EngineProcess {
                         ProcessBuilder.Redirect.appendTo(logFile(settings).toFile()));
         builder.environment().putAll(settings.environment());
         Process process = builder.start();
-        LOG.info("started the engine as process {}", process.pid());
-        Files.writeString(settings.folder().resolve("engine.pid"), process.pid() + "\n");
-        return new EngineProcess(process.toHandle(), Optional.of(process), settings);
+        ProcessHandle engine = settings.sandbox().isPresent() ? childOf(process) : process.toHandle();
+        LOG.info("started the engine as process {}", engine.pid());
+        Files.writeString(settings.folder().resolve("engine.pid"), engine.pid() + "\n");
+        return new EngineProcess(engine, Optional.of(process), settings);
+    }
+
+    /** The sandbox's own process stands in if it has ended already, so that its end is reported as the engine's. */
+    private static ProcessHandle childOf(Process sandbox) throws InterruptedException {
+        while (sandbox.isAlive()) {
+            Optional<ProcessHandle> child = sandbox.children().findFirst();
+            if (child.isPresent()) {
+                return child.get();
+            }
+            Thread.sleep(POLL_MILLIS);
+        }
+        return sandbox.toHandle();
     }
 
     /** An engine is known by this argument: a saved process ID may be missing, old or reused. */
@@ -127,10 +144,11 @@ final class EngineProcess {
         return "-Dquorate.engine.folder=" + settings.folder();
     }
 
+    /** As the first option, since the sandbox's process has the engine's whole command after its own options. */
     private static boolean bearsMark(ProcessHandle handle, EngineSettings settings) {
         return handle.info()
                 .commandLine()
-                .filter(line -> line.contains("java " + mark(settings) + " "))
+                .filter(line -> line.startsWith("java " + mark(settings) + " ", line.indexOf(" -") - "java".length()))
                 .isPresent();
     }
 
@@ -141,7 +159,7 @@ final class EngineProcess {
         StringWriter text = new StringWriter();
         properties.store(text, null);
         String launch = Hashing.sha256()
-                .hashUnencodedChars(settings.javaArguments() + "" + settings.environment())
+                .hashUnencodedChars(settings.javaArguments() + "" + settings.environment() + settings.sandbox())
                 .toString();
         return text.toString()
                 .lines()
@@ -151,7 +169,7 @@ final class EngineProcess {
     }
 
     private static Path propertiesFile(EngineSettings settings) {
-        return settings.folder().resolve("engine.properties");
+        return EngineSettings.propertiesIn(settings.folder());
     }
 
     private static Path logFile(EngineSettings settings) {

@@ -7,6 +7,7 @@ import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.quorate.protocol.site.Event;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -81,7 +82,8 @@ class EngineSupervisorTest {
                 folder.resolve("scratch"),
                 List.of("-Xmx64m", "-cp", System.getProperty("java.class.path"), mainClass),
                 ImmutableSortedMap.of("cores", cores),
-                ImmutableSortedMap.of());
+                ImmutableSortedMap.of(),
+                Optional.empty());
     }
 
     private void supervise(EngineSettings settings) {

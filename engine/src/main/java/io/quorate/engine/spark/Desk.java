@@ -40,18 +40,20 @@ final class Desk implements ThreadSafeRpcEndpoint {
 
     private final RpcEnv environment = SparkEnv.get().rpcEnv();
     private final Workshop workshop;
+    private final Editions editions;
     private final Set<Long> wanted = ConcurrentHashMap.newKeySet();
 
     /** Null until the first assignment, which says how many the driver uses. */
     private ExecutorService cores;
 
-    private Desk(Workshop workshop) {
+    private Desk(Workshop workshop, Editions editions) {
+        this.editions = editions;
         this.workshop = workshop;
     }
 
     /** Returns the address to give to the driver. */
-    static RpcEndpointRef open(Workshop workshop) {
-        Desk desk = new Desk(workshop);
+    static RpcEndpointRef open(Workshop workshop, Editions editions) {
+        Desk desk = new Desk(workshop, editions);
         return desk.environment.setupEndpoint("quorate-desk", desk);
     }
 
@@ -90,7 +92,7 @@ final class Desk implements ThreadSafeRpcEndpoint {
     private Report perform(Parcel parcel) {
         long id = parcel.assignment().id();
         try {
-            return workshop.perform(parcel.unpack(), () -> !wanted.contains(id));
+            return workshop.perform(parcel.unpack(editions), () -> !wanted.contains(id));
         } catch (InterruptedException | OutOfMemoryError shuttingDownOrCrowdedOut) {
             return new Report.Lost();
         } catch (Exception | Error e) {

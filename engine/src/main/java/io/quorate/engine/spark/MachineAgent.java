@@ -7,6 +7,7 @@ import java.io.Serializable;
 import java.nio.file.Path;
 import java.util.Map;
 import java.util.Optional;
+import org.apache.spark.SparkEnv;
 import org.apache.spark.api.plugin.ExecutorPlugin;
 import org.apache.spark.api.plugin.PluginContext;
 import org.apache.spark.rpc.RpcEndpointRef;
@@ -46,6 +47,7 @@ final class MachineAgent implements ExecutorPlugin {
     private void live(PluginContext context) {
         try {
             SparkBlocks blocks = awaitBlocks();
+            Gate.guardBlocks(SparkEnv.get());
             // Before anything is written: what a killed executor left may be what fills the disk.
             ExecutorFolders.deleteOrphans(blocks.folders());
             for (Path folder : blocks.folders()) {
@@ -53,7 +55,8 @@ final class MachineAgent implements ExecutorPlugin {
             }
             Path scratch = blocks.folders().get(0).resolve("quorate");
             Workshop workshop = new Workshop((MachineSettings) context.ask(new Hello()), blocks, scratch);
-            context.ask(new Ready(context.executorID(), Desk.open(workshop)));
+            context.ask(new Ready(
+                    context.executorID(), Desk.open(workshop, new Editions(context::ask, Editions.PATIENCE))));
             String name = Optional.ofNullable(System.getenv(NAME_VARIABLE)).orElse(blocks.host());
             while (!stopped && !workshop.needsRestart()) {
                 beat(context, name, blocks, workshop);

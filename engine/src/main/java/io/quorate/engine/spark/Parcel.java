@@ -4,6 +4,7 @@ import io.quorate.engine.work.Assignment;
 import io.quorate.engine.work.Bundle;
 import io.quorate.engine.work.Edition;
 import java.io.Serializable;
+import java.util.concurrent.ExecutionException;
 import org.apache.spark.broadcast.Broadcast;
 
 /**
@@ -13,11 +14,11 @@ import org.apache.spark.broadcast.Broadcast;
  */
 record Parcel(Assignment assignment, Broadcast<Edition> upstream) implements Serializable {
     /** May wait for the network. */
-    Assignment unpack() {
+    Assignment unpack(Editions editions) throws ExecutionException, InterruptedException {
         if (upstream == null) {
             return assignment;
         }
-        Bundle bundle = ((Bundle) assignment.work()).withUpstream(upstream.value());
+        Bundle bundle = ((Bundle) assignment.work()).withUpstream(editions.get(upstream.id(), upstream::value));
         return new Assignment(assignment.id(), assignment.machine(), bundle);
     }
 }

@@ -9,7 +9,6 @@ import io.quorate.engine.work.Machine;
 import io.quorate.engine.work.Orders;
 import io.quorate.engine.work.Report;
 import java.nio.file.Path;
-import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -68,13 +67,17 @@ public final class SparkHost {
     private final Listener listener;
     private final SparkContext context;
     private final Map<String, RpcEndpointRef> desks = new ConcurrentHashMap<>();
-    private final Map<Round, Shared> editions = new HashMap<>();
+    private final Map<Round, Shared> editions = new ConcurrentHashMap<>();
 
     public SparkHost(Settings settings, Path scratch, Listener listener) {
         this.settings = settings;
         this.listener = listener;
         EnginePlugin.setDriver(new Switchboard());
         this.context = new SparkContext(SparkSettings.of(settings, scratch));
+        // An embedded driver shares that port with its executor, whose agent sees to it.
+        if (!settings.isEmbedded()) {
+            Gate.guardBlocks(context.env());
+        }
     }
 
     public boolean isStopped() {
@@ -141,6 +144,7 @@ public final class SparkHost {
 
         @Override
         public Map<String, String> init(SparkContext starting, PluginContext plugin) {
+            Gate.guardCalls(starting.env());
             starting.addSparkListener(this);
             return Map.of();
         }
@@ -150,6 +154,13 @@ public final class SparkHost {
             if (message instanceof MachineAgent.Ready ready) {
                 desks.put(ready.executor(), ready.desk());
                 return true;
+            }
+            if (message instanceof Editions.Wanted wanted) {
+                return editions.values().stream()
+                        .filter(shared -> shared.broadcast().id() == wanted.broadcast())
+                        .findFirst()
+                        .orElseThrow(() -> new IllegalStateException("that edition has been replaced"))
+                        .edition();
             }
             if (!(message instanceof Pulse pulse)) {
                 return settings.machineSettings();

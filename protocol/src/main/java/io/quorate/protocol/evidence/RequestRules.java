@@ -62,6 +62,7 @@ public final class RequestRules {
                 "a dataset has 1 to %s files",
                 Limits.MAX_TASKS - 1);
         require(dataset.getTotalBytes() >= 0, "the dataset's size is malformed");
+        require(dataset.getFromJob().isEmpty() || Names.isValid(dataset.getFromJob()), "a job's ID is %s", Names.RULE);
     }
 
     static void check(SubmitJob job, Federation federation) throws Flaw {

@@ -30,7 +30,8 @@ public enum ClientRole {
     public String refusal(String client, ClientRole needed) {
         return this == REVOKED
                 ? "not authorised: client " + client + " is revoked"
-                : "not authorised: this takes the role '" + needed + "', and client " + client + " has '" + this + "'";
+                : "not authorised: this takes the role '" + needed + "'" + (needed == OPERATE ? "" : " at least")
+                        + ", and client " + client + " has '" + this + "'";
     }
 
     @Override

@@ -1,0 +1,60 @@
+package io.quorate.store;
+
+import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
+import static java.nio.file.StandardOpenOption.READ;
+
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import java.io.FileNotFoundException;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.DirectoryStream;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.nio.file.SecureDirectoryStream;
+import java.util.Set;
+
+/**
+ * Keeps links from leading out of a local store. A sandboxed job cannot open the site's keys, but it can leave a link to
+ * them where a part should be, and would have the coordinator serve them as that part.
+ */
+record Fence(Path base) {
+    /** Returns the path without links. Its end need not exist yet. What lies outside counts as missing. */
+    @CanIgnoreReturnValue
+    Path check(Path path) throws IOException {
+        Path real = withoutLinks(path);
+        if (!real.startsWith(withoutLinks(base))) {
+            throw new FileNotFoundException(path + " leads out of the store; to use another disk, mount it there");
+        }
+        return real;
+    }
+
+    /** Goes down name by name and follows no link, so one that is swapped in after the check makes it fail. */
+    FileChannel open(Path file) throws IOException {
+        Path real = check(file);
+        Path top = base.toRealPath();
+        try (DirectoryStream<Path> folder = Files.newDirectoryStream(top)) {
+            if (!(folder instanceof SecureDirectoryStream<Path> secure)) {
+                throw new IOException("this system cannot open " + file + " without following links");
+            }
+            return open(secure, top.relativize(real));
+        }
+    }
+
+    private static FileChannel open(SecureDirectoryStream<Path> folder, Path rest) throws IOException {
+        if (rest.getNameCount() == 1) {
+            return (FileChannel) folder.newByteChannel(rest, Set.of(READ, NOFOLLOW_LINKS));
+        }
+        try (SecureDirectoryStream<Path> inner = folder.newDirectoryStream(rest.getName(0), NOFOLLOW_LINKS)) {
+            return open(inner, rest.subpath(1, rest.getNameCount()));
+        }
+    }
+
+    private static Path withoutLinks(Path path) throws IOException {
+        try {
+            return path.toRealPath();
+        } catch (NoSuchFileException notYet) {
+            return withoutLinks(path.getParent()).resolve(path.getFileName());
+        }
+    }
+}
