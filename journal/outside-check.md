@@ -122,3 +122,26 @@ HDFS too. On `80b3abe`, the commit before the mending, seed 503 broke `DATASETS`
 A warning in the documents is a place to test, not one to avoid.
 
 `REMOVED` and `QUEUE` are shown to fail on doctored records only, not on a broken build. The runs are in [docs/promises.md](../docs/promises.md).
+
+## Old jobs, roles and lies
+
+Before the release, coordinators began to keep ended jobs on disk and not in memory, and receipts began to cover counters. The promises
+were listed a third time, and `REMEMBERED` and `AUTHORISED` were added. Both are shown to fail on doctored records only.
+
+**Each site is asked alone.** The clients already asked after old jobs at random, but an answer needs only one site's proof, so three sites
+could have forgotten everything unseen. Stopping three sites for each question would have been a fault beyond f, in which nothing is owed.
+Instead the historian has four homes, whose files give a dead address for all sites but one. That also works on a federation elsewhere.
+
+**The last wipe follows the change of keys**, so the empty site must learn the whole run from decisions that a retired key has signed.
+The checker's reader of receipts learned the rule for retired keys from [receipts.md](../docs/receipts.md).
+
+**Lies have a deck of their own, on request.** A run of a few minutes deals only a handful of the 43 cards within f, of which 11 are lies, and five such runs
+had told one lie between them. Weighting the one deck would have changed what every earlier seed means. `--lies` leaves those as they were.
+
+**The first trial broke `VOTED` and `SAVED`, through a fault of the checker's** (seed 801). It never fetched the job that it had started
+for the last wipe, so the judge had no receipt for it, though three stores held its parts. The job is now fetched, and the rules are unchanged.
+
+One rule became stricter. Jobs that began after the links were last read, those of the full queue, had each added 256 KB to the bound under load.
+
+Three runs had seemed to take three minutes to recover from a plain pause or cut. Each time that was the eighth episode, the planned outage
+of 140 s; the sites were restored 4 to 5 s after the healing.

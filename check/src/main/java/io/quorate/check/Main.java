@@ -66,6 +66,9 @@ public final class Main implements Callable<Integer> {
             description = "Large jobs that run alone first, to have their traffic counted (1).")
     private int largeJobs;
 
+    @Option(names = "--lies", description = "The faulty site lies in most episodes, beside its other faults.")
+    private boolean manyLies;
+
     @Option(
             names = "--record",
             paramLabel = "DIR",
@@ -135,7 +138,7 @@ public final class Main implements Callable<Integer> {
         Run run = new Run(
                 Path.of(System.getProperty("quorate.root"), "quorate"),
                 Files.createDirectories(folder),
-                new Run.Options(seed, duration, clients, workers, store, largeJobs, standingFault),
+                new Run.Options(seed, duration, clients, workers, store, largeJobs, manyLies, standingFault),
                 text -> {
                     if (!json) {
                         System.err.printf("%4d s  %s%n", (System.currentTimeMillis() - startMillis) / 1000, text);

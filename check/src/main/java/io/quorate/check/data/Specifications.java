@@ -134,6 +134,25 @@ public final class Specifications {
                 });
     }
 
+    /** A job that must fail, so the oracle need not read its input, which may be large or gone. No other has its key. */
+    public Specification doomed(Dataset dataset) {
+        return byKey.computeIfAbsent(
+                dataset.name() + " DOOMED",
+                key -> recorder.add(new Specification(
+                        key,
+                        dataset.name(),
+                        dataset.manifestSha256(),
+                        MarkedJob.class.getName(),
+                        jarSha256,
+                        Map.of("fail", "1"),
+                        Map.of(),
+                        2,
+                        8 << 20,
+                        null,
+                        false,
+                        0)));
+    }
+
     public Specification table(Dataset dataset, long weight) {
         return weighed("TABLE", dataset, weight, TableJob.class.getName(), jarSha256, Map.of());
     }

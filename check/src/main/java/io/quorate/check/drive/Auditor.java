@@ -2,8 +2,10 @@ package io.quorate.check.drive;
 
 import static com.google.common.util.concurrent.Uninterruptibles.sleepUninterruptibly;
 
+import com.google.gson.JsonElement;
 import io.quorate.check.drive.Ledger.Job;
 import io.quorate.check.record.Event.Call;
+import io.quorate.check.record.Event.Ending;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -61,6 +63,21 @@ final class Auditor {
                 return !call.text("state").orElse("").equals("running") || call.startMillis() > deadline;
             });
         }
+    }
+
+    /** For a federation whose faults are someone else's work, and in which a site may be gone for good. */
+    List<String> reachableSites() {
+        return session
+                .commandLine()
+                .run(List.of("sites", "--json"), session.patience(), Ending.HUNG)
+                .reply()
+                .getAsJsonArray("sites")
+                .asList()
+                .stream()
+                .map(JsonElement::getAsJsonObject)
+                .filter(site -> !site.get("state").getAsString().equals("unreachable"))
+                .map(site -> site.get("name").getAsString())
+                .toList();
     }
 
     void fetch(List<Job> jobs) {

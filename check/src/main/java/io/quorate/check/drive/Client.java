@@ -121,6 +121,14 @@ record Client(Session session, String name, Duration lifetime) {
         return call(Verb.REMOVE_OUTPUT, id, null, List.of("output", "rm", id), null);
     }
 
+    Call amend(String... words) {
+        return call(Verb.AMEND, null, null, List.of(words), null);
+    }
+
+    Call trespass(String subject, String... words) {
+        return call(Verb.TRESPASS, subject, null, List.of(words), null);
+    }
+
     Call get(String id, Path folder) {
         return call(Verb.GET, id, null, List.of("get", id, folder.toString()), folder);
     }

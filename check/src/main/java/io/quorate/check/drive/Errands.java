@@ -7,6 +7,7 @@ import io.quorate.check.data.Specifications;
 import io.quorate.check.data.Specifications.BuiltIn;
 import io.quorate.check.drive.Ledger.Job;
 import io.quorate.check.record.Event.Call;
+import io.quorate.check.record.Event.Ending;
 import io.quorate.check.record.Event.Specification;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -24,6 +25,9 @@ final class Errands {
 
     /** A site does not remember the digest of a file that is younger than 2 s. */
     private static final Duration SETTLING = Duration.ofMillis(2_500);
+
+    /** So that sending it takes about as long as a command takes to start. */
+    private static final long BULKY_BYTES = 24_000_000;
 
     private final Session session;
     private final Specifications make;
@@ -113,6 +117,29 @@ final class Errands {
             if (adoption.exited(0)) {
                 run(corrected, make.builtIn(corrected, BuiltIn.SORT, 3, 8 << 20));
             }
+        });
+    }
+
+    /** An upload that is killed a third later each time, so that the kills fall into each of its stages. Then a job reads it. */
+    void resumeUpload(boolean withHadoop) {
+        supplier.withOwnData(() -> {
+            Dataset input =
+                    Dataset.generate(name("resumed"), session.commandLine().scratch(), BULKY_BYTES, random);
+            Duration lifetime = Duration.ofMillis(800 + random.nextInt(300));
+            while (client.dyingAfter(lifetime).put(input.name(), input).ending() == Ending.KILLED) {
+                lifetime = lifetime.multipliedBy(4).dividedBy(3);
+            }
+            client.insist(() -> client.put(input.name(), input));
+            String id = name("reader");
+            Specification settlement = make.builtIn(input, BuiltIn.SETTLEMENT, 3, 8 << 20);
+            client.insist(() -> client.submit(id, settlement, session.patience(), List.of()));
+            client.insist(() -> client.get(id, session.commandLine().scratch().resolve(id)));
+            if (withHadoop) {
+                String hadoopId = name("hadoop");
+                Specification hadoop = make.hadoop(input, random.nextInt(1_000));
+                client.insist(() -> client.hadoop(hadoopId, hadoop, List.of()));
+            }
+            remove(input);
         });
     }
 

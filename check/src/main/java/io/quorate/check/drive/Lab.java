@@ -82,6 +82,11 @@ final class Lab {
         }
     }
 
+    /** Where the lab keeps a site's private keys. */
+    Path identityOf(String site) {
+        return session.commandLine().home().resolve("sites/" + site + "/identity/identity.toml");
+    }
+
     long linkBytes() {
         return each(status(), "links")
                 .mapToLong(link -> link.get("bytes").getAsLong())
@@ -134,7 +139,8 @@ final class Lab {
     /** Kills every process, and starts the sites again with their data and these options. */
     void restartWith(List<String> options) {
         long startMillis = System.currentTimeMillis();
-        CommandLine.Result result = run("lab up " + String.join(" ", options));
+        CommandLine.Result result =
+                run(Stream.concat(Stream.of("lab", "up"), options.stream()).toList());
         long endMillis = System.currentTimeMillis();
         session.recorder()
                 .add(new Order(Order.AWAIT_READY, false, startMillis, endMillis, result.exit(), result.errors()));

@@ -33,6 +33,10 @@ final class Removals {
         }
     }
 
+    void revisitOldest(Client client) {
+        all.stream().findFirst().ifPresent(removed -> revisit(client, removed));
+    }
+
     void revisitAll(Client client) {
         Parallel.forEach(all, 3, removed -> revisit(client, removed));
     }

@@ -8,6 +8,7 @@ import com.google.common.io.RecursiveDeleteOption;
 import io.quorate.check.data.Specifications;
 import io.quorate.check.drive.Ledger.Job;
 import io.quorate.check.drive.Schedule.Episode;
+import io.quorate.check.drive.Schedule.Step;
 import io.quorate.check.record.Event.End;
 import io.quorate.check.record.Event.Ending;
 import io.quorate.check.record.Event.Setup;
@@ -19,6 +20,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Random;
 import java.util.SplittableRandom;
@@ -38,6 +40,11 @@ public final class Run {
     /** A run fills the queue once, and once more for each of these in its duration. */
     private static final Duration RUSH_INTERVAL = Duration.ofMinutes(3);
 
+    private static final Duration UPLOAD_INTERVAL = Duration.ofMinutes(2);
+
+    /** A shorter run saves the minute that new keys, a second restart and a last wipe would take. */
+    private static final Duration LONG_RUN = Duration.ofMinutes(3);
+
     private static final Duration LAB_START_LIMIT = Duration.ofMinutes(11);
 
     /** The standing fault, if not null, is a lab command given first, to show that the check notices. */
@@ -48,6 +55,7 @@ public final class Run {
             int workers,
             String store,
             int largeJobs,
+            boolean manyLies,
             String standingFault) {}
 
     private final Path launcher;
@@ -59,6 +67,9 @@ public final class Run {
     /** Apart from the others, so that adding an errand changes no seed's faults, data or dice. */
     private final Random errandSeeds;
 
+    /** Apart again, for the resumed uploads, the members and the historian. */
+    private final Random lateSeeds;
+
     public Run(Path launcher, Path folder, Options options, Consumer<String> progress) {
         this.launcher = launcher;
         this.folder = folder;
@@ -66,6 +77,8 @@ public final class Run {
         this.progress = progress;
         seeds = new Random(new SplittableRandom(options.seed()).nextLong());
         errandSeeds = new Random(new SplittableRandom(options.seed()).split().nextLong());
+        lateSeeds =
+                new Random(new SplittableRandom(options.seed()).split().split().nextLong());
     }
 
     /** Starts a lab of its own in the folder, and takes it down again. */
@@ -96,9 +109,18 @@ public final class Run {
             Session session = open(commandLine, recorder);
             Auditor auditor = new Auditor(session, fork());
             Supplier supplier = new Supplier(session, fork());
-            List<Runnable> errands = errands(session, supplier, new Removals(session));
-            underLoad(session, supplier, errands, () -> sleepUninterruptibly(options.duration()));
+            Removals removals = new Removals(session);
+            Errands porter = new Errands(session, supplier, removals, "porter", forkLate());
+            underLoad(
+                    session,
+                    supplier,
+                    errands(session, supplier, removals),
+                    // No traffic is counted here, so Hadoop's jars may travel.
+                    () -> porter.resumeUpload(true),
+                    () -> sleepUninterruptibly(options.duration()));
+            progress.accept("waiting for every job, asking after old ones, then fetching each result");
             auditor.demandResults();
+            new Historian(session, forkLate()).inquire(auditor.reachableSites(), options.duration());
             auditor.fetch(session.ledger().jobs(Job::isCommitted));
             recorder.add(new End(System.currentTimeMillis()));
         } finally {
@@ -108,7 +130,7 @@ public final class Run {
 
     private void exercise(Session session) throws IOException {
         Lab lab = new Lab(session);
-        Schedule schedule = new Schedule(fork(), session.sites(), options.workers());
+        Schedule schedule = new Schedule(fork(), session.sites(), options.workers(), options.manyLies());
         Supplier supplier = new Supplier(session, fork());
         Auditor auditor = new Auditor(session, fork());
         Nemesis nemesis = new Nemesis(session, lab, auditor, supplier);
@@ -129,7 +151,8 @@ public final class Run {
             List<Runnable> errands = errands(session, supplier, removals);
             Errands courier = new Errands(session, supplier, removals, "courier", forkForErrands());
             errands.add(() -> courier.deliver(lab));
-            underLoad(session, supplier, errands, () -> play(schedule, nemesis));
+            Errands porter = new Errands(session, supplier, removals, "porter", forkLate());
+            underLoad(session, supplier, errands, () -> porter.resumeUpload(false), () -> play(schedule, nemesis));
             progress.accept("waiting for every job, then fetching each result without one of its holders");
             auditor.demandResults();
             long endMillis = System.currentTimeMillis();
@@ -138,7 +161,17 @@ public final class Run {
                             lab.linkBytes() - bytesBefore, startMillis, endMillis, meter.idleBytesPerSecond()));
             lab.awaitCopies();
             nemesis.sweep(fork());
-            closeWithShortQueue(session, lab, removals);
+            Members members = new Members(session, lab, forkLate());
+            members.admit();
+            fillShortQueue(session, lab, schedule, removals);
+            progress.accept("overstepping roles, and asking after old jobs");
+            members.overstep();
+            if (options.duration().compareTo(LONG_RUN) >= 0) {
+                changeKeysAndWipe(session, lab, nemesis, members);
+                removals.revisitOldest(session.client("keeper"));
+            }
+            new Historian(session, forkLate()).inquire(session.sites(), options.duration());
+            lab.awaitDeletion(removals.ids());
         }
         lab.recordTapsAndInjections();
         session.recorder().add(new End(System.currentTimeMillis()));
@@ -150,18 +183,30 @@ public final class Run {
                 new Errands(session, supplier, removals, "keeper", forkForErrands())::removeAndChain));
     }
 
-    /** The restart that shortens the queue is also the last chance for something removed to come back. */
-    private void closeWithShortQueue(Session session, Lab lab, Removals removals) {
+    /** The restart that shortens the queue is also a chance for something removed to come back. */
+    private void fillShortQueue(Session session, Lab lab, Schedule schedule, Removals removals) {
         progress.accept("restarting every site with a short queue, and filling it");
         lab.restartWith(Rush.SHORT_QUEUE);
-        Rush rush = new Rush(session, lab, forkForErrands());
+        Rush rush = new Rush(session, lab, schedule, forkForErrands());
         List<Runnable> actors = List.of(() -> removals.revisitAll(session.client("keeper")), () -> {
             for (int number = 0; number <= options.duration().dividedBy(RUSH_INTERVAL); number++) {
-                rush.play(number);
+                rush.play(number, options.manyLies() && number % 2 == 0);
             }
         });
         Parallel.forEach(actors, actors.size(), Runnable::run);
-        lab.awaitDeletion(removals.ids());
+    }
+
+    /** The wiped site must learn the whole run again, from decisions that a retired key has signed. */
+    private void changeKeysAndWipe(Session session, Lab lab, Nemesis nemesis, Members members) throws IOException {
+        List<String> sites = new ArrayList<>(session.sites());
+        Collections.shuffle(sites, forkLate());
+        progress.accept("revoking a client, replacing the keys of " + sites.get(0) + ", and wiping " + sites.get(1));
+        members.revokeGuestAndReplaceKeys(sites.get(0));
+        lab.restartWith(List.of());
+        members.returnRevoked();
+        List<Job> before = session.ledger().jobs(Job::isCommitted);
+        nemesis.play(new Episode(false, sites.subList(1, 2), List.of(new Step(0, "wipe " + sites.get(1))), 0));
+        nemesis.auditor().fetch(session.ledger().jobs(job -> job.isCommitted() && !before.contains(job)));
     }
 
     /** However slow the host, there is one episode within f and one beyond. */
@@ -177,7 +222,8 @@ public final class Run {
         }
     }
 
-    private void underLoad(Session session, Supplier supplier, List<Runnable> errands, Runnable meanwhile) {
+    private void underLoad(
+            Session session, Supplier supplier, List<Runnable> errands, Runnable upload, Runnable meanwhile) {
         supplier.supply();
         if (session.ledger().datasetsInUse().isEmpty()) {
             throw new IllegalStateException("the first dataset was not accepted; see " + Recorder.FILE_NAME);
@@ -198,6 +244,11 @@ public final class Run {
                 supplier.supply();
             }
         });
+        actors.add(() -> {
+            do {
+                upload.run();
+            } while (!awaitUninterruptibly(over, UPLOAD_INTERVAL));
+        });
         for (int number = 1; number <= options.clients(); number++) {
             Load load = new Load(session, "client" + number, fork());
             actors.add(() -> {
@@ -217,7 +268,7 @@ public final class Run {
     }
 
     private Session open(CommandLine commandLine, Recorder recorder) throws IOException {
-        String text = Files.readString(commandLine.home().resolve("federation.toml"));
+        String text = Homes.federation(commandLine.home());
         recorder.add(
                 new Setup(options.seed(), options.workers(), text, System.currentTimeMillis(), PATIENCE.toMillis()));
         Federation federation = Federation.parse(text);
@@ -237,6 +288,10 @@ public final class Run {
 
     private Random forkForErrands() {
         return new Random(errandSeeds.nextLong());
+    }
+
+    private Random forkLate() {
+        return new Random(lateSeeds.nextLong());
     }
 
     private Random fork() {

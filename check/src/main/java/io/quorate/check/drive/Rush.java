@@ -17,10 +17,10 @@ import java.util.Map;
 import java.util.Random;
 
 /**
- * Fills a short queue until it refuses, and lets it drain while a site fails. One job loses its dataset as it waits. A Hadoop job joins in here, because its
+ * Fills a short queue until it refuses, and lets it drain while a site fails or lies. One job loses its dataset as it waits. A Hadoop job joins in here, because its
  * jars are outside the traffic bound, and the links cannot tell them from the rest.
  */
-record Rush(Session session, Lab lab, Random random) {
+record Rush(Session session, Lab lab, Schedule schedule, Random random) {
     /** The default of 288 places would take minutes of commands to fill. */
     static final List<String> SHORT_QUEUE = List.of("--set", "jobs.running=1", "--set", "jobs.waiting=2");
 
@@ -35,7 +35,7 @@ record Rush(Session session, Lab lab, Random random) {
     /** After this a site deletes the files of a removed dataset, unless it knows that a job needs them. */
     private static final Duration DELETION = Duration.ofSeconds(16);
 
-    void play(int number) {
+    void play(int number, boolean withLie) {
         Client client = session.client("rush");
         Specifications make = session.specifications();
         String name = session.ledger().name("rush" + number);
@@ -65,7 +65,9 @@ record Rush(Session session, Lab lab, Random random) {
         long startMillis = System.currentTimeMillis();
         List<String> faults = List.of(
                 "corrupt " + sites.get(1) + "1 --at map --count 1 --job " + name,
-                FAULTS.get(random.nextInt(FAULTS.size())).replace("$s", sites.get(0)));
+                withLie
+                        ? schedule.nextLie(sites)
+                        : FAULTS.get(random.nextInt(FAULTS.size())).replace("$s", sites.get(0)));
         Parallel.forEach(faults, faults.size(), lab::strike);
         long inForceMillis = System.currentTimeMillis();
         sleepUninterruptibly(DELETION.minusMillis(inForceMillis - removedMillis));

@@ -61,6 +61,9 @@ final class Schedule {
             "lie $s --how echo",
             "lie $s --how wrong-bytes");
 
+    private static final List<String> LIES =
+            WITHIN_F.stream().filter(card -> card.startsWith("lie")).toList();
+
     /** One site at a time, but each job meets several. These are played alone, since they end with another site down. */
     private static final List<String> WANDERING = List.of(
             "cut $s; heal; cut $1; heal; cut $2",
@@ -107,6 +110,9 @@ final class Schedule {
             "snapshot $s; partition $1 $2,$3; rollback $s; heal; partition $s,$1 $2,$3",
             "cut $1; wipe $s; kill $2:coordinator; restart $2; kill $s:coordinator; restart $s");
 
+    private static final List<String> LIES_BEYOND_F =
+            BEYOND_F.stream().filter(card -> card.startsWith("lie")).toList();
+
     record Step(int delayMillis, String command) {
         boolean isFault() {
             return Stream.of("restart", "resume", "heal", "snapshot").noneMatch(command::startsWith);
@@ -149,9 +155,14 @@ final class Schedule {
     private final Deque<String> within = new ArrayDeque<>();
     private final Deque<String> beyond = new ArrayDeque<>();
     private final Deque<String> wandering = new ArrayDeque<>();
+    private final Deque<String> lies = new ArrayDeque<>();
+    private final Deque<String> liesBeyond = new ArrayDeque<>();
+    private final boolean manyLies;
     private int dealt;
 
-    Schedule(Random random, List<String> sites, int workers) {
+    /** @param manyLies whether the faulty site lies in every plain episode, and in every other one beyond f */
+    Schedule(Random random, List<String> sites, int workers, boolean manyLies) {
+        this.manyLies = manyLies;
         this.random = random;
         this.sites = List.copyOf(sites);
         this.machinesPerSite = Math.max(1, workers);
@@ -165,7 +176,8 @@ final class Schedule {
         boolean isLong = number % 24 == 7;
         List<Step> steps = new ArrayList<>();
         if (beyondF) {
-            steps.addAll(play(deal(beyond, BEYOND_F), order));
+            boolean lying = manyLies && number % 8 == 5;
+            steps.addAll(play(lying ? deal(liesBeyond, LIES_BEYOND_F) : deal(beyond, BEYOND_F), order));
         } else if (isLong) {
             steps.addAll(play(LONG_OUTAGE.get(random.nextInt(LONG_OUTAGE.size())), order));
         } else if (number % 8 == 2) {
@@ -175,7 +187,7 @@ final class Schedule {
                 List<String> another = List.of(order.get(1), order.get(0), order.get(2), order.get(3));
                 steps.addAll(play(BAD_MACHINE.get(random.nextInt(BAD_MACHINE.size())), another));
             }
-            steps.addAll(play(deal(within, WITHIN_F), order));
+            steps.addAll(play(manyLies ? deal(lies, LIES) : deal(within, WITHIN_F), order));
             if (random.nextBoolean()) {
                 steps.addAll(play(deal(within, WITHIN_F), order));
             }
@@ -185,6 +197,11 @@ final class Schedule {
                         .anyMatch(step -> step.command.matches("\\S+ " + site + "\\b.*|\\S+ " + site + "\\d.*")))
                 .toList();
         return new Episode(beyondF, touched, steps, isLong ? LONG_OUTAGE_MILLIS : 1_000 + random.nextInt(6_000));
+    }
+
+    /** A lie for the first of these sites. */
+    String nextLie(List<String> order) {
+        return play(deal(lies, LIES), order).get(0).command();
     }
 
     private String deal(Deque<String> deck, List<String> cards) {

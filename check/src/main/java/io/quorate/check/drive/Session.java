@@ -2,6 +2,7 @@ package io.quorate.check.drive;
 
 import io.quorate.check.data.Specifications;
 import io.quorate.check.record.Recorder;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 
@@ -14,6 +15,12 @@ record Session(
         List<String> sites,
         int faults,
         Duration patience) {
+    /** The same run, for a client with another home. */
+    Session at(Path home) {
+        CommandLine elsewhere = new CommandLine(commandLine.launcher(), home, commandLine.scratch());
+        return new Session(elsewhere, recorder, ledger, specifications, sites, faults, patience);
+    }
+
     Client client(String name) {
         return new Client(this, name, null);
     }

@@ -2,6 +2,7 @@ package io.quorate.check.judge;
 
 import com.google.protobuf.ByteString;
 import io.quorate.check.record.Event;
+import io.quorate.check.record.Event.Amended;
 import io.quorate.check.record.Event.Call;
 import io.quorate.check.record.Event.Setup;
 import io.quorate.check.record.Event.Specification;
@@ -15,7 +16,9 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -33,12 +36,16 @@ final class History {
     private final List<Event> events;
     private final Map<Verb, List<Call>> byVerb;
     private final Map<String, Specification> specifications = new HashMap<>();
+    private final NavigableMap<Long, Federation> federations = new TreeMap<>();
     private final Map<String, Receipt> verified = new HashMap<>();
 
     History(List<Event> events) {
         this.events = events;
         setup = all(Setup.class).get(0);
         federation = Federation.parse(setup.federation());
+        federations.put(Long.MIN_VALUE, federation);
+        all(Amended.class)
+                .forEach(amended -> federations.put(amended.millis(), Federation.parse(amended.federation())));
         stretches = all(Stretch.class);
         calls = all(Call.class).stream()
                 .sorted(Comparator.comparingLong(Call::startMillis))
@@ -61,9 +68,11 @@ final class History {
 
     /** @throws Receipt.Rejected if it proves nothing */
     Receipt verify(Call get) {
+        Map.Entry<Long, Federation> inForce = federations.floorEntry(get.startMillis());
+        String base64 = get.download().receiptBase64();
         return verified.computeIfAbsent(
-                get.download().receiptBase64(),
-                base64 -> Receipt.verify(ByteString.copyFrom(Base64.getDecoder().decode(base64)), federation));
+                inForce.getKey() + " " + base64,
+                key -> Receipt.verify(ByteString.copyFrom(Base64.getDecoder().decode(base64)), inForce.getValue()));
     }
 
     Optional<Receipt> validReceipt(Call call) {

@@ -7,6 +7,7 @@ import io.quorate.check.record.Event.Verb;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 
@@ -33,6 +34,9 @@ final class IdentityRules {
                         datasets.computeIfAbsent(call.name(), name -> call.specification())
                                 .equals(call.specification()),
                         () -> "a dataset's name is bound twice: " + call.describe());
+                verdict.expect(
+                        call.text("manifestDigest").equals(Optional.of(call.specification())),
+                        () -> "bound to other bytes than " + call.specification() + ": " + call.describe());
             }
         }
     }

@@ -1,5 +1,6 @@
 package io.quorate.check.judge;
 
+import com.google.common.base.Splitter;
 import io.quorate.check.record.Event;
 import io.quorate.check.record.Event.Call;
 import io.quorate.check.record.Event.End;
@@ -49,6 +50,8 @@ public final class Judgement {
             case DATASETS -> HousekeepingRules::datasets;
             case REMOVED -> HousekeepingRules::removed;
             case QUEUE -> HousekeepingRules::queue;
+            case REMEMBERED -> MemoryRules::remembered;
+            case AUTHORISED -> MemberRules::authorised;
         };
     }
 
@@ -117,7 +120,10 @@ public final class Judgement {
                         .sum());
         counts.put(
                 "ofThemOutsideTheBound",
-                history.stretches.stream().mapToLong(Stretch::exemptBytes).sum());
+                history.all(Traffic.class).stream()
+                        .flatMap(traffic -> TrafficRules.exempt(history, traffic).stream())
+                        .mapToLong(Stretch::exemptBytes)
+                        .sum());
         return counts;
     }
 
@@ -166,6 +172,18 @@ public final class Judgement {
         return counts;
     }
 
+    private Map<String, Integer> faultsByKind() {
+        Map<String, Integer> counts = new TreeMap<>();
+        for (Order order : history.all(Order.class)) {
+            if (order.isFault() && order.exit() == 0) {
+                List<String> words = Splitter.on(' ').splitToList(order.command());
+                String kind = words.get(1).equals("lie") ? "lie " + words.get(4) : words.get(1);
+                counts.merge(kind, 1, Integer::sum);
+            }
+        }
+        return counts;
+    }
+
     private List<String> notes() {
         List<String> notes = new ArrayList<>();
         if (!isWhole()) {
@@ -189,6 +207,7 @@ public final class Judgement {
                                 TrafficRules.netBytes(history, traffic),
                                 TrafficRules.boundUnderLoad(history, traffic))));
         notes.add("results of each kind: " + resultsByKind());
+        notes.add("faults of each kind: " + faultsByKind());
         history.all(Struck.class).forEach(struck -> notes.add("struck: " + struck.counts()));
         history.all(Order.class).stream()
                 .filter(order -> order.exit() != 0)

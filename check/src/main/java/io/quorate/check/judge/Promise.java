@@ -14,7 +14,9 @@ public enum Promise {
     COMMAND_LINE("commands end, and their exit codes mean what they say"),
     DATASETS("a delivery or an output becomes a dataset of exactly its bytes"),
     REMOVED("what is removed stays removed, and its name stays taken"),
-    QUEUE("a full queue refuses with a reason, and a repeat succeeds");
+    QUEUE("a full queue refuses with a reason, and a repeat succeeds"),
+    REMEMBERED("old jobs and datasets are known for ever, at every site"),
+    AUTHORISED("a client is heard only within its role, and the federation can be changed");
 
     final String words;
 

@@ -13,10 +13,18 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SortedMap;
+import java.util.stream.Stream;
 
 /** A receipt that has passed steps 1 to 6 of docs/receipts.md. Field numbers are those of that page. */
 record Receipt(
-        String id, Wire specification, List<Part> parts, String resultDigest, long intermediateBytes, long tasks) {
+        String id,
+        Wire specification,
+        List<Part> parts,
+        String resultDigest,
+        ByteString countersDigest,
+        long intermediateBytes,
+        long tasks) {
     /** Turns a raw Ed25519 key into the X.509 form that the JDK reads (RFC 8410). */
     private static final ByteString KEY_PREFIX = ByteString.fromHex("302a300506032b6570032100");
 
@@ -34,7 +42,10 @@ record Receipt(
         Wire binding = decided(receipt.message(2), federation);
         Wire outcome = decided(receipt.message(3), federation);
 
-        Wire request = open(binding.message(4).message(1), "Request", federation.clients(), federation);
+        Wire submission = binding.message(4).message(1);
+        List<ByteString> clientKeys =
+                Stream.ofNullable(federation.clients().get(submission.text(1))).toList();
+        Wire request = open(submission, "Request", clientKeys, federation);
         require(request.has(3), "the request is no submission");
         String id = request.message(3).text(1);
         Wire specification = request.message(3).message(2);
@@ -69,15 +80,23 @@ record Receipt(
         ByteString resultDigest =
                 ofResult.add(partsDigest).add(result.number(5)).finish();
 
-        List<Wire> statements = openAll(outcome.message(5).messages(2), "ResultStatement", federation);
+        List<Wire> statements =
+                openAll(outcome.message(5).messages(2), "ResultStatement", receipt.message(3), federation);
         for (Wire statement : statements) {
             require(statement.text(1).equals(id) && statement.bytes(2).equals(resultDigest), "a statement differs");
+            require(statement.bytes(5).equals(statements.get(0).bytes(5)), "the statements differ in their counters");
         }
         long reduces = partitions.stream().mapToLong(Long::longValue).sum();
         requireWitnesses(statements, 3, reduces, federation, "computed reduce");
         requireWitnesses(statements, 4, parts.size(), federation, "stored part");
         return new Receipt(
-                id, specification, parts, Digest.hex(partsDigest), result.number(5), specification.number(8) + reduces);
+                id,
+                specification,
+                parts,
+                Digest.hex(partsDigest),
+                statements.get(0).bytes(5),
+                result.number(5),
+                specification.number(8) + reduces);
     }
 
     /** Whether this is the job that was meant. */
@@ -101,6 +120,13 @@ record Receipt(
                 && specification.number(7) == asked.splitBytes();
     }
 
+    /** The oldest records are of a time when receipts did not cover counters. */
+    boolean vouchesFor(SortedMap<String, Long> counters) {
+        Digest digest = new Digest("quorate counters").add(counters.size());
+        counters.forEach((name, total) -> digest.add(name).add(total));
+        return countersDigest.isEmpty() || countersDigest.equals(digest.finish());
+    }
+
     private static ByteString specificationDigest(Wire specification) {
         Digest digest = new Digest("quorate specification");
         for (int field = 1; field <= 4; field++) {
@@ -121,7 +147,7 @@ record Receipt(
 
     private static Wire decided(Wire decision, Federation federation) {
         Wire proposal = decision.message(1);
-        List<Wire> precommits = openAll(decision.messages(2), "Precommit", federation);
+        List<Wire> precommits = openAll(decision.messages(2), "Precommit", decision, federation);
         require(precommits.size() >= federation.quorum(), "a decision lacks a quorum");
         for (Wire precommit : precommits) {
             require(
@@ -148,16 +174,17 @@ record Receipt(
         }
     }
 
-    private static List<Wire> openAll(List<Wire> signed, String type, Federation federation) {
+    private static List<Wire> openAll(List<Wire> signed, String type, Wire decision, Federation federation) {
+        ByteString proposalSha256 = Digest.plain(decision.bytes(1));
         require(signed.stream().map(one -> one.text(1)).distinct().count() == signed.size(), "a site signs twice");
         return signed.stream()
-                .map(one -> open(one, type, federation.sites(), federation))
+                .map(one -> open(one, type, federation.keysOf(one.text(1), proposalSha256), federation))
                 .toList();
     }
 
-    private static Wire open(Wire signed, String type, Map<String, ByteString> keys, Federation federation) {
+    private static Wire open(Wire signed, String type, List<ByteString> keys, Federation federation) {
         String signer = signed.text(1);
-        require(keys.containsKey(signer), "a stranger signs a " + type);
+        require(!keys.isEmpty(), "a stranger signs a " + type);
         ByteString message = new Digest("quorate signature")
                 .add(federation.id())
                 .add(signer)
@@ -165,15 +192,19 @@ record Receipt(
                 .add(signed.bytes(2))
                 .finish();
         try {
-            Signature verifier = Signature.getInstance("Ed25519");
-            byte[] key = KEY_PREFIX.concat(keys.get(signer)).toByteArray();
-            verifier.initVerify(KeyFactory.getInstance("Ed25519").generatePublic(new X509EncodedKeySpec(key)));
-            verifier.update(message.toByteArray());
-            require(verifier.verify(signed.bytes(3).toByteArray()), signer + "'s signature on a " + type + " is false");
+            for (ByteString key : keys) {
+                Signature verifier = Signature.getInstance("Ed25519");
+                byte[] encoded = KEY_PREFIX.concat(key).toByteArray();
+                verifier.initVerify(KeyFactory.getInstance("Ed25519").generatePublic(new X509EncodedKeySpec(encoded)));
+                verifier.update(message.toByteArray());
+                if (verifier.verify(signed.bytes(3).toByteArray())) {
+                    return signed.message(2);
+                }
+            }
         } catch (GeneralSecurityException e) {
             throw new Rejected(signer + "'s signature on a " + type + " is malformed: " + e.getMessage());
         }
-        return signed.message(2);
+        throw new Rejected(signer + "'s signature on a " + type + " is false");
     }
 
     private static void require(boolean holds, String otherwise) {

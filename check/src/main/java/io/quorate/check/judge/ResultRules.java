@@ -29,6 +29,13 @@ final class ResultRules {
                     .forEach(call -> verdict.expect(
                             proven.isPresent() && proven.equals(call.text("resultDigest")),
                             () -> "no receipt backs " + call.describe()));
+            history.receiptOf(id)
+                    .ifPresent(receipt -> calls.stream()
+                            .filter(call ->
+                                    History.isCommit(call) && !call.counters().isEmpty())
+                            .forEach(call -> verdict.expect(
+                                    receipt.vouchesFor(call.counters()),
+                                    () -> "not the counters that were signed: " + call.describe())));
         });
     }
 

@@ -48,13 +48,17 @@ final class TrafficRules {
     static long netBytes(History history, Traffic traffic) {
         long bytes = traffic.linkBytes();
         long millis = traffic.endMillis() - traffic.startMillis();
-        for (Stretch stretch : history.stretches) {
-            if (stretch.exemptBytes() > 0) {
-                bytes -= stretch.exemptBytes();
-                millis -= stretch.endMillis() - stretch.startMillis();
-            }
+        for (Stretch stretch : exempt(history, traffic)) {
+            bytes -= stretch.exemptBytes();
+            millis -= stretch.endMillis() - stretch.startMillis();
         }
         return bytes - (long) (traffic.idleBytesPerSecond() * millis / 1000);
+    }
+
+    static List<Stretch> exempt(History history, Traffic traffic) {
+        return history.stretches.stream()
+                .filter(stretch -> stretch.exemptBytes() > 0 && stretch.startMillis() < traffic.endMillis())
+                .toList();
     }
 
     /** A job that began and ended inside a stretch whose bytes are left out adds nothing to the bound either. */
@@ -71,7 +75,7 @@ final class TrafficRules {
                     .anyMatch(stretch -> stretch.exemptBytes() > 0
                             && stretch.startMillis() <= startMillis
                             && endMillis <= stretch.endMillis());
-            if (startMillis >= traffic.startMillis() && !exempt) {
+            if (startMillis >= traffic.startMillis() && startMillis <= traffic.endMillis() && !exempt) {
                 bound += bound(history, job.getKey());
             }
         }

@@ -5,6 +5,8 @@ import com.google.gson.JsonObject;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.SortedMap;
+import java.util.TreeMap;
 
 /** One line of a run's record. Events say what was done and seen; none of them holds an opinion. Times are epoch millis. */
 public sealed interface Event {
@@ -15,6 +17,9 @@ public sealed interface Event {
      * @param patienceMillis how long "eventually" may take
      */
     record Setup(long seed, int workers, String federation, long startMillis, long patienceMillis) implements Event {}
+
+    /** A new federation.toml, by which every receipt that is fetched from now on must hold. */
+    record Amended(long millis, String federation) implements Event {}
 
     /**
      * Something to compute, with the oracle's answer.
@@ -67,6 +72,12 @@ public sealed interface Event {
             String errors,
             Download download)
             implements Event {
+        /** Begins the name of each client that asks only after jobs that have ended. */
+        public static final String HISTORIAN = "historian";
+
+        /** The client that no site knows. */
+        public static final String STRANGER = "stranger";
+
         public boolean exited(int code) {
             return ending == Ending.EXITED && exit == code;
         }
@@ -76,6 +87,14 @@ public sealed interface Event {
             return answer != null && answer.has(field) && answer.get(field).isJsonPrimitive()
                     ? Optional.of(answer.get(field).getAsString())
                     : Optional.empty();
+        }
+
+        public SortedMap<String, Long> counters() {
+            SortedMap<String, Long> totals = new TreeMap<>();
+            if (answer() != null && answer().get("counters") instanceof JsonObject counters) {
+                counters.asMap().forEach((counter, total) -> totals.put(counter, total.getAsLong()));
+            }
+            return totals;
         }
 
         /** A Hadoop driver's reply lists its jobs, and the checker's driver has one. */
@@ -140,7 +159,15 @@ public sealed interface Event {
         /** A submit under a new ID, on a dataset that was removed. */
         SUBMIT_LATE,
         /** Submits and downloads, in one command. */
-        HADOOP;
+        HADOOP,
+        /** Makes keys, or changes a federation's file. */
+        AMEND,
+        /** Any command that its client has no right to. */
+        TRESPASS;
+
+        public boolean bindsDataset() {
+            return this == PUT || this == ADOPT || this == FROM_JOB;
+        }
 
         public boolean submits() {
             return this == SUBMIT || this == HADOOP;

@@ -1,23 +1,37 @@
 package io.quorate.check.record;
 
+import com.google.common.collect.Maps;
 import com.google.protobuf.ByteString;
+import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import org.tomlj.Toml;
 import org.tomlj.TomlTable;
 
-/** What docs/receipts.md says of federation.toml: the ID, f, and everyone's public key. */
+/** What docs/receipts.md says of federation.toml: the ID, f, and everyone's public keys; and where the sites are. */
 public record Federation(
-        ByteString id, int faults, SortedMap<String, ByteString> sites, SortedMap<String, ByteString> clients) {
+        ByteString id,
+        int faults,
+        SortedMap<String, ByteString> sites,
+        SortedMap<String, ByteString> clients,
+        Map<String, List<ByteString>> retiredKeys,
+        Set<ByteString> decided,
+        Map<String, String> addresses) {
     public static Federation parse(String toml) {
         TomlTable file = Toml.parse(toml);
+        TomlTable sites = file.getTable("sites");
         return new Federation(
                 decode(file.getString("id")),
                 Math.toIntExact(file.getLong("faults")),
-                keys(file.getTable("sites")),
-                keys(file.getTable("clients")));
+                keys(sites),
+                keys(file.getTable("clients")),
+                Maps.toMap(sites.keySet(), name -> decodeAll(sites, name, "retired_keys")),
+                Set.copyOf(decodeAll(file, "history", "decided")),
+                Maps.toMap(sites.keySet(), name -> sites.getString(List.of(name, "address"))));
     }
 
     public int quorum() {
@@ -26,6 +40,22 @@ public record Federation(
 
     public List<String> siteNames() {
         return List.copyOf(sites.keySet());
+    }
+
+    /** The keys under which a site may have signed on, or inside, the proposal with this digest. */
+    public List<ByteString> keysOf(String site, ByteString proposalSha256) {
+        List<ByteString> keys = new ArrayList<>();
+        if (sites.containsKey(site)) {
+            keys.add(sites.get(site));
+            keys.addAll(decided.contains(proposalSha256) ? retiredKeys.get(site) : List.of());
+        }
+        return keys;
+    }
+
+    private static List<ByteString> decodeAll(TomlTable table, String... path) {
+        return table.getArrayOrEmpty(List.of(path)).toList().stream()
+                .map(item -> decode((String) item))
+                .toList();
     }
 
     private static SortedMap<String, ByteString> keys(TomlTable members) {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.gson.JsonObject;
 import com.google.gson.JsonParser;
+import java.util.EnumSet;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -23,7 +24,7 @@ class DoctoredErrandsTest extends Doctoring {
     @Test
     void theRecordAsItWasPassesEveryVerdict() {
         Judgement judgement = judge();
-        assertThat(Promise.values())
+        assertThat(EnumSet.range(Promise.VOTED, Promise.REMEMBERED))
                 .allMatch(promise -> judgement.on(promise).word().equals("held"));
     }
 

@@ -22,6 +22,16 @@ final class RealRun {
         return read("/errands.jsonl.gz");
     }
 
+    /** Of {@code lab check --seed 801 --duration 3m --lies}. */
+    static List<String> withNewKeys() {
+        return read("/new-keys.jsonl.gz");
+    }
+
+    /** Three lines of {@code lab check --attach --seed 802}. */
+    static List<String> oneHadoopJob() {
+        return read("/counters.jsonl.gz");
+    }
+
     private static List<String> read(String resource) {
         try (InputStream in = new GZIPInputStream(RealRun.class.getResourceAsStream(resource))) {
             return new String(in.readAllBytes(), UTF_8).lines().toList();

@@ -71,6 +71,17 @@ class ReceiptTest {
     }
 
     @Test
+    void sitesThatCountedDifferentlyAreNoVote() {
+        assertRejected(
+                forge(
+                        all -> List.of(
+                                all.get(0),
+                                with(all.get(1), 2, with(all.get(1).message(2), 5, ByteString.fromHex("0f")))),
+                        3),
+                "differ in their counters");
+    }
+
+    @Test
     void twoSitesAreNoQuorum() {
         assertRejected(forge(all -> all, 2), "lacks a quorum");
     }

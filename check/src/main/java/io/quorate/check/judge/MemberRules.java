@@ -1,0 +1,33 @@
+package io.quorate.check.judge;
+
+import io.quorate.check.record.Event.Call;
+import io.quorate.check.record.Event.Verb;
+
+/** A client is heard only within its role. What a refused removal or cancellation took all the same shows in other verdicts. */
+final class MemberRules {
+    private MemberRules() {}
+
+    static void authorised(History history, Verdict verdict) {
+        for (Call call : history.calls) {
+            if (call.verb() == Verb.AMEND) {
+                verdict.expect(call.exited(0), () -> "the federation cannot be changed: " + call.describe());
+            } else if (call.verb() == Verb.TRESPASS) {
+                // A stranger's handshake fails, which it cannot tell from an outage.
+                boolean refused = call.client().equals(Call.STRANGER)
+                        ? call.exited(2) || call.exited(4)
+                        : call.exited(2) && call.text("error").orElse("").contains("not authorised");
+                verdict.expect(refused && call.text("state").isEmpty(), () -> "not refused: " + call.describe());
+                if (call.arguments().get(0).equals("submit")) {
+                    verdict.expect(!isEverListed(history, call), () -> "bound all the same: " + call.describe());
+                }
+            }
+        }
+    }
+
+    private static boolean isEverListed(History history, Call submit) {
+        return history.calls.stream()
+                .filter(list -> list.verb() == Verb.JOBS && list.exited(0) && list.endMillis() > submit.startMillis())
+                .anyMatch(
+                        list -> MemoryRules.listed(list, "jobs", "id", "state").containsKey(submit.name()));
+    }
+}
