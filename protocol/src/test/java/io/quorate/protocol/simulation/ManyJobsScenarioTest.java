@@ -84,8 +84,32 @@ class ManyJobsScenarioTest {
         assertThat(scenario.fewestCopies()).isEqualTo(3);
     }
 
+    /** Its peers announced their losses once, and their signatures in the receipt say otherwise. */
     @Test
-    void aSiteWithAnEmptyDiskLearnsEveryJobFromItsPeersDisks() {
+    void aJobAtRestForgetsNothingThatPeersSaidOfIt() {
+        for (String site : List.of("a", "c", "d")) {
+            scenario.site(site).store().full = true;
+            scenario.site(site).store().loseParts();
+        }
+        scenario.pass(3 * TIMING.scrubMillis());
+
+        assertThat(scenario.site("b").core().view().getCustody().getShortOutputsList())
+                .hasSize(JOBS)
+                .allMatch(output -> output.getCopies() == 1);
+    }
+
+    @Test
+    void aJobAtRestIsWokenForWhatItPutOff() {
+        scenario.world.recentJobs = 0;
+        scenario.world.nodes().forEach(this::restart);
+
+        // The third copy waits a second for the holders to learn of the commit. The next scrub is eight away.
+        scenario.run(scenario.job("last").taking(10));
+        scenario.pass(3_000);
+        assertThat(scenario.fewestCopies()).isEqualTo(3);
+    }
+
+    @Test void aSiteWithAnEmptyDiskLearnsEveryJobFromItsPeersDisks() {
         Node wiped = scenario.site("a");
         wiped.crash();
         wiped.replaceJournal(new TreeMap<>());
