@@ -39,6 +39,7 @@ on which every vote rests; [catch-up](catch-up.md), where our first rule was uns
 | [hdfs-and-power-cuts](hdfs-and-power-cuts.md) | Why did the first power cut make acknowledged output unreadable? |
 | [deliveries-and-chained-jobs](deliveries-and-chained-jobs.md) | How are files hashed through the day, and how does output become input? |
 | [queue-and-housekeeping](queue-and-housekeeping.md) | How do sites queue jobs without a common order, and what may they delete? |
+| [ended-jobs-on-disk](ended-jobs-on-disk.md) | How can a pure core forget old jobs and still answer for them? It is handed a lookup in its own journal. |
 
 ## Speed
 

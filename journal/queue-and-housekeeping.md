@@ -56,6 +56,18 @@ The count was at first kept in memory, so a coordinator that was restarted every
 ages in the store. A restart can still lose a client's question since the last look, so it inherits at most three quarters of the day.
 The files' own dates would have needed no saving, but say when a jar was written, and not when it was last asked for.
 
+### A name that never closes
+
+Revoking a client stopped all this, if one or two sites had taken its request and the others met it only under the new file. The takers kept the value from their journals
+without judging it again, so they were deciding for ever. `RevocationTest` failed for both numbers before the repair.
+
+| Way | Verdict |
+|---|---|
+| Erase the instance | A site would forget its votes, and could sign others for the same round |
+| Let a prevote stand for validity | One liar could then bind a revoked client's request |
+| Bind the name to "withdrawn" | A new kind of decision, and a revoked client's last act would be to spoil names |
+| **Judge the saved value again at the start, and wait only for names with a valid value or a polka** | Built; the others were only argued. The votes stay, and so does the trickle of their repeats |
+
 ## What grows
 
 A thousand jobs in a row were expected to show leaking class loaders or scratch files, and showed none. The coordinator grew by
@@ -73,5 +85,5 @@ dozens of classes of under 0.6 KB. Four owners hold them, and moving any one to 
 | `History` | The last view and chart | Reads from the journal |
 | `Chronicle` | The console's summaries | Paged queries |
 
-The first two decide things, and each read would become a step that the simulation has to interleave with crashes. Until that is built,
-a metric and an alert say when the heap is half full.
+The first two decide things, and each read would become a step that the simulation has to interleave with crashes. That assumption was wrong, and the growth
+was [later cut to under a tenth](ended-jobs-on-disk.md).

@@ -46,6 +46,16 @@ calls at once, answer `UNAVAILABLE` instead.
 A call keeps its place until its handler returns, not until it is cancelled. That bounds threads without a fixed pool, in which handlers
 that wait for the core's answers could have starved the very threads that deliver them.
 
+### Many clients
+
+The limits were for each client, so enough of them added up to any heap. All now draw on one budget, a quarter of the heap. Equal fixed shares would
+have given each of a hundred clients less than one upload's window, and first come, first served would let a flood keep everyone out. So, as with handshakes,
+whoever holds most gives way. Peers are outside the budget, and keep their own limits.
+
+Twenty clients each left twenty offers of 3 MB unfinished. I expected the old code to run out of heap, and the first version of the test, which read the heap,
+*passed* on it. gRPC keeps such requests in direct buffers, and the log showed that all 1,038 MB of those had been used up, which peers' messages need too.
+The test now adds up the calls that the site still holds: 579 MB on the old code, and at most the budget of 256 MiB now.
+
 ## The assembler of the federation's file
 
 The guide said that whoever assembles the file gains nothing by it. That held at the founding, where `init` refuses retired keys. It did not hold later.

@@ -77,7 +77,7 @@ groups:
           summary: "{{ $labels.instance }} is not ready. Its /ready says what it waits for."
 
       - alert: QuorateHeapFilling
-        # A coordinator keeps about 10 KB for every job there has been, and needs more than that to start.
+        # A coordinator keeps about 1 KB for every job there has been, and more for each dataset and each output under repair.
         expr: quorate_heap_kept_ratio > 0.5
         for: 15m
         labels: {severity: ticket}

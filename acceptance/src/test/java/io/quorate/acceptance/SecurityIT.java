@@ -303,7 +303,7 @@ class SecurityIT {
     @Test
     void clientsThatFloodTogetherShareOneBudgetAndKeepNobodyOut() {
         ProcessHandle coordinator = process("coordinator");
-        
+
         ByteString offer = OfferRequest.newBuilder()
                 .setProposal(Proposal.newBuilder()
                         .setRemoval(Signed.newBuilder().setPayload(ByteString.copyFrom(new byte[3_000_000]))))
@@ -323,7 +323,7 @@ class SecurityIT {
         assertThat(flood.stream().filter(call -> !call.isDone()).count() * offer.size())
                 .as("bytes that the site still holds for the flood")
                 .isBetween(1L, 256L << 20);
-assertThat(modest).isNotDone();
+        assertThat(modest).isNotDone();
     }
 
     @Test

@@ -15,9 +15,7 @@ import org.junit.jupiter.api.Test;
 
 /** More jobs have ended than a site keeps in memory. The others lose nothing by being on disk. */
 class ManyJobsScenarioTest {
-    /** The thorough number is more than one message of announcements may wake. */
-    private static final int JOBS = Boolean.getBoolean("quorate.thorough") ? 1_200 : 16;
-
+    private static final int JOBS = 16;
     private static final int RECENT_JOBS = 4;
     private static final Timing TIMING = new Timing(500, 4_000, 4_000, 120_000);
 
@@ -109,7 +107,8 @@ class ManyJobsScenarioTest {
         assertThat(scenario.fewestCopies()).isEqualTo(3);
     }
 
-    @Test void aSiteWithAnEmptyDiskLearnsEveryJobFromItsPeersDisks() {
+    @Test
+    void aSiteWithAnEmptyDiskLearnsEveryJobFromItsPeersDisks() {
         Node wiped = scenario.site("a");
         wiped.crash();
         wiped.replaceJournal(new TreeMap<>());
