@@ -103,3 +103,33 @@ maps, but a machine's memory held 41. The rest were handed back after waiting th
 Bundles of 1 s for good would double the blocks of a long job, as an older test pointed out. A peer's allowance grows with the job's time, so bundles may too:
 they last 1 s for a round's first 16 s, and 2 s from 32 s on. In a round as short as ours that is a sixth more blocks, whose cost the model does not have.
 The machines had been given back by then, so none of this has run on them. The target's own maps, of 667 MB, are never bundled.
+
+### The margin was too thin
+
+Three seeds had looked safe. We then ran 20 sites for each row and compared all 190 pairs, with wider speeds. Waits are in allowances, so over 1 is a takeover.
+
+| In the model: machines' speeds differ by | Longest wait for one map, median and worst | Pairs over 1 | Lag of the *number* of agreed maps, worst |
+|---|---|---|---|
+| 1.6 times, with the planner as it ran | 1.04, 1.31 | 155 | 0.58 |
+| 1.6 times | 0.53, 0.65 | 0 | 0.36 |
+| 1.6 times, and four machines are 4 times slower still | 0.53, 0.66 | 0 | 0.35 |
+| 2 times | 0.56, 0.72 | 0 | 0.31 |
+| 2 times, and four are 10 times slower still | 0.62, 1.01 | 1 | 0.36 |
+| 3 times | 0.73, 0.93 | 0 | 0.46 |
+| 3 times, and four are 10 times slower still | 0.78, 1.14 | 3 | 0.41 |
+| 4 times | 0.94, 1.15 | 43 | 0.46 |
+
+No planner makes the worst of 90,000 waits small. The last column is steady, even for the planner that failed, so the standby now judges by that.
+
+| Rule | Against it |
+|---|---|
+| A longer least allowance | A trickling site may add only 10 s to a small job |
+| Count each site's votes | A liar can vote on maps that its peer has not reached, and nobody can check them yet |
+| Count agreed maps, and nothing else | A site that withholds its first map is replaced only after the last |
+| **Count agreed maps, and give any one map three allowances** | A map that is withheld early is noticed 16 s later, or 80% of the time so far |
+
+A liar's best move is still to withhold the last map, and that is noticed exactly when it was: no other map is left to make up the number.
+On one host with real processes (two machines a site, 90,154 maps, a load of 130 to 170) nine runs without faults had no takeover. Two machines cannot show this drift, so that proves little.
+
+This does nothing for [the cold site](takeover-timing.md#false-alarms-counted) that was 8 s behind its peer on two shared cores. It was late by the number too, and to the standby
+it looks just like a site that trickles. An operator whose sites start that unevenly can raise `timing.allowance`.

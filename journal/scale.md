@@ -23,6 +23,7 @@ more than 256 segments merges them in batches as they arrive, into memory, and m
 | **Batches of 64** | **6.4 to 6.6** |
 
 It costs one more copy of each record, which is why small jobs are left alone. The last reduce, whose 4,000 segments have the same keys, gained nothing.
+The batches have since given way to [a sort in slices](many-blocks.md#the-second-merge).
 
 ## 2. The planner looked at every machine for every map
 

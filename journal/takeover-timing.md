@@ -131,6 +131,27 @@ That holds for a wrong vote on a map. A search over liars that vote wrongly on a
 The honest site runs each disputed reduce again, and the allowance is a share of that longer run. We left it. Until its last task such a liar votes just as an honest site with
 a bad machine does, so the only cure is to start a standby for that site too. The documents now state the bound that holds.
 
+## One withheld reduce, and the 30 minutes
+
+A run of the simulated night takes 787 s, so to end by 1,800 s a standby must start by 1,013 s. An honest site that lacks one machine ends at 1,074 s. A liar can send
+exactly that site's votes until then, and keep the last. At 1,013 s the standby has seen the same in both cases, so **any rule either starts it for the honest site or
+misses the 30 minutes for the liar**. What is left to choose is who makes that choice.
+
+| Night (simulated): seconds, and tasks at the standby | As it is | An allowance of 27% | `--deadline 30m`, before | `--deadline 30m` |
+|---|---|---|---|---|
+| No fault | 787, none | not run | 787, **11,032** | 787, none |
+| a lacks one machine | 1,074, none | 1,074, 12,856 | 1,074, 70,800 | 1,074, 55,773 |
+| a loses a machine in the reduces | 1,048, none | 1,048, 8,000 | not run | not run |
+| a never finishes one reduce | **1,889** | 1,786 | 1,515 | 1,588 |
+| a is a third slower, and never finishes the last task | **1,843** | 944 | 1,516 | 1,588 |
+
+27% fits this night with 14 s to spare, and would cost every job a takeover whenever a site is a machine short. The protocol does not know of 30 minutes; a job's owner
+does, and `--deadline` is how to say it. So the rule stays.
+
+Trying that showed a fault in the deadline: it started a standby on the night without faults. All 4,000 reduces run at once, so at the first one's vote nearly all of
+their time has passed and none of them counts, and the forecast leapt past the last moment. It now keeps its earlier figure while a round's first wave comes in, which is a quarter of the wait for that round's first vote.
+The night of 787 s is close to the limit: with its factor of safety, a deadline of 30 minutes starts a standby at about 800 s.
+
 ## The fixed cost of a job
 
 Counted at 80 ms between all parties, not measured:
