@@ -42,3 +42,6 @@ to make a folder. Tasks open files as before, and pay nothing.
 The unit had only been verified. `scripts/check-systemd` ran it in a minimal Debian 12 under `systemd-nspawn`, and the first run failed for a reason that no lab could show: the
 container's name had no address, and Spark looks it up even for an engine on loopback. An embedded engine is now told its address. After that all held:
 the start, adoption after SIGKILL, the stop, and no loop on a refused start. `OOMPolicy=continue` comes from reading the manual, and was not provoked.
+
+A second run, at `8757f07`, stopped at the first command. The launcher's class archive could not be made on that host, and the launcher then tried to empty a file that the JVM
+had left read-only. Root may do that, and every test runs as root. With that mended, all held again. YARN and S3Proxy ran at the same commit, with the sandbox.
