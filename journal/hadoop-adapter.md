@@ -56,8 +56,7 @@ that silently goes wrong.
 
 Jobs run one at a time, so that their numbers repeat. A driver that submits independent jobs together loses that overlap.
 
-Counters rest on f+1 sites that each confirmed every task. After a late takeover there may be only one. Giving zeroes then would send a
-driver that loops on a counter the wrong way, so asking throws. The cure is to put the totals into the statements, which was not done.
+The statements vouch for the counters; see [counters.md](counters.md).
 
 ## Against the local runner
 
