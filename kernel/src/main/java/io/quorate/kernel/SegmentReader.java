@@ -16,8 +16,8 @@ final class SegmentReader {
     /** A HeldRun and its place in a Merger. With tiny segments this outweighs the records. */
     private static final int OVERHEAD_BYTES_PER_PIECE = 160;
 
-    /** So many runs are merged. More are left to a {@link SlicedSort}. */
-    private static final int FEW_RUNS = 256;
+    /** So many runs are merged. More are left to a {@link SlicedSort}, which is then quicker unless records are long. */
+    private static final int FEW_RUNS = 64;
 
     private static final int SLICES_SHARE_OF_MEMORY = 16;
 
