@@ -21,7 +21,7 @@ final class SegmentReader {
 
     private static final int SLICES_SHARE_OF_MEMORY = 16;
 
-    /** A merge reads more runs at once than the processor follows by itself. For 256 runs this fits its cache. */
+    /** A merge reads more runs at once than the processor follows by itself. For all of them this fits its cache. */
     private static final int PREFETCHED_BYTES = 1024;
 
     private final Task task;

@@ -53,6 +53,8 @@ final class Rehearsal {
     private static final int SHORTEST_LINE_BYTES = 16;
     private static final int LONGEST_LINE_BYTES = 200;
     private static final int MAPS = 12;
+    // More segments than the kernel merges, so that it sorts in slices. Only for one partition, where they cost least.
+    private static final int MANY_MAPS = 72;
     // From segments of several pieces down to many small ones, which get the code for each block compiled.
     private static final List<Integer> PARTITIONS = List.of(2, 64, 1, 8);
 
@@ -62,6 +64,7 @@ final class Rehearsal {
     private Store store;
     private LocalJobs jobs;
     private Specification common;
+    private long inputBytes;
     private long lastBundle = FIRST_BUNDLE;
 
     Rehearsal(BlockStore blocks, Path folder) {
@@ -94,11 +97,15 @@ final class Rehearsal {
     }
 
     private Specification specificationOf(Scene scene) {
+        int partitions = PARTITIONS.get(scene.number() % PARTITIONS.size());
+        int maps = partitions == 1 ? MANY_MAPS : MAPS;
         return common.toBuilder()
+                .setSplitBytes(inputBytes / maps + 1)
+                .setMaps(maps)
                 .addParameters(Parameter.newBuilder()
                         .setName(RehearsalJob.SHAPE)
                         .setValue(Integer.toString(scene.number() % RehearsalJob.SHAPES)))
-                .addPartitions(PARTITIONS.get(scene.number() % PARTITIONS.size()))
+                .addPartitions(partitions)
                 .addPartitions(1)
                 .build();
     }
@@ -149,18 +156,16 @@ final class Rehearsal {
         Path input =
                 Files.createDirectories(folder.resolve("store").resolve(ROOT)).resolve(FILE);
         writeLines(input);
-        long lengthBytes = Files.size(input);
-        ChunkSums sums = store.inputs().hash(ROOT, FILE, 0, lengthBytes);
+        inputBytes = Files.size(input);
+        ChunkSums sums = store.inputs().hash(ROOT, FILE, 0, inputBytes);
         Manifest manifest = Manifest.newBuilder()
-                .addFiles(store.inputs().index(FILE, lengthBytes, List.of(sums)))
+                .addFiles(store.inputs().index(FILE, inputBytes, List.of(sums)))
                 .build();
         common = Specification.newBuilder()
                 .setDataset(ROOT)
                 .setManifestDigest(store.blobs().put(manifest.toByteString()))
                 .setCodeDigest(store.blobs().put(jar()))
                 .setClassName(RehearsalJob.class.getName())
-                .setSplitBytes(lengthBytes / MAPS + 1)
-                .setMaps(MAPS)
                 .build();
     }
 
