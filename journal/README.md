@@ -54,6 +54,7 @@ on which every vote rests; [catch-up](catch-up.md), where our first rule was uns
 | [heavy-sets-or-payments](heavy-sets-or-payments.md) | Spread every netting set, or only the heavy ones? |
 | [layout-and-slow-disks](layout-and-slow-disks.md) | Which layout, compression and bundle size, on a fast disk and on a slow one? |
 | [warming-up](warming-up.md) | What can be done for a standby that has never run a job? |
+| [the-second-job](the-second-job.md) | Why was the second job of every contest slow? |
 
 ## Scale
 

@@ -146,3 +146,35 @@ of 64 MiB, and 21.0 became 18.2 with 16 MiB.
 
 **Sort's** profile at a site had SHA-256 at 29%, because a part was hashed three times: by the kernel, by the store as it was written, and when it was read back. The last
 finds whatever the second does, so a task's part is now spared the second, which had been 9% of the profile. A part from a peer still gets it, so that a liar's bytes never get a name.
+
+## A third attempt
+
+This time the kernel alone ran tasks of a real site's size, after a rehearsal: maps of 128 MB into 128 partitions, and reduces of 146 segments. A busy Xeon, each task's best time, variants side by side.
+Two JVMs with the same code differed by up to 0.09 in the reduce, so both are given. All variants gave the same digests.
+
+Leaving steps out showed where a map's 1.00 goes before its sort: reading and finding lines 0.32, parsing 0.47, and `emit` 0.21.
+
+| Change | Phase | Without | With | Kept |
+|---|---|---|---|---|
+| A run's number inside its code, so that a match moves one word; keys of up to 32 bytes compared by words | round one | 0.78, 0.79 | 0.65, 0.69 | yes |
+| Digits of five bytes, to make room for that number | the sort job's reduce | 1.69, 1.72 | 1.83, 1.84 | no |
+| Hexadecimal and base 36 checked from the values that are computed anyway | read, parse, emit | 0.97 | 0.96 | yes |
+| An amount's first two words always read, with no loop | read, parse, emit | 0.96 | 0.92, 0.93 | yes |
+| [Slices](many-blocks.md) from 65 segments on, not 257: 146 segments | round one | 0.66, 0.69 | 0.60, 0.62 | yes |
+| The same, 82 segments | round one | 0.65, 0.66 | 0.59, 0.59 | |
+| The same, word count, 131 segments | its reduce | 6.53, 6.57 | 4.67, 5.08 | |
+| The same, the sort job, 146 segments | its reduce | 1.69, 1.75 | 1.79, 1.82 | |
+| Commas counted 64 bytes at a time, with no branch | read, parse, emit | 0.92, 0.93 | 0.91, 0.93 | no |
+| Short records stored by words | read, parse, emit | 1.00 | 0.99 | no |
+| `Bytes` without its own bounds checks, only to see their price | read, parse, emit | 0.91, 0.93 | 0.89 | no |
+| Larger limits for inlining; only the optimising compiler; no AVX-512 | all | 2.15 | 2.18; 2.25; 2.31 | no |
+
+In all the kernel went from 2.13 and 2.18 to 1.94 and 1.95. **This time a site shows it.** With the first, third and fourth rows (`4c96ec5` against `7669bca`), in the standard setting on a quiet EPYC and taking turns,
+the fourth job of a lab cost the whole machine 122 (118 to 128) core-seconds of user time in place of 129 (128 to 140). Through the command line it took 10.6 s (10.1 to 10.8) in place of 11.1 (10.9 to 11.7).
+With the slices too, against `b5db5bb`, one site's executors on the busy Xeon spent 14.7 to 15.7 core-seconds on a quarter-end of 4 GiB in place of 17.0 to 17.7, in the fifth to eighth jobs. In the fourth the old code was ahead, by 14.2 to 15.7.
+
+**What it costs.** The run's number takes its bits from the count of digits, so a merge of 129 to 256 runs sees only a record's first 84 bytes by codes, and compares the rest as any merge would. Slices have since made so wide a merge rare.
+They cost the sort job 5% of its reduce, since they copy each record once more and its records are long.
+
+**Sort is no cheaper.** Of its executors' time SHA-256 is 24%, in three passes that each guard something, and new pages for the shuffle and the output were up to 17% ([why](the-second-job.md)). No other entry of the profile was over 4%.
+A CRC would be cheaper for reading a part back, but it is a weaker check, and was not tried.

@@ -44,7 +44,7 @@ The guess was that it would lose on other keys. It gains more on them:
 A slice may take a sixteenth of the task's memory. Records that equal a much-sampled one pass through without being copied, and a slice that
 outgrows its share all the same hands the rest to an ordinary merge. So a bad sample costs time, and nothing else.
 
-Up to 256 segments are still merged. At 125 the slices were level on payments, 44% faster on words and 8% slower on disjoint ranges; at 32, 5% slower on payments.
+Up to 256 segments were still merged ([now up to 64](kernel-speed.md#a-third-attempt)). At 125 the slices were level on payments, 44% faster on words and 8% slower on disjoint ranges; at 32, 5% slower on payments.
 
 ## The copies
 

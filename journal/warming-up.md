@@ -43,6 +43,9 @@ In the standard setting a standby that had only rehearsed finished a takeover at
 jobs something, since the kernel's calls into a job are then compiled for any job and not for one. Side by side we saw up to about 5%, within the noise, and a site that runs several programs
 pays that anyway. Labs whose sites share cores, and most integration tests, turn it off.
 
+Since reduces of more than 64 segments [sort in slices](kernel-speed.md#a-third-attempt), a quarter of the scenes have 72 maps. That costs each executor about 3 core-seconds more. On a busy Xeon a first
+job's tasks then took 11.9, 12.4 and 13.9 core-seconds of user time, in place of 15.0, 15.5 and 15.9. The compiler's time did not change.
+
 ## The client
 
 A command's first call leaves about 0.7 s after its start, on a busy host. The launcher's archive of classes had silently stopped being made when the Hadoop adapter's classes joined the
