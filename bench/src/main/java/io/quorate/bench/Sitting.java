@@ -3,6 +3,7 @@ package io.quorate.bench;
 import com.google.common.base.Throwables;
 import io.quorate.bench.data.WrongAnswer;
 import io.quorate.bench.report.Results;
+import io.quorate.bench.rig.Memory;
 import io.quorate.bench.rig.Setting;
 import io.quorate.bench.rig.WorkFolder;
 import io.quorate.bench.rig.Workbench;
@@ -40,6 +41,9 @@ final class Sitting {
             Workbench bench = new Workbench(setting, folder.path(), results, resultsFile);
             Scenario current = scenarios.get(0);
             try {
+                if (setting.touchBytes().isPresent()) {
+                    Memory.touch(setting.touchBytes().get());
+                }
                 for (Scenario scenario : scenarios) {
                     current = scenario;
                     scenario.run(bench);

@@ -66,6 +66,17 @@ public final class Setting {
     @Option(names = "--split", description = "The split size for nights, peers and jobs; by default the client's.")
     private Optional<String> split = Optional.empty();
 
+    @Option(
+            names = "--touch",
+            paramLabel = "SIZE",
+            description = "Memory to use once beforehand, since a fresh virtual machine's is slow at first. On an idle"
+                    + " one, give two thirds of what it has.")
+    private Optional<String> touch = Optional.empty();
+
+    public Optional<Long> touchBytes() {
+        return touch.map(Units::bytes);
+    }
+
     public JobRequest shape(JobRequest request) {
         return split.map(text -> request.splitBytes(Units.bytes(text))).orElse(request);
     }
