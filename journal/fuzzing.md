@@ -36,6 +36,9 @@ Fifteen minutes each at `f308d2a`, on one core of a busy host, with nothing foun
 | Manifest | 232,495 | 308 |
 | Segment | 3,762,960 | 933 |
 
+The messages changed after that, so each target ran ten more minutes at `8757f07`, again with nothing found: 18,637, 515,757, 114,351 and 2,268,379 inputs,
+in the table's order. The corpora were left as they were.
+
 ## Wrong guesses
 
 - The first run of peer messages "hung" on its first input. It was Jazzer rewriting 900 classes on an overloaded host.
