@@ -1,5 +1,6 @@
 package io.quorate.protocol.voting;
 
+import io.quorate.protocol.wire.Counter;
 import com.google.common.base.Strings;
 import io.quorate.protocol.core.Archive;
 import io.quorate.protocol.core.JournalKeys;
@@ -14,6 +15,7 @@ import java.util.stream.IntStream;
 final class History {
     private static final String INCIDENTS = JournalKeys.INCIDENTS;
     private static final String VIEWS = JournalKeys.HISTORY + "view/";
+    private static final String COUNTERS = JournalKeys.HISTORY + "counters/";
     private static final String CHARTS = JournalKeys.HISTORY + "chart/";
 
     /** A site that corrupts everything causes one for each task, and the first few tell the story. */
@@ -78,6 +80,17 @@ final class History {
 
     Optional<JobView> lastView(String jobId) {
         return archive.read(VIEWS + jobId, JobView.parser());
+    }
+
+    /** The receipt has only their digest, and a restart forgets the attempts that they were added up from. */
+    void keepCounters(String jobId, List<Counter> totals) {
+        if (!totals.isEmpty()) {
+            archive.save(COUNTERS + jobId, JobView.newBuilder().addAllCounters(totals).build());
+        }
+    }
+
+    List<Counter> countersOf(String jobId) {
+        return archive.read(COUNTERS + jobId, JobView.parser()).map(JobView::getCountersList).orElse(List.of());
     }
 
     void keepChart(String jobId, JobChart chart) {

@@ -320,7 +320,10 @@ final class Job {
             results.partLost(task);
             recovery.review(task);
         });
-        statementsChanged |= voter.stateResult(answer);
+        if (voter.stateResult(answer)) {
+            statementsChanged = true;
+            site.history().keepCounters(job.id(), results.counterTotals());
+        }
     }
 
     private void standBy() {

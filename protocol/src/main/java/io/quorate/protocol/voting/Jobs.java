@@ -132,6 +132,9 @@ public final class Jobs {
                     .filter(signer -> !view.getActiveSitesList().contains(signer))
                     .forEach(view::addActiveSites);
         }
+        if (view.getCountersCount() == 0) {
+            view.addAllCounters(history.countersOf(bound.id()));
+        }
         history.ended(view.build());
         job.ifPresent(ended -> history.keepChart(bound.id(), ended.chart()));
         job.ifPresent(Job::blameTheSilent);

@@ -63,6 +63,22 @@ class CountersScenarioTest {
         assertCertifiedBy("b", "c");
     }
 
+    /** No quorum is left to bind the outcome until both have forgotten their attempts. */
+    @Test
+    void signersThatRestartBeforeTheCommitStillHaveThem() {
+        scenario.submit(job);
+        scenario.awaitAttempts("a", 1);
+        List.of("c", "d").forEach(site -> scenario.site(site).crash());
+        scenario.pass(30_000);
+        for (String site : List.of("a", "b")) {
+            scenario.site(site).crash();
+            scenario.engine(site).forgetEverything();
+        }
+        scenario.world.nodes().forEach(Node::start);
+
+        assertCertifiedBy("a", "b");
+    }
+
     /** The liar's own core would offer its true statement, so it is kept out of the register. */
     private void alterStatementsOfA(Consumer<ResultStatement.Builder> lie) {
         Keys keys = scenario.world.keys();
