@@ -58,6 +58,7 @@ final class TestFederation {
 
     final Random random = new Random(1);
     final List<Proposal> decided = new ArrayList<>();
+    final List<Proposal> undecided = new ArrayList<>();
     final Map<String, List<ByteString>> outputs = new HashMap<>();
     final ByteString code = bytes(3 * CHUNK_BYTES + 1);
     long nowMillis;

@@ -1,5 +1,7 @@
 package io.quorate.coordinator.store;
 
+import io.quorate.protocol.wire.StoreCommand;
+import io.quorate.protocol.wire.Tidy;
 import com.google.protobuf.ByteString;
 import io.quorate.protocol.core.Context;
 import io.quorate.protocol.core.Effects;
@@ -55,6 +57,7 @@ final class TestSite implements Custody.Host {
     int recomputations;
     int wrongPartsToMake;
     long sentBytes;
+    Tidy lastTidy = Tidy.getDefaultInstance();
 
     private final TestFederation federation;
     private final SortedMap<String, ByteString> journal = new TreeMap<>();
@@ -158,6 +161,7 @@ final class TestSite implements Custody.Host {
                 federation.send(name, envelope.to(), message);
             });
         }
+        effects.store().stream().filter(StoreCommand::hasTidy).forEach(command -> lastTidy = command.getTidy());
         effects.store().forEach(command -> custody.onStoreEvent(commands.perform(command), federation.nowMillis));
         for (EngineCommand command : effects.engine()) {
             obey(command);
@@ -202,6 +206,11 @@ final class TestSite implements Custody.Host {
     @Override
     public boolean isDeciding() {
         return false;
+    }
+
+    @Override
+    public List<Proposal> undecidedValues() {
+        return federation.undecided;
     }
 
     @Override

@@ -96,6 +96,25 @@ class TidyingTest {
         assertThat(store.blobs().exists(asked)).isTrue();
     }
 
+    @Test
+    void theFilesOfARequestThatMayYetBeDecidedAreKept() throws IOException {
+        TestFederation federation = new TestFederation(folder.resolve("sites"));
+        federation.adopt("delivered");
+        String root = federation.put("uploaded", "delivered");
+        federation.submit("night", "uploaded");
+        // The sites start again with these requests still open.
+        federation.undecided.addAll(federation.decided);
+        federation.decided.clear();
+        federation.sites().forEach(TestSite::restart);
+
+        federation.run(TestFederation.TIMING.scrubMillis() + 1_000);
+
+        Tidy tidy = federation.site("a").lastTidy;
+        assertThat(tidy.getKeptRootsList()).contains(root);
+        assertThat(tidy.getKeptManifestsList()).isNotEmpty();
+        assertThat(tidy.getKeptBlobsList()).contains(Digests.sha256(federation.code));
+    }
+
     private void restart() {
         guard = new UploadGuard(() -> nowNanos);
         tidying = new Tidying(store, guard, () -> nowNanos);

@@ -67,6 +67,9 @@ public final class Custody {
         /** Whether the register is at work on some name, whose files may be needed any moment. */
         boolean isDeciding();
 
+        /** What this site has supported in the register, and may see decided however long it has lain there. */
+        List<Proposal> undecidedValues();
+
         /** Only for a name that custody has been told of. */
         Proposal decidedValue(String name);
 

@@ -26,6 +26,10 @@ record Job(String id, Specification specification, List<String> order, Dataset d
 
     /** All that an engine must find in the store. */
     List<ByteString> blobs() {
+        return blobsOf(specification);
+    }
+
+    static List<ByteString> blobsOf(Specification specification) {
         List<ByteString> digests = new ArrayList<>();
         digests.add(specification.getManifestDigest());
         digests.add(specification.getCodeDigest());

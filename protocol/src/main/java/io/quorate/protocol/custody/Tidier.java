@@ -1,5 +1,8 @@
 package io.quorate.protocol.custody;
 
+import io.quorate.protocol.evidence.Requests;
+import io.quorate.protocol.wire.BindDataset;
+import io.quorate.protocol.wire.Proposal;
 import com.google.common.collect.Sets;
 import io.quorate.protocol.wire.StoreCommand;
 import io.quorate.protocol.wire.Tidy;
@@ -58,7 +61,17 @@ final class Tidier {
         Stream.concat(openJobs.stream().flatMap(job -> job.blobs().stream()), outputs.blobsToRecomputeWith())
                 .distinct()
                 .forEach(tidy::addKeptBlobs);
+        site.host().undecidedValues().forEach(value -> keepFilesOf(value, tidy));
         blobs.forgetIdle(Sets.union(Set.copyOf(tidy.getKeptBlobsList()), Set.copyOf(tidy.getKeptManifestsList())));
         site.call(StoreCommand.newBuilder().setTidy(tidy), event -> start());
+    }
+
+    private static void keepFilesOf(Proposal value, Tidy.Builder tidy) {
+        if (value.hasJob()) {
+            tidy.addAllKeptBlobs(Job.blobsOf(Requests.submitOf(value.getJob()).getSpecification()));
+        } else if (value.hasDataset()) {
+            BindDataset dataset = Requests.datasetOf(value.getDataset());
+            tidy.addKeptRoots(dataset.getRoot()).addKeptManifests(dataset.getManifestDigest());
+        }
     }
 }

@@ -83,7 +83,7 @@ final class InstanceJournal {
                 .locks
                 .latest()
                 .ifPresent(latest -> builder.addAllLatestPolka(latest.polka().signatures()));
-        consensus.values.candidate().map(Value::digest).ifPresent(builder::setCandidateSha256);
+        consensus.values.lastCandidate().map(Value::digest).ifPresent(builder::setCandidateSha256);
         Optional<RegisterInstance> state = Optional.of(builder.build());
         if (!state.equals(saved)) {
             saved = state;

@@ -278,7 +278,17 @@ public final class Register {
         }
     }
 
-    /** Whether some name is open, with a value that could still be decided. */
+    /** The values that this site has supported for names that are still open. Any of them may yet be decided. */
+    public List<Proposal> undecidedValues() {
+        return instances
+                .openAfter("")
+                .flatMap(instance -> instance.values().own())
+                .map(Value::proposal)
+                .distinct()
+                .toList();
+    }
+
+    /** Whether some name is open, with a value that is valid or has a polka. */
     public boolean isDeciding() {
         return instances.openAfter("").anyMatch(Instance::hasProspect);
     }

@@ -33,6 +33,7 @@ final class Values {
     private final SortedMap<String, Received> received = new TreeMap<>();
     private Optional<Value> candidate = Optional.empty();
     private Optional<Value> prevoted = Optional.empty();
+    private Optional<Value> withdrawn = Optional.empty();
     private boolean isCandidateFromJournal;
 
     Values(Surroundings site) {
@@ -52,6 +53,11 @@ final class Values {
     void restoreCandidate(Value value) {
         offer(value);
         isCandidateFromJournal = true;
+    }
+
+    /** The candidate, or else the last one. That is no longer proposed, but a site that is away may have its polka. */
+    Optional<Value> lastCandidate() {
+        return candidate.or(() -> withdrawn);
     }
 
     void notePrevoted(Value value) {
@@ -78,7 +84,8 @@ final class Values {
     void judge(long nowMillis, Consumer<String> mayKnowMore) {
         if (isCandidateFromJournal) {
             isCandidateFromJournal = false;
-            candidate = candidate.filter(value -> !(site.host().judge(value.proposal()) instanceof Verdict.Invalid));
+            withdrawn = candidate.filter(value -> site.host().judge(value.proposal()) instanceof Verdict.Invalid);
+            candidate = withdrawn.isPresent() ? Optional.empty() : candidate;
         }
         received.forEach((peer, held) -> {
             if (held.verdict instanceof Verdict.Valid || held.verdict instanceof Verdict.Invalid) {
@@ -118,7 +125,7 @@ final class Values {
 
     /** Those that outlast a restart. */
     Stream<Value> own() {
-        return Stream.concat(candidate.stream(), prevoted.stream());
+        return Stream.concat(lastCandidate().stream(), prevoted.stream());
     }
 
     Stream<Value> all() {

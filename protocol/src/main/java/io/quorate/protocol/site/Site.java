@@ -289,6 +289,11 @@ public final class Site implements SiteCore {
         }
 
         @Override
+        public List<Proposal> undecidedValues() {
+            return register.undecidedValues();
+        }
+
+        @Override
         public void decided(Proposal proposal) {
             decisions.add(proposal.getName());
         }

@@ -59,17 +59,48 @@ class RevocationTest {
                 .allSatisfy(node -> assertThat(node.label(name)).contains(REVOKED));
     }
 
+    @Test
+    void aRequestWhosePolkaOnlyAnAbsentSiteHasIsRememberedUntilItIsDecided() {
+        network.node("d").crash();
+        network.hold(packet -> !packet.from().site.equals("a") && !packet.to().site.equals("a"));
+        network.node("a").offer(name, REVOKED);
+        assertThat(network.runUntil(this::hasLocked, 5_000)).isTrue();
+        network.takeHeld();
+        network.hold(packet -> false);
+        List<Node> others = network.nodes.stream().filter(node -> !hasLocked(node)).toList();
+        assertThat(others).hasSize(3);
+
+        // Twice, since the first start is the one that finds the request invalid.
+        revokeAndRestart(others);
+        revokeAndRestart(others);
+        assertThat(others).noneMatch(node -> node.register().isDeciding());
+        assertThat(List.of(network.node("b"), network.node("c")))
+                .allSatisfy(node -> assertThat(node.register().undecidedValues()).containsExactly(Node.proposal(name, REVOKED)));
+
+        revokeAndRestart();
+        assertThat(network.nodes)
+                .allSatisfy(node -> assertThat(node.label(name)).contains(REVOKED));
+    }
+
     private boolean hasLocked() {
-        return network.nodes.stream()
-                .flatMap(node -> new Recovered(node.journal)
-                        .read(InstanceJournal.KEYS + name + InstanceJournal.STATE, RegisterInstance.parser()).stream())
-                .anyMatch(state -> state.getLockCount() > 0);
+        return network.nodes.stream().anyMatch(this::hasLocked);
+    }
+
+    private boolean hasLocked(Node node) {
+        return new Recovered(node.journal)
+                .read(InstanceJournal.KEYS + name + InstanceJournal.STATE, RegisterInstance.parser())
+                .filter(state -> state.getLockCount() > 0)
+                .isPresent();
     }
 
     private void revokeAndRestart() {
+        revokeAndRestart(network.nodes);
+    }
+
+    private void revokeAndRestart(List<Node> starting) {
         network.nodes.forEach(Node::crash);
         network.run(1_000);
-        for (Node node : network.nodes) {
+        for (Node node : starting) {
             node.judge = value -> value.equals(Node.proposal(name, REVOKED))
                     ? new Verdict.Invalid("its client is revoked")
                     : node.judgeByLabel(value);
