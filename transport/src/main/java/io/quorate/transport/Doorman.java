@@ -96,7 +96,7 @@ final class Doorman extends ServerTransportFilter {
                 .ifPresent(Doorman::close);
     }
 
-    private synchronized void arrive(Channel channel) {
+    synchronized void arrive(Channel channel) {
         if (handshakes.size() >= MAX_HANDSHAKES) {
             close(handshakes.remove(oldestOfBusiestOrigin()).channel());
         }
