@@ -1,7 +1,5 @@
 package io.quorate.coordinator.store;
 
-import io.quorate.protocol.wire.StoreCommand;
-import io.quorate.protocol.wire.Tidy;
 import com.google.protobuf.ByteString;
 import io.quorate.protocol.core.Context;
 import io.quorate.protocol.core.Effects;
@@ -17,8 +15,10 @@ import io.quorate.protocol.wire.EngineCommand;
 import io.quorate.protocol.wire.ManifestFile;
 import io.quorate.protocol.wire.Part;
 import io.quorate.protocol.wire.Proposal;
+import io.quorate.protocol.wire.StoreCommand;
 import io.quorate.protocol.wire.Surveyed;
 import io.quorate.protocol.wire.TaskResult;
+import io.quorate.protocol.wire.Tidy;
 import io.quorate.store.ChunkSums;
 import io.quorate.store.Outputs;
 import io.quorate.store.Store;

@@ -28,8 +28,10 @@ import java.util.stream.Stream;
 final class EndedJobs {
     // Each takes two reads and some parsing. When a peer goes, this keeps the core's turns short.
     private static final int WAKINGS_PER_TICK = 64;
-    // Well above that, and above what peers' announcements wake.
-    private static final int RESTS_PER_TICK = 1_024;
+    // Every message brings a tick, and no peer is charged for its time. So the wakings go by the clock.
+    private static final long WAKING_GAP_MILLIS = 50;
+    // Well above the wakings, and above what peers' announcements wake.
+    private static final int RESTS_PER_TICK = 2_048;
 
     interface Outputs {
         StoredOutput build(Job job, Committed committed, Scrubber.Schedule scrubs);
@@ -52,6 +54,8 @@ final class EndedJobs {
 
     /** Most jobs share their code and input with others. */
     private final Interner<ImmutableList<ByteString>> blobLists = Interners.newWeakInterner();
+
+    private long wakingsDueMillis = Long.MIN_VALUE;
 
     EndedJobs(Surroundings site, InputKeeper inputs, Outputs outputs, int recentJobs) {
         this.site = site;
@@ -80,9 +84,12 @@ final class EndedJobs {
     }
 
     void tick() {
-        for (Entry entry : ImmutableList.copyOf(Iterables.limit(toReconsider, WAKINGS_PER_TICK))) {
-            toReconsider.remove(entry);
-            entry.output().ifPresent(StoredOutput::reconsider);
+        if (!toReconsider.isEmpty() && site.nowMillis() >= wakingsDueMillis) {
+            wakingsDueMillis = site.nowMillis() + WAKING_GAP_MILLIS;
+            for (Entry entry : ImmutableList.copyOf(Iterables.limit(toReconsider, WAKINGS_PER_TICK))) {
+                toReconsider.remove(entry);
+                entry.output().ifPresent(StoredOutput::reconsider);
+            }
         }
         restSurplus();
     }

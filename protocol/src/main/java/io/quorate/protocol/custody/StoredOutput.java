@@ -1,7 +1,6 @@
 package io.quorate.protocol.custody;
 
 import com.google.protobuf.ByteString;
-import io.quorate.protocol.core.Backoff;
 import io.quorate.protocol.model.Names;
 import io.quorate.protocol.wire.Announcement;
 import io.quorate.protocol.wire.JobResult;
@@ -39,7 +38,6 @@ final class StoredOutput implements Scrubber.Subject {
     private final Loss loss;
     private final Audit audit;
     private final Agenda.Timer reviewing;
-    private final Backoff newsDelays;
     private final Scrubber.Schedule scrubs;
     private final long costOfAll;
     private final BitSet gainedDuringScrub = new BitSet();
@@ -47,6 +45,7 @@ final class StoredOutput implements Scrubber.Subject {
     private OptionalLong doubtfulSinceMillis = OptionalLong.empty();
     private long knownSinceMillis;
     private long calmAfterMillis = Long.MIN_VALUE;
+    private long newsDelayMillis;
     private boolean hasNews;
     private boolean hasPromptNews;
     private boolean scrubbed;
@@ -75,7 +74,6 @@ final class StoredOutput implements Scrubber.Subject {
         this.reviewing = site.agenda().timer(this::review);
         this.readiness = readiness;
         this.loss = new Loss(site, copies, reviewing, readiness.journalWasLost());
-        this.newsDelays = new Backoff(site.allowances(1), site.allowances(8));
         this.costOfAll = restoration.costOf(where(part -> true));
         this.knownSinceMillis = site.nowMillis();
     }
@@ -93,12 +91,7 @@ final class StoredOutput implements Scrubber.Subject {
 
     /** Whether nothing is under way that would call this object, and {@link #rest} would leave nothing out. */
     boolean canRest() {
-        return !scrubs.isBusy()
-                && failedScrubs == 0
-                && site.nowMillis() > calmAfterMillis
-                && loss.isEmpty()
-                && audit.isIdle()
-                && restoration.isIdle();
+        return !scrubs.isBusy() && failedScrubs == 0 && loss.isEmpty() && audit.isIdle() && restoration.isIdle();
     }
 
     /** The last use of this object. Its successor must be woken by the time of the next review. */
@@ -111,6 +104,9 @@ final class StoredOutput implements Scrubber.Subject {
                 .setHasPromptNews(hasPromptNews);
         unattendedSinceMillis.ifPresent(resting::setUnattendedSinceMillis);
         doubtfulSinceMillis.ifPresent(resting::setDoubtfulSinceMillis);
+        if (site.nowMillis() <= calmAfterMillis) {
+            resting.setCalmAfterMillis(calmAfterMillis).setNewsDelayMillis(newsDelayMillis);
+        }
         reviewing.dueMillis().ifPresent(resting::setReviewMillis);
         reviewing.cancel();
         copies.rest(resting);
@@ -131,6 +127,10 @@ final class StoredOutput implements Scrubber.Subject {
         }
         if (resting.hasDoubtfulSinceMillis()) {
             doubtfulSinceMillis = OptionalLong.of(resting.getDoubtfulSinceMillis());
+        }
+        if (resting.hasCalmAfterMillis()) {
+            calmAfterMillis = resting.getCalmAfterMillis();
+            newsDelayMillis = resting.getNewsDelayMillis();
         }
         if (resting.hasReviewMillis()) {
             reviewing.at(resting.getReviewMillis());
@@ -218,12 +218,13 @@ final class StoredOutput implements Scrubber.Subject {
             return;
         }
         if (site.nowMillis() > calmAfterMillis) {
-            newsDelays.reset();
+            newsDelayMillis = site.allowances(1);
         }
         calmAfterMillis = site.nowMillis() + site.allowances(8);
         if (!hasNews) {
             hasNews = true;
-            reviewing.within(newsDelays.nextMillis());
+            reviewing.within(newsDelayMillis);
+            newsDelayMillis = Math.min(2 * newsDelayMillis, site.allowances(8));
         }
     }
 

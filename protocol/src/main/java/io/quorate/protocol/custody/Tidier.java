@@ -1,9 +1,9 @@
 package io.quorate.protocol.custody;
 
+import com.google.common.collect.Sets;
 import io.quorate.protocol.evidence.Requests;
 import io.quorate.protocol.wire.BindDataset;
 import io.quorate.protocol.wire.Proposal;
-import com.google.common.collect.Sets;
 import io.quorate.protocol.wire.StoreCommand;
 import io.quorate.protocol.wire.Tidy;
 import java.util.Collection;

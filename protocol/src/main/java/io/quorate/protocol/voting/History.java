@@ -1,9 +1,9 @@
 package io.quorate.protocol.voting;
 
-import io.quorate.protocol.wire.Counter;
 import com.google.common.base.Strings;
 import io.quorate.protocol.core.Archive;
 import io.quorate.protocol.core.JournalKeys;
+import io.quorate.protocol.wire.Counter;
 import io.quorate.protocol.wire.Incident;
 import io.quorate.protocol.wire.JobChart;
 import io.quorate.protocol.wire.JobView;
@@ -85,12 +85,16 @@ final class History {
     /** The receipt has only their digest, and a restart forgets the attempts that they were added up from. */
     void keepCounters(String jobId, List<Counter> totals) {
         if (!totals.isEmpty()) {
-            archive.save(COUNTERS + jobId, JobView.newBuilder().addAllCounters(totals).build());
+            archive.save(
+                    COUNTERS + jobId,
+                    JobView.newBuilder().addAllCounters(totals).build());
         }
     }
 
     List<Counter> countersOf(String jobId) {
-        return archive.read(COUNTERS + jobId, JobView.parser()).map(JobView::getCountersList).orElse(List.of());
+        return archive.read(COUNTERS + jobId, JobView.parser())
+                .map(JobView::getCountersList)
+                .orElse(List.of());
     }
 
     void keepChart(String jobId, JobChart chart) {

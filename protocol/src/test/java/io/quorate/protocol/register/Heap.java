@@ -1,6 +1,5 @@
 package io.quorate.protocol.register;
 
-import io.quorate.protocol.core.JournalReader;
 import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
 import java.util.ArrayDeque;
@@ -20,17 +19,17 @@ public final class Heap {
     private Heap() {}
 
     static int objectsKeptBy(Node node) {
-        return objectsKeptBy(node.register(), node);
+        return objectsKeptBy(node.register(), node, node.journal);
     }
 
-    /** It leaves out the journal, which stands for the disk, and the host, through which lies the whole test. */
-    public static int objectsKeptBy(Object root, Object host) {
+    /** It leaves out the host, through which lies the whole test, and the disk, but no copy of what is on it. */
+    public static int objectsKeptBy(Object root, Object host, Object disk) {
         Set<Object> seen = Collections.newSetFromMap(new IdentityHashMap<>());
-        seen.add(host);
+        Collections.addAll(seen, host, disk);
         Deque<Object> unvisited = new ArrayDeque<>(List.of(root));
         while (!unvisited.isEmpty()) {
             visit(unvisited.remove(), next -> {
-                if (next != null && !(next instanceof JournalReader) && seen.add(next)) {
+                if (next != null && seen.add(next)) {
                     unvisited.add(next);
                 }
             });

@@ -62,12 +62,14 @@ class RevocationTest {
     @Test
     void aRequestWhosePolkaOnlyAnAbsentSiteHasIsRememberedUntilItIsDecided() {
         network.node("d").crash();
-        network.hold(packet -> !packet.from().site.equals("a") && !packet.to().site.equals("a"));
+        network.hold(
+                packet -> !packet.from().site.equals("a") && !packet.to().site.equals("a"));
         network.node("a").offer(name, REVOKED);
         assertThat(network.runUntil(this::hasLocked, 5_000)).isTrue();
         network.takeHeld();
         network.hold(packet -> false);
-        List<Node> others = network.nodes.stream().filter(node -> !hasLocked(node)).toList();
+        List<Node> others =
+                network.nodes.stream().filter(node -> !hasLocked(node)).toList();
         assertThat(others).hasSize(3);
 
         // Twice, since the first start is the one that finds the request invalid.
@@ -75,7 +77,8 @@ class RevocationTest {
         revokeAndRestart(others);
         assertThat(others).noneMatch(node -> node.register().isDeciding());
         assertThat(List.of(network.node("b"), network.node("c")))
-                .allSatisfy(node -> assertThat(node.register().undecidedValues()).containsExactly(Node.proposal(name, REVOKED)));
+                .allSatisfy(node ->
+                        assertThat(node.register().undecidedValues()).containsExactly(Node.proposal(name, REVOKED)));
 
         revokeAndRestart();
         assertThat(network.nodes)

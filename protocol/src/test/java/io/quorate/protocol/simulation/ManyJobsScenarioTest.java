@@ -4,9 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.quorate.protocol.core.Timing;
 import io.quorate.protocol.model.Names;
-import io.quorate.protocol.register.Heap;
 import io.quorate.protocol.wire.Decision;
 import io.quorate.protocol.wire.JobView;
+import io.quorate.protocol.wire.PeerMessage;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.TreeMap;
@@ -32,16 +32,39 @@ class ManyJobsScenarioTest {
     @Test
     void aJobLeavesAFewSmallObjectsBehindAlsoAfterARestart() {
         Node node = scenario.site("a");
-        int before = Heap.objectsKeptBy(node.core(), node);
+        int before = node.objectsInMemory();
         runJobs();
-        int after = Heap.objectsKeptBy(node.core(), node);
+        int after = node.objectsInMemory();
         // Each of these jobs has code of its own, which accounts for some.
         assertThat(after - before).isLessThan(30 * JOBS);
 
         scenario.world.nodes().forEach(this::restart);
         scenario.pass(40_000);
         // And now what every site has announced about every job.
-        assertThat(Heap.objectsKeptBy(node.core(), node) - after).isLessThan(15 * jobs.size());
+        assertThat(node.objectsInMemory() - after).isLessThan(15 * jobs.size());
+    }
+
+    @Test
+    void aPeerThatKeepsChangingItsMindKeepsNoOldJobInMemory() {
+        Node node = scenario.site("a");
+        Node liar = scenario.site("d");
+        liar.turnByzantine();
+        int before = node.objectsInMemory();
+
+        for (int change = 1; change <= 120; change++) {
+            PeerMessage.Builder message = PeerMessage.newBuilder();
+            message.getCustodyBuilder()
+                    .getAnnouncementsBuilder()
+                    .addItemsBuilder()
+                    .setName(Names.DATASET + scenario.dataset.name())
+                    .setSequence(change)
+                    .setHoldsDataset(change % 2 == 0);
+            scenario.world.network().send(liar, node.site(), message.build());
+            scenario.pass(500);
+        }
+
+        // Each job has a ration and an alarm now.
+        assertThat(node.objectsInMemory() - before).isLessThan(15 * JOBS);
     }
 
     @Test

@@ -8,6 +8,7 @@ import io.quorate.protocol.core.Effects;
 import io.quorate.protocol.core.JournalKeys;
 import io.quorate.protocol.core.Outbox;
 import io.quorate.protocol.core.Recovered;
+import io.quorate.protocol.register.Heap;
 import io.quorate.protocol.register.Register;
 import io.quorate.protocol.site.Event;
 import io.quorate.protocol.site.Site;
@@ -168,6 +169,10 @@ final class Node {
     void resume() {
         paused = false;
         wake();
+    }
+
+    int objectsInMemory() {
+        return Heap.objectsKeptBy(core(), this, journal);
     }
 
     SortedMap<String, ByteString> copyOfJournal() {
