@@ -45,3 +45,4 @@ the start, adoption after SIGKILL, the stop, and no loop on a refused start. `OO
 
 A second run, at `8757f07`, stopped at the first command. The launcher's class archive could not be made on that host, and the launcher then tried to empty a file that the JVM
 had left read-only. Root may do that, and every test runs as root. With that mended, all held again. YARN and S3Proxy ran at the same commit, with the sandbox.
+Both were right, but the lab finds its processes by their session, which the sandbox leaves: `lab kill` spared the engine, and four outlived `lab down`. So the two scripts go without it.
