@@ -75,3 +75,55 @@ New kinds of fault change what each seed draws, so a seed's number names a scene
   the budget either: output is then recomputed, or rescued outside it, and a site with damaged input is one of the f.
 - A liar's queued and early messages are limited in bytes, and can take some 150 MB as objects, by arithmetic.
 - An active liar that falsely says it is kept waiting earns its peer one demerit at the standby.
+
+## A second reading: ended jobs on disk, counters and the clients' budget
+
+This covers what changed after `b5db5bb` in `protocol`, `coordinator`, `transport` and `client`. Again no way was found to a wrong or second answer,
+a freed ID, or the loss of a committed part.
+
+| Finding | Shown by | Cause | Fix |
+|---|---|---|---|
+| A committed job's counters were lost for good, so a Hadoop driver that reads one would fail at every repeat | `CountersScenarioTest`: both signers restart between their statements and the commit | The statement was in the journal, but the totals behind its digest only in memory | They are saved in the statement's transaction (`35de119`) |
+| A revoked client's request could be bound after the sites had deleted its code or upload | `RevocationTest`: three sites decide nothing for minutes, then the fourth returns with the only polka, and the name is bound | Tidying took "no valid value and no polka here" for "can never be decided" | Tidying still goes on, but keeps the files of what the site has supported for an open name (`e89e21a`). They stay until another client binds that name |
+| One liar could keep every ended job in memory at every site | `ManyJobsScenarioTest`: a peer that changes its mind about a dataset left 941 more objects for 16 jobs | A job whose news was being slowed down did not rest | The slowing is part of the packed state. Wakings now go by the clock, since every message brings a tick (`1cdfb89`) |
+
+### What held
+
+- The archive sees a write until the turn after its sync, on the connection that commits. A failed or damaged read stops the site. No erased prefix reaches an archived key,
+  and the keys are those of the former version.
+- Tidying lists the code of resting jobs too, and a scrub wakes its job, so it never takes a resting job for one without parts. A job does not rest while a repair or a copy holds its budget,
+  and its ledger is saved when it does.
+- Only the right counters can have f+1 statements. A wrong digest costs what a withheld statement does. A receipt without the field verifies as before.
+- The clients' budget takes only from the client that holds most, and every way out of a call closes its claim. The limit of 2,048 connections now has a test, which fails without the limit.
+- Sites judge `from_job` by its form alone, so alike. It enters no digest of data, and a repeat only adopts the files that are bound already.
+- A stray map gains a liar nothing. A liar delayed one of four maps by 0.9, 1.9 or 2.9 allowances or for good, voted rightly or wrongly on it, was prompt or 38% late with the rest, and never signed:
+  64 scenes for each job. The worst scene took the same time with three allowances for a stray as with one, and with counters as without:
+
+| Maps, and a task's time | Fault-free | Worst | 2.5 runs and 10 s |
+|---|---|---|---|
+| 16, 1 s | 6.3 s | 23.1 s | 25.9 s |
+| 120, 1 s | 32.3 s | 86.8 s | 90.9 s |
+| 16, 10 s | 60.3 s | **169.9 s** | 160.9 s |
+| 40, 10 s | 120.3 s | **316.9 s** | 310.9 s |
+| 120, 10 s | 320.3 s | 806.9 s | 810.9 s |
+| 16, 50 s | 300.3 s | **815.9 s** | 760.9 s |
+
+All rows but the fourth are from one run, in which 120 maps of 50 s outlasted the hour that a scenario waits. The comparison was made for the third and fourth rows. There only one scene is over the bar: the liar lags, and votes wrongly on the first map at the last moment. Its peer runs that map again, which
+on four slots is one more wave, and the allowance is a share of that longer run. The rule is older than this reading, and was left.
+
+### Tests that were changed
+
+| Change | Verdict |
+|---|---|
+| `801e06d`: a flood is judged by the calls still held, not by the heap | Stricter. With the budget taken out, the site held 570 MB and the test failed |
+| `Heap` skipped the simulated disk | **Looser than it had to be.** It skipped every `Recovered`, so also a core's own copy of its journal. It now skips the disk alone, and the same limits hold |
+| `EnduranceIT` takes the least of four readings | Stricter. Both ends are read so, a leak is in all four, and the limit fell from 16 KB to 1.5 KB a job |
+| `CunningLiarScenarioTest` shares its set-up; the frozen clock's test moved to `SteadyClockTest` | The same delays, bounds and numbers |
+| Seeds draw counters and the number of recent jobs | Without the dice, so each seed keeps its faults. The oracle checks more |
+
+### Seen and left
+
+- A job that is being restored stays in memory. A site that loses all its copies, or says so, therefore costs its peers the former 10 KB for each such job until they are done.
+- A job with counters needs f+1 sites that each got every task right. Without counters, sites that each fail on other reduces can still commit together.
+- `from_job` is the client's word. If one client binds other files under a job's name, and that job's output is then removed, another's `dataset from-job` with the same two names succeeds.
+- The seal of a task with counters changed, and the protocol's version did not, since nothing was released. Such a job must not be running while sites of `b5db5bb` are upgraded.
