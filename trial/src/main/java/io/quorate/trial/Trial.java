@@ -104,7 +104,9 @@ public final class Trial {
 
     /** Ships a file under this name. */
     public Trial file(String name, Path file) {
-        files.put(name, file.toAbsolutePath());
+        if (files.putIfAbsent(name, file.toAbsolutePath()) != null) {
+            throw new IllegalArgumentException("two shipped files are called " + name + "; rename one");
+        }
         return this;
     }
 

@@ -131,6 +131,13 @@ class TrialTest {
     }
 
     @Test
+    void twoFilesOfOneNameAreRefusedAsTheyWouldBeAtSubmit() throws Exception {
+        Trial trial = trial("none").file("rates", folder.resolve("in/first"));
+        assertThatThrownBy(() -> trial.file("rates", folder.resolve("in/second")))
+                .hasMessageContaining("two shipped files are called rates");
+    }
+
+    @Test
     void aLargeInputIsSampledThroughout() throws Exception {
         Path large = Files.writeString(folder.resolve("large"), "line\n".repeat(100_000));
         assertThat(new Sample(Sample.filesUnder(large)).splits(1_000, 4_000))

@@ -86,6 +86,9 @@ final class Gauges {
                         .add(dataset.holders().size(), "dataset", dataset.name()));
         family("outputs.short", "Committed jobs that have a part with fewer than f+1 copies")
                 .add(site.shortOutputs().size());
+        Family unbounded = family("unbounded.sent.bytes", "Files sent outside the traffic bound since the last start");
+        unbounded.add((double) site.blobBytesSent(), "kind", "blob");
+        unbounded.add((double) site.rescueBytesSent(), "kind", "rescue");
     }
 
     private void ofJobs(List<JobReport> open) {

@@ -31,6 +31,8 @@ record SiteReport(
         List<Machine> machines,
         List<Dataset> datasets,
         List<ShortOutput> shortOutputs,
+        long blobBytesSent,
+        long rescueBytesSent,
         Optional<String> sparkUi) {
 
     record Member(String name, boolean silent, Optional<String> absence, int demerits, Optional<String> lastDemerit) {}
@@ -70,6 +72,8 @@ record SiteReport(
                         .map(each -> new ShortOutput(
                                 each.getJobId(), each.getShortParts(), each.getCopies(), each.getRestoring()))
                         .toList(),
+                view.getCustody().getBlobBytesSent(),
+                view.getCustody().getRescueBytesSent(),
                 sparkUi.map(URI::toString));
     }
 
