@@ -5,7 +5,7 @@
   <parent>
     <groupId>io.quorate</groupId>
     <artifactId>quorate</artifactId>
-    <version>0.1.0-SNAPSHOT</version>
+    <version>0.1.0</version>
   </parent>
   <artifactId>quorate-bench</artifactId>
   <description>Benchmarks, and the same jobs on Hadoop MapReduce and Spark.</description>

@@ -13,7 +13,7 @@
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <!-- The jar's bytes are part of a job's identity. With a fixed time, building again gives the same job. -->
     <project.build.outputTimestamp>2027-01-01T00:00:00Z</project.build.outputTimestamp>
-    <quorate.version>0.1.0-SNAPSHOT</quorate.version>
+    <quorate.version>0.1.0</quorate.version>
     <!-- In a source tree. The profile below has the place in a release. -->
     <quorate.lib>${project.basedir}/../../cli/target/lib</quorate.lib>
   </properties>
