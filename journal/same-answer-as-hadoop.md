@@ -39,3 +39,25 @@ go in and out, which was not measured.
 **A Hadoop job without reducers** was sorted so that its order of emission could cause no dispute. But Hadoop defines that order, and
 jobs use it. If it varies, the job now gets a dispute, which `try` predicts, instead of every such job getting another file than on
 Hadoop. Scripts are still sorted: there an order that varies is common.
+
+## Which files a job reads
+
+After two inputs had been found to share one path, 27 more ways of naming inputs and cached files were run against the local runner, and
+one driver that does not wait for its own thread. These agreed: a path given twice, overlapping globs, a folder and a file in it, one path
+twice in `MultipleInputs`, links, `..`, empty and hidden files, and seventeen odd names. Sixteen of the cases agreed from a dataset too.
+These did not, and each ended with exit code 0:
+
+| Job | Hadoop | What happened | Now |
+|---|---|---|---|
+| `main` hands the jobs to a thread, and returns | the JVM waits for it | the command ended, with no output | it waits |
+| No reducers, and a file that is read twice | each reading's records stay together | they alternated, as both readings counted from 0 | one reading follows the other |
+| A mapper that tells cached files apart by their folders | sees `a/x` and `b/x` | saw `.cached-0/x` and `.cached-1/x` | the path ends as typed |
+| A cached file that is added twice | lists it twice | listed it once | as Hadoop |
+| `FileSystem.setWorkingDirectory`, then a relative path in `MultipleInputs` or the cache | reads below that folder | read the namesake below the JVM's | as Hadoop |
+
+The third has a price: a cached file's path is now part of the job's identity, as an input's is. A driver that writes one into a folder
+with a random name gets exit code 3 on a repeat, unless that folder is an earlier job's output and holds all the cached files. An error
+is better than a join with the wrong table.
+
+The suspects had been the quicker start and exit: jars that are hashed in the background, the archive of classes, and remembered
+manifests. None of the five comes from those, and a repeat with a changed jar or a changed input still exits with 3.

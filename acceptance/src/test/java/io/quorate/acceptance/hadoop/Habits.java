@@ -4,6 +4,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
 import java.io.InputStream;
+import java.net.URI;
+import java.util.List;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.FileStatus;
 import org.apache.hadoop.fs.FileSystem;
@@ -21,7 +25,20 @@ import org.apache.hadoop.util.GenericOptionsParser;
 
 /** {@code Habits INPUT OUTPUT}: careless things that work on Hadoop, and so must give the same here. Prints its output. */
 public final class Habits extends Mapper<LongWritable, Text, Text, Text> {
-    public static void main(String[] words) throws Exception {
+    public static void main(String[] words) {
+        // A JVM ends with its last thread, so nobody need wait.
+        ExecutorService background = Executors.newSingleThreadExecutor();
+        background.execute(() -> {
+            try {
+                drive(words);
+            } catch (Exception e) {
+                throw new IllegalStateException(e);
+            }
+        });
+        background.shutdown();
+    }
+
+    private static void drive(String[] words) throws Exception {
         Configuration configuration = new Configuration();
         String[] arguments = new GenericOptionsParser(configuration, words).getRemainingArgs();
         // A depth-first search, and a field separator.
@@ -29,8 +46,14 @@ public final class Habits extends Mapper<LongWritable, Text, Text, Text> {
         configuration.set("fs.char", ",");
         Job job = Job.getInstance(configuration);
         job.setJarByClass(Habits.class);
-        MultipleInputs.addInputPath(job, new Path(arguments[0]), TextInputFormat.class, InverseMapper.class);
-        // This overrules the mapper of that input.
+        Path input = new Path(arguments[0]);
+        FileSystem.get(configuration).setWorkingDirectory(input.getParent());
+        // The folder's one file is read twice, and cached twice.
+        for (String path : List.of(input.getName(), input.getName() + "/*")) {
+            MultipleInputs.addInputPath(job, new Path(path), TextInputFormat.class, InverseMapper.class);
+            job.addCacheFile(URI.create(input.getName() + "/people.csv"));
+        }
+        // This overrules the mapper of those inputs.
         job.setMapperClass(Habits.class);
         job.setNumReduceTasks(0);
         Path output = new Path(arguments[1]);
@@ -58,6 +81,10 @@ public final class Habits extends Mapper<LongWritable, Text, Text, Text> {
         context.write(
                 new Text("length"),
                 new Text(String.valueOf(read(configuration, own).length())));
+        for (URI cached : context.getCacheFiles()) {
+            context.write(
+                    new Text("cached in"), new Text(new Path(cached).getParent().getName()));
+        }
     }
 
     private static String read(Configuration configuration, Path file) throws IOException {

@@ -1,5 +1,7 @@
 package io.quorate.hadoop.driver;
 
+import static io.quorate.hadoop.driver.ShownPaths.HERE;
+
 import io.quorate.hadoop.launch.Step;
 import io.quorate.hadoop.task.Description;
 import io.quorate.hadoop.task.ReadOnlyFileSystem;
@@ -12,7 +14,6 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import org.apache.hadoop.fs.FileStatus;
@@ -32,8 +33,6 @@ import org.apache.hadoop.util.ReflectionUtils;
 
 /** Finds a job's input files, with its own input formats, and the one dataset that holds them. */
 final class Inputs {
-    private static final java.nio.file.Path HERE = java.nio.file.Path.of("").toAbsolutePath();
-
     private record Found(Path path, long lengthBytes, String format, String mapper, boolean splittable) {}
 
     private final Session session;
@@ -149,12 +148,12 @@ final class Inputs {
     }
 
     /** A relative path that starts with nothing on this machine may start with a dataset's name. */
-    private Path locate(Path path) throws Unsupported {
+    private Path locate(Path path) throws IOException, Unsupported {
         String scheme = path.toUri().getScheme();
         if (ReadOnlyFileSystem.SCHEME.equals(scheme)) {
             return path;
         }
-        java.nio.file.Path local = Translation.localPath(path.toUri(), "input");
+        java.nio.file.Path local = Translation.localPath(job, path.toUri(), "input");
         if (local.startsWith(HERE) && !local.equals(HERE)) {
             java.nio.file.Path relative = HERE.relativize(local);
             if (!Files.exists(relative.getName(0))
@@ -184,17 +183,12 @@ final class Inputs {
     }
 
     private Step.Input fromLocalFiles() throws Unsupported {
-        List<java.nio.file.Path> folders = found.stream()
-                .map(file -> localPath(file).getParent())
-                .distinct()
-                .toList();
-        // A driver often gives the folder between two jobs a random name.
-        Optional<Integer> writer = folders.size() == 1 ? session.stepThatWrote(folders.get(0)) : Optional.empty();
+        ShownPaths paths =
+                new ShownPaths(session, found.stream().map(Inputs::localPath).toList());
         SortedMap<String, java.nio.file.Path> files = new TreeMap<>();
         for (Found file : found) {
-            String name = file.path().getName();
-            String shown = writer.map(step -> "job-" + step + "/" + name).orElseGet(() -> asTyped(localPath(file)));
-            String inDataset = folders.size() == 1 ? name : shown;
+            String shown = paths.of(localPath(file));
+            String inDataset = paths.areInOneFolder() ? file.path().getName() : shown;
             java.nio.file.Path namesake = files.put(inDataset, localPath(file));
             if (namesake != null && !namesake.equals(localPath(file))) {
                 throw new Unsupported("reading both " + namesake + " and " + localPath(file)
@@ -203,14 +197,6 @@ final class Inputs {
             add(file, inDataset, shown);
         }
         return new Step.LocalFiles(files);
-    }
-
-    /** Jobs tell their inputs apart by path, so that is kept; but not the working directory, which the command does not name. */
-    private String asTyped(java.nio.file.Path file) {
-        boolean absolute = !file.startsWith(HERE)
-                || session.program.arguments().stream()
-                        .anyMatch(word -> word.length() > 1 && word.startsWith("/") && file.startsWith(word));
-        return absolute ? file.toString().substring(1) : HERE.relativize(file).toString();
     }
 
     private static java.nio.file.Path localPath(Found file) {

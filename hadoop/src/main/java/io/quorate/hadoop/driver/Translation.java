@@ -10,13 +10,16 @@ import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.Stream;
+import org.apache.hadoop.fs.FileSystem;
 import org.apache.hadoop.mapred.JobConf;
 import org.apache.hadoop.mapreduce.MRJobConfig;
 import org.apache.hadoop.mapreduce.lib.input.FileInputFormat;
@@ -99,11 +102,13 @@ final class Translation {
         }
     }
 
-    static Path localPath(URI place, String role) throws Unsupported {
+    static Path localPath(JobConf job, URI place, String role) throws IOException, Unsupported {
         if (place.getScheme() != null && !place.getScheme().equals("file")) {
             throw new Unsupported("the file system of the " + role + " " + place);
         }
-        return Path.of(place.getPath()).toAbsolutePath().normalize();
+        // A driver can move Hadoop's working directory, though not the JVM's.
+        URI working = FileSystem.getLocal(job).getWorkingDirectory().toUri();
+        return Path.of(working.getPath()).resolve(place.getPath()).normalize();
     }
 
     private String outputFormat() throws Unsupported {
@@ -120,13 +125,13 @@ final class Translation {
         return format;
     }
 
-    private Step.Output output() throws Unsupported {
+    private Step.Output output() throws IOException, Unsupported {
         if (job.get(FileOutputFormat.OUTDIR) == null) {
             throw new Unsupported("a job without an output path");
         }
         org.apache.hadoop.fs.Path path = new org.apache.hadoop.fs.Path(job.get(FileOutputFormat.OUTDIR));
         if (!ReadOnlyFileSystem.SCHEME.equals(path.toUri().getScheme())) {
-            return new Step.Folder(localPath(path.toUri(), "output"));
+            return new Step.Folder(localPath(job, path.toUri(), "output"));
         }
         DatasetFileSystem.Place place = DatasetFileSystem.Place.of(path);
         if (!place.path().isEmpty()) {
@@ -156,17 +161,24 @@ final class Translation {
     }
 
     private List<Description.CachedFile> shipCachedFiles() throws IOException, Unsupported {
+        List<URI> places = places(MRJobConfig.CACHE_FILES, "tmpfiles");
+        List<Path> local = new ArrayList<>();
+        for (URI place : places) {
+            local.add(plainFile(place, "cached file"));
+        }
+        ShownPaths shown = new ShownPaths(session, local);
+        Map<String, Path> byLink = new HashMap<>();
         List<Description.CachedFile> cached = new ArrayList<>();
-        for (URI place : places(MRJobConfig.CACHE_FILES, "tmpfiles")) {
-            Path file = plainFile(place, "cached file");
-            String name = file.getFileName().toString();
-            String link = place.getFragment() == null ? name : place.getFragment();
+        for (int index = 0; index < places.size(); index++) {
+            Path file = local.get(index);
+            String link = Objects.requireNonNullElse(
+                    places.get(index).getFragment(), file.getFileName().toString());
             if (link.contains("/")
-                    || cached.stream().anyMatch(other -> other.link().equals(link))) {
+                    || !byLink.computeIfAbsent(link, unused -> file).equals(file)) {
                 throw new Unsupported("a cached file called " + link + ", which is no plain name or is another's too,");
             }
-            files.put(Description.nameOfCached(cached.size()), file);
-            cached.add(new Description.CachedFile(name, link));
+            files.put(Description.nameOfCached(index), file);
+            cached.add(new Description.CachedFile(shown.of(file), link));
         }
         return cached;
     }
@@ -182,16 +194,17 @@ final class Translation {
         return jars.size();
     }
 
+    /** With repeats, as {@code getCacheFiles} has them. */
     private List<URI> places(String... settings) {
         return Stream.of(settings)
-                .flatMap(name -> job.getTrimmedStringCollection(name).stream())
-                .distinct()
+                .flatMap(name -> Stream.of(job.getTrimmedStrings(name)))
+                .filter(place -> !place.isEmpty())
                 .map(URI::create)
                 .toList();
     }
 
     private Path plainFile(URI place, String role) throws IOException, Unsupported {
-        Path file = localPath(place, role);
+        Path file = localPath(job, place, role);
         if (Files.isDirectory(file)) {
             throw new Unsupported("a folder as a " + role + ", " + file + ",");
         }

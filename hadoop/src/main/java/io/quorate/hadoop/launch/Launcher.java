@@ -15,6 +15,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.jar.Attributes;
@@ -30,7 +31,7 @@ public final class Launcher {
     private Launcher() {}
 
     /**
-     * Returns when the driver's main method does. The class loaders stay open for threads that it has left running.
+     * Returns when the driver's own JVM would end. The class loaders stay open for its daemons and shutdown hooks.
      *
      * @param words the main class, which the jar's manifest may supply instead, and its arguments
      * @throws IllegalArgumentException if there is no such driver
@@ -59,7 +60,9 @@ public final class Launcher {
             hadoop.loadClass(SESSION)
                     .getMethod("open", Program.class, Backend.class)
                     .invoke(null, program, backend);
+            Set<Thread> ours = livingThreads();
             main.invoke(null, (Object) arguments.toArray(String[]::new));
+            awaitThreadsBut(ours);
         } catch (ClassNotFoundException | NoSuchMethodException | IllegalAccessException e) {
             throw new IllegalStateException("the adapter's jar is damaged", e);
         } finally {
@@ -70,6 +73,27 @@ public final class Launcher {
     /** Loads the classes that a driver needs to submit a job, which goes nowhere. */
     public static void runSampleDriver(Path scratch) throws IOException, InvocationTargetException {
         run(adapterJar(), List.of(SAMPLE_DRIVER, scratch.toString()), OptionalLong.empty(), scratch, new Nowhere());
+    }
+
+    /** A main method may leave its jobs to other threads, and those may start more. */
+    private static void awaitThreadsBut(Set<Thread> ours) {
+        while (true) {
+            Optional<Thread> running = livingThreads().stream()
+                    .filter(thread -> !thread.isDaemon() && !ours.contains(thread))
+                    .findAny();
+            if (running.isEmpty()) {
+                return;
+            }
+            try {
+                running.get().join();
+            } catch (InterruptedException e) {
+                // Only the driver interrupts this thread, and a JVM would wait all the same.
+            }
+        }
+    }
+
+    private static Set<Thread> livingThreads() {
+        return Thread.getAllStackTraces().keySet();
     }
 
     private static String takeMainClass(JarFile jar, List<String> words) throws IOException {

@@ -16,8 +16,8 @@ public final class MapOnly {
     public static final Partitioner PARTITIONER = (key, partitions) -> (int) ((key.longAt(0) >>> 40) % partitions);
 
     private final AdapterContext context;
-    private final boolean keepOrder;
     private final BytesBuilder key = new BytesBuilder();
+    private boolean keepOrder;
 
     /** The map's number in the upper 24 bits, the record's in the lower 40. */
     private long place;
@@ -26,6 +26,12 @@ public final class MapOnly {
         this.context = context;
         this.keepOrder = keepOrder;
         this.place = (long) context.index() << 40;
+    }
+
+    /** For a split that is read several times: the coming records follow all those so far. */
+    public void startReading(boolean keepOrder) {
+        this.keepOrder = keepOrder;
+        place++;
     }
 
     public void emit(Bytes record) {

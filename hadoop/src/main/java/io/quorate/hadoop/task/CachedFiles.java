@@ -24,12 +24,17 @@ public final class CachedFiles {
             for (Description.CachedFile file : files) {
                 Path shipped = context.pathOfFile(Description.nameOfCached(uris.size()))
                         .toAbsolutePath();
-                Path own = Files.createDirectory(folder.resolve(".cached-" + uris.size()))
-                        .resolve(file.name());
+                Path own = folder.resolve(".cached-" + uris.size()).resolve(file.shownPath());
+                String name = own.getFileName().toString();
+                Files.createDirectories(own.getParent());
                 Files.createSymbolicLink(own, shipped);
-                byName.put(file.link(), Files.createSymbolicLink(folder.resolve(file.link()), shipped));
-                byName.putIfAbsent(file.name(), own);
-                uris.add(new URI("file", null, own.toString(), file.link().equals(file.name()) ? null : file.link())
+                Path link = folder.resolve(file.link());
+                // A file that was added twice is listed twice, and has one link.
+                if (!Files.isSymbolicLink(link)) {
+                    byName.put(file.link(), Files.createSymbolicLink(link, shipped));
+                }
+                byName.putIfAbsent(name, own);
+                uris.add(new URI("file", null, own.toString(), file.link().equals(name) ? null : file.link())
                         .toString());
                 paths.add(own.toString());
             }

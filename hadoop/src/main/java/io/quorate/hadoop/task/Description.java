@@ -31,8 +31,12 @@ public record Description(SortedMap<String, String> settings, List<Source> sourc
      */
     public record Source(String path, String shownPath, String format, String mapper, boolean splittable) {}
 
-    /** A file of the distributed cache, and the name of its link, which may be the same. */
-    public record CachedFile(String name, String link) {}
+    /**
+     * A file of the distributed cache, and the name of its link, which may be its own.
+     *
+     * @param shownPath how the path that the job's code sees ends
+     */
+    public record CachedFile(String shownPath, String link) {}
 
     /** Without {@code .jar}, which would put it on the class path that all tasks share. */
     public static String nameOfJar(int index) {
@@ -57,7 +61,7 @@ public record Description(SortedMap<String, String> settings, List<Source> sourc
         }
         out.writeInt(cached.size());
         for (CachedFile file : cached) {
-            write(out, file.name(), file.link());
+            write(out, file.shownPath(), file.link());
         }
         out.writeInt(jars);
         return bytes.toByteArray();

@@ -32,24 +32,26 @@ final class MapTask implements SplitMapper {
     @Override
     public void mapSplit(RawSplit split, AdapterContext context) throws Exception {
         context.counter(Description.MAPS_COUNTER).increment();
+        MapOnly records = new MapOnly(context, true);
         for (Description.Source source : JobSetup.of(context).sourcesAt(split.path())) {
             if (source.splittable() || split.offsetBytes() == 0) {
                 try (HadoopTask task = new HadoopTask(context, TaskType.MAP)) {
-                    run(task, source, split);
+                    run(task, source, split, records);
                     task.reportCounters();
                 }
             }
         }
     }
 
-    private static void run(HadoopTask task, Description.Source source, RawSplit split) throws Exception {
+    private static void run(HadoopTask task, Description.Source source, RawSplit split, MapOnly records)
+            throws Exception {
         JobConf configuration = task.configuration;
         if (configuration.getNumReduceTasks() == 0) {
             PartFormat format = PartFormat.of(task);
             // Hadoop keeps the order, so a header stays on top. With several threads there is none to keep.
             boolean threaded =
                     MultithreadedMapper.class.isAssignableFrom(configuration.getClassByName(source.mapper()));
-            MapOnly records = new MapOnly(task.context, configuration.getBoolean(MapOnly.KEEP_ORDER, !threaded));
+            records.startReading(configuration.getBoolean(MapOnly.KEEP_ORDER, !threaded));
             map(task, source, split, (key, value) -> records.emit(format.encode(key, value)));
             return;
         }
