@@ -70,6 +70,7 @@ on which every vote rests; [catch-up](catch-up.md), where our first rule was uns
 |---|---|
 | [transport-and-identity](transport-and-identity.md) | How do sites know each other without a shared authority? |
 | [replacing-keys](replacing-keys.md) | How is a key replaced while old receipts still verify? |
+| [keys-and-the-engine](keys-and-the-engine.md) | How is a job kept from reading its site's keys? |
 | [security](security.md) | What did attacks on a running site find? |
 | [deploying](deploying.md) | What goes in the archive, and how does a site use a cluster that it does not own? |
 | [console](console.md) | How does one page say whether tonight will make it? |
