@@ -32,6 +32,35 @@ class ReportParserTest {
         }
     }
 
+    /** Digits are checked while they are converted, where a borrow from one bad byte could hide the next. */
+    @Test
+    void noTwoNeighboursHideEachOthersFault() {
+        for (int shift = 0; shift <= 48; shift += Byte.SIZE) {
+            for (long pair = 0; pair <= 0xFFFF; pair++) {
+                long word = (('0' * Words.ONES) & ~(0xFFFFL << shift)) | pair << shift;
+                assertThat(Words.hexFaults(word) == 0).isEqualTo(areBothOf("0123456789abcdef", pair));
+                assertThat(Words.base36Faults(word) == 0)
+                        .isEqualTo(areBothOf("0123456789ABCDEFGHIJKLMNOPQRSTUVWXYZ", pair));
+            }
+        }
+    }
+
+    private static boolean areBothOf(String alphabet, long pair) {
+        return alphabet.indexOf((int) pair >> Byte.SIZE) >= 0 && alphabet.indexOf((int) pair & 0xFF) >= 0;
+    }
+
+    @Test
+    void agreesOnEveryByteInAndAfterAnAmountOfEveryLength() {
+        for (int digits = 1; digits <= 25; digits++) {
+            String amount = "9".repeat(digits) + ",";
+            for (int place = 0; place <= digits; place++) {
+                for (char other = 0; other < 256; other++) {
+                    check(START + amount.substring(0, place) + other + amount.substring(place + 1) + "2027-01-05,NEW,,,");
+                }
+            }
+        }
+    }
+
     @Test
     void agreesOnEveryLengthOfAmountAndOfTheUnusedFields() {
         for (int digits = 0; digits <= 45; digits++) {
