@@ -59,8 +59,9 @@ final class EngineProcess {
     }
 
     boolean isRunning() {
-        // A dead process that nobody has reaped counts as alive, but has no command line.
-        return handle.isAlive() && (child.isPresent() || bearsMark(handle, settings));
+        // A dead process that nobody has reaped counts as alive, but has no command line. A sandbox's process reaps
+        // the engine only while it lives itself, and Ctrl-C ends it first.
+        return handle.isAlive() && (child.filter(Process::isAlive).isPresent() || bearsMark(handle, settings));
     }
 
     long pid() {

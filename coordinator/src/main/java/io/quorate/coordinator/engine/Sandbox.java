@@ -2,6 +2,7 @@ package io.quorate.coordinator.engine;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.collect.Iterables;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import java.io.IOException;
@@ -58,6 +59,8 @@ public record Sandbox(List<Path> readable, List<Path> writable, List<Path> hidde
         // Without a session of its own it could type into the operator's terminal.
         List<String> words = new ArrayList<>(List.of("bwrap", "--unshare-user", "--unshare-ipc", "--new-session"));
         words.addAll(List.of("--cap-drop", "ALL", "--proc", "/proc", "--dev", "/dev", "--chdir", TMP.toString()));
+        // Root needs no capability to write the kernel's settings, and bubblewrap leaves them open.
+        words.addAll(List.of("--ro-bind", "/proc/sys", "/proc/sys"));
         mounts().forEach((place, how) -> {
             words.addAll(how);
             words.add(place.toString());
@@ -76,6 +79,7 @@ public record Sandbox(List<Path> readable, List<Path> writable, List<Path> hidde
             if (!Files.exists(path)) {
                 Files.createDirectories(path);
             }
+            requireNothingInside(path);
             mounts.put(path, List.of("--bind", path.toString()));
         }
         for (Path shown : List.copyOf(mounts.keySet())) {
@@ -88,5 +92,19 @@ public record Sandbox(List<Path> readable, List<Path> writable, List<Path> hidde
         }
         mounts.put(TMP, List.of("--bind", Files.createDirectories(temporary).toString()));
         return mounts;
+    }
+
+    /** A job could rename what leads there, or leave a link in its place, and so choose what the next engine sees. */
+    private void requireNothingInside(Path folder) throws IOException {
+        for (Path other : Iterables.concat(hidden, readable, writable, List.of(temporary))) {
+            if (isInside(other.normalize(), folder.normalize())
+                    || (Files.exists(other) && isInside(other.toRealPath(), folder.toRealPath()))) {
+                throw new IOException(other + " lies in " + folder + ", which jobs can write; move it out");
+            }
+        }
+    }
+
+    private static boolean isInside(Path path, Path folder) {
+        return path.startsWith(folder) && !path.equals(folder);
     }
 }
