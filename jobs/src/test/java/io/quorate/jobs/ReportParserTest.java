@@ -55,7 +55,8 @@ class ReportParserTest {
             String amount = "9".repeat(digits) + ",";
             for (int place = 0; place <= digits; place++) {
                 for (char other = 0; other < 256; other++) {
-                    check(START + amount.substring(0, place) + other + amount.substring(place + 1) + "2027-01-05,NEW,,,");
+                    check(START + amount.substring(0, place) + other + amount.substring(place + 1)
+                            + "2027-01-05,NEW,,,");
                 }
             }
         }

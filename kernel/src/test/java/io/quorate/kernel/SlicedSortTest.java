@@ -25,7 +25,8 @@ import org.junit.jupiter.params.provider.MethodSource;
 /** A reduce's input against a sort of strings, with shape, count of segments, order of arrival and memory all drawn. */
 class SlicedSortTest {
     private static final boolean THOROUGH = Boolean.getBoolean("quorate.thorough");
-    private static final Comparator<Pair> ORDER = Comparator.comparing(Pair::key).thenComparing(Pair::value);
+    private static final Comparator<Pair> ORDER =
+            Comparator.comparing(Pair::key).thenComparing(Pair::value);
     private static final int TEXT_BYTES = 4 << 20;
 
     static LongStream seeds() {
@@ -51,7 +52,8 @@ class SlicedSortTest {
         List<Piece> arrivals = interleave(pieces, random);
         expected.sort(ORDER);
 
-        for (long memoryBytes : new long[] {8 * ROOMY, random.nextLong(2 << 20, 40 << 20), pick(random, 100_000, 1 << 20)}) {
+        for (long memoryBytes :
+                new long[] {8 * ROOMY, random.nextLong(2 << 20, 40 << 20), pick(random, 100_000, 1 << 20)}) {
             assertThat(read(arrivals, memoryBytes).equals(expected))
                     .as("the records are as expected, with %s segments and %s bytes of memory", segments, memoryBytes)
                     .isTrue();
@@ -74,15 +76,18 @@ class SlicedSortTest {
         for (long total = 0; total < TEXT_BYTES; ) {
             Pair pair = hot.get(random.nextInt(hot.size()));
             if (random.nextInt(100) >= hotPercent) {
-                String key = random.nextInt(4) == 0 ? pair.key() : keyStart + text(random, random.nextInt(keyBytes + 1));
-                pair = new Pair(random.nextInt(500) == 0 ? "" : key, valueStart + text(random, random.nextInt(valueBytes + 1)));
+                String key =
+                        random.nextInt(4) == 0 ? pair.key() : keyStart + text(random, random.nextInt(keyBytes + 1));
+                pair = new Pair(
+                        random.nextInt(500) == 0 ? "" : key, valueStart + text(random, random.nextInt(valueBytes + 1)));
             }
             pairs.add(pair);
             total += 16 + pair.key().length() + pair.value().length();
         }
         String huge = text(random, Pages.PAGE_BYTES + random.nextInt(-8, 72));
         for (int left = pick(random, 0, 0, 1, 3); left > 0; left--) {
-            pairs.add(random.nextInt(pairs.size()), random.nextBoolean() ? new Pair(huge, "") : new Pair(keyStart, huge));
+            pairs.add(
+                    random.nextInt(pairs.size()), random.nextBoolean() ? new Pair(huge, "") : new Pair(keyStart, huge));
         }
         return pairs;
     }

@@ -57,8 +57,9 @@ class SandboxTest {
     /** Ctrl-C ends the sandbox's process too. In a container nobody then reaps the engine. */
     @Test
     void anEngineIsStoppedThoughNobodyReapsIt() throws Exception {
-        List<String> container = List.of(
-                "bwrap --unshare-user --unshare-pid --as-pid-1 --die-with-parent --dev-bind / / --proc /proc".split(" ", -1));
+        List<String> container =
+                List.of("bwrap --unshare-user --unshare-pid --as-pid-1 --die-with-parent --dev-bind / / --proc /proc"
+                        .split(" ", -1));
         assumeThatItRuns(join(container, sandboxOf(site).around(List.of("true"))));
 
         String first = FirstProcess.class.getName();
@@ -81,7 +82,8 @@ class SandboxTest {
             while (!Files.exists(site.resolve("engine/tmp/started"))) {
                 Thread.sleep(20);
             }
-            ProcessHandle sandbox = ProcessHandle.current().children().findFirst().orElseThrow();
+            ProcessHandle sandbox =
+                    ProcessHandle.current().children().findFirst().orElseThrow();
             sandbox.destroyForcibly();
             sandbox.onExit().join();
             assertThat(engine.isRunning()).isTrue();
@@ -100,7 +102,8 @@ class SandboxTest {
     }
 
     private static Sandbox sandboxOf(Path site) {
-        List<Path> readable = new ArrayList<>(List.of(Path.of(JAVA_HOME), EngineSettings.propertiesIn(site.resolve("engine"))));
+        List<Path> readable =
+                new ArrayList<>(List.of(Path.of(JAVA_HOME), EngineSettings.propertiesIn(site.resolve("engine"))));
         Stream.of(CLASSPATH.split(File.pathSeparator, -1)).map(Path::of).forEach(readable::add);
         return new Sandbox(readable, List.of(site.resolve("engine/scratch")), List.of(), site.resolve("engine/tmp"));
     }

@@ -50,7 +50,8 @@ class SparkBlocksTest {
             Gate.guardBlocks(SparkEnv.get());
             SparkBlocks blocks = SparkBlocks.ifReady().orElseThrow();
             // Tiny; many buffers; more than a sheaf takes; some too long for one; all too long, so that it is empty.
-            int[][] shapes = {{3, 0, 9}, {300, 0, 9_000}, {40, 200_000, 500_000}, {9, 1, 1 << 20}, {2, 600_000, 700_000}};
+            int[][] shapes = {{3, 0, 9}, {300, 0, 9_000}, {40, 200_000, 500_000}, {9, 1, 1 << 20}, {2, 600_000, 700_000}
+            };
             for (int[] shape : shapes) {
                 Map<BlockName, Optional<ByteBuffer>> published = publish(blocks, shape[0], shape[1], shape[2]);
                 assertThat(fetch(blocks, List.copyOf(published.keySet()))).isEqualTo(published);
@@ -124,7 +125,11 @@ class SparkBlocksTest {
         Map<BlockName, Optional<ByteBuffer>> read = new HashMap<>();
         for (BlockName name : names) {
             try (Block block = arrived.get(name).orElse(null)) {
-                read.put(name, block == null ? Optional.empty() : Optional.of(ByteBuffer.wrap(block.bytes().readAllBytes())));
+                read.put(
+                        name,
+                        block == null
+                                ? Optional.empty()
+                                : Optional.of(ByteBuffer.wrap(block.bytes().readAllBytes())));
             }
         }
         return read;
