@@ -133,6 +133,9 @@ final class Translation {
         if (!ReadOnlyFileSystem.SCHEME.equals(path.toUri().getScheme())) {
             return new Step.Folder(localPath(job, path.toUri(), "output"));
         }
+        if (path.toUri().getAuthority() != null) {
+            throw new Unsupported("an output with two slashes, " + path + " in place of quorate:/NAME,");
+        }
         DatasetFileSystem.Place place = DatasetFileSystem.Place.of(path);
         if (!place.path().isEmpty()) {
             throw new Unsupported("an output inside a dataset, " + path + ",");
