@@ -141,6 +141,10 @@ had told one lie between them. Weighting the one deck would have changed what ev
 **The first trial broke `VOTED` and `SAVED`, through a fault of the checker's** (seed 801). It never fetched the job that it had started
 for the last wipe, so the judge had no receipt for it, though three stores held its parts. The job is now fetched, and the rules are unchanged.
 
+**The second broke `AUTHORISED` and `COMMAND_LINE`, through a race of the checker's** (seed 803). The guest was to cancel another's job of five
+seconds, but on a crowded host the job ended first, and the guest was told so with exit 3, as documented. Allowing that answer would have let the test pass
+without a refusal. Instead the job now runs until its owner cancels it, and a further rule sees that the refused cancel did nothing.
+
 One rule became stricter. Jobs that began after the links were last read, those of the full queue, had each added 256 KB to the bound under load.
 
 Three runs had seemed to take three minutes to recover from a plain pause or cut. Each time that was the eighth episode, the planned outage

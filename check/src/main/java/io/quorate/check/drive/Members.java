@@ -21,8 +21,8 @@ final class Members {
     private static final String READER = "reader";
     private static final String GUEST = "guest";
 
-    /** So that the job is still running when somebody else tries to cancel it. */
-    private static final String PAUSE_MILLIS = "5000";
+    /** The job runs until its owner cancels it: once it has ended, anyone's cancel just says so. */
+    private static final String PAUSE_MILLIS = "300000";
 
     private final Session session;
     private final Lab lab;
@@ -67,8 +67,10 @@ final class Members {
             trySubmitting(Call.STRANGER);
         });
         Parallel.forEach(attempts, attempts.size(), Runnable::run);
-        owner.await(running.id(), session.patience());
-        Parallel.forEach(List.of(guestsJob, running), 2, job -> member(READER).fetch(job.id(), false));
+        owner.status(running.id());
+        List<Runnable> allowed =
+                List.of(() -> owner.cancel(running.id()), () -> member(READER).fetch(guestsJob.id(), false));
+        Parallel.forEach(allowed, allowed.size(), Runnable::run);
     }
 
     /** Counts from the sites' next start, before which nothing may be submitted. */

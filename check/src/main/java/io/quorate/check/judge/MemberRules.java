@@ -2,8 +2,9 @@ package io.quorate.check.judge;
 
 import io.quorate.check.record.Event.Call;
 import io.quorate.check.record.Event.Verb;
+import java.util.Optional;
 
-/** A client is heard only within its role. What a refused removal or cancellation took all the same shows in other verdicts. */
+/** A client is heard only within its role. What a refused removal took all the same shows in other verdicts. */
 final class MemberRules {
     private MemberRules() {}
 
@@ -19,9 +20,18 @@ final class MemberRules {
                 verdict.expect(refused && call.text("state").isEmpty(), () -> "not refused: " + call.describe());
                 if (call.arguments().get(0).equals("submit")) {
                     verdict.expect(!isEverListed(history, call), () -> "bound all the same: " + call.describe());
+                } else if (call.arguments().get(0).equals("cancel")) {
+                    verdict.expect(!tookEffect(history, call), () -> "cancelled all the same: " + call.describe());
                 }
             }
         }
+    }
+
+    private static boolean tookEffect(History history, Call cancel) {
+        return history.jobs.get(cancel.name()).stream()
+                .filter(call -> call.outcome().equals(Optional.of("cancelled")))
+                .anyMatch(call -> history.calls(Verb.CANCEL, cancel.name())
+                        .noneMatch(owners -> owners.startMillis() <= call.endMillis()));
     }
 
     private static boolean isEverListed(History history, Call submit) {

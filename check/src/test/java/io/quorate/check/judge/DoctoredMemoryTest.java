@@ -64,6 +64,12 @@ class DoctoredMemoryTest extends Doctoring {
     }
 
     @Test
+    void aRefusedCancelThatEndsTheJobAllTheSame() {
+        answer(call("owner", "WAIT"), 1, "{state: cancelled}");
+        assertBroken(Promise.AUTHORISED, "cancelled all the same");
+    }
+
+    @Test
     void keysThatCannotBeReplaced() {
         answer(call("operator", "AMEND"), 4, "{error: 'no answer'}");
         assertBroken(Promise.AUTHORISED, "cannot be changed");
