@@ -37,8 +37,8 @@ A job without counters, such as the settlement, sends and signs the same bytes a
 which only ever helped a takeover after the last vote. A site that signs for wrong totals causes a takeover, and is not blamed, since
 no standby can tell which of two digests is right.
 
-The totals live in the signers' journals, from the job's end on. If every signer is dark, or was restarted between signing and
-the end, nobody can show them, and asking still throws. That takes more than f sites.
+The totals live in the signers' journals, saved with the statement; at first they were saved only at the job's end, which
+[a review](protocol-review.md) mended. If every signer is dark, nobody can show them, and asking still throws. That takes more than f sites.
 
 ## How it was seen
 

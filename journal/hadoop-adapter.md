@@ -106,6 +106,49 @@ Since they were made, a job without reducers keeps its order; see [same-answer-a
 | regex | 3.6, 5.4 | 4.9, 6.6 |
 | secondary sort | 4.5, 6.2 | 5.8, 6.9 |
 
+## Where a short job's time went
+
+I expected the cold Hadoop at the sites to be most of that gap. A log of class loading, with times, showed otherwise. This is one regex job of 4.5 s,
+on 64 MiB and 80 ms links, at a load of about 100:
+
+| Stretch | Seconds | What was done |
+|---|---|---|
+| The JVM and the command line's parser | 0.56 | Only the command that is named is built, for every command |
+| Hadoop starts in the driver | 0.54 | Its classes are in the command's archive: about 0.2 s less CPU |
+| Finding the dataset and its manifest | 0.32 | Asked for while Hadoop starts; the manifest is fetched once, not twice |
+| Hashing 50 MB of jars, and asking which are missing | 0.29 | Hashed while Hadoop starts, once for all of a driver's jobs; a site is asked once |
+| Binding the ID | 0.25 | |
+| The job, to its commit | 1.87 | In another run, starting Hadoop at a site took 0.24 s of this |
+| Output and counters | 0.27 | The counters come from the first site that has them |
+| Exit | 0.37 | The driver's `System.exit` left the connections open, and a JVM waits 0.3 s for threads in native code. They are closed first |
+
+The host was too busy to time these changes one by one. On the path of each record, a profile of token counting pointed at locks in the
+streams that serialise and restore keys. One is gone, and a key is restored only when it changes; that gain was not measured apart.
+
+Keeping Hadoop's classes loaded between jobs would save that 0.24 s and some compiling. It was not built: a task can change Hadoop's static state,
+two sites would carry the change into the next job alike, and the vote would certify it.
+
+## On equal cores
+
+The earlier tables let the runner's threads use the whole host. `scripts/compare-hadoop` now gives it four cores, and the whole lab, with its two active
+sites, its links and the client, eight. Those were kept free, but the host's load was 9 to 209, and its disk and memory were shared.
+[docs/hadoop.md](../docs/hadoop.md#against-hadoops-local-runner) has the tables. The sums of the medians, in seconds:
+
+| | Local runner | Near | Far |
+|---|---|---|---|
+| Eight jobs, 512 MiB | 151 | 84 | 100 |
+| Ten jobs, 64 MiB | 62.5 | 52.4 | 62.0 |
+
+The runner ran beside only one of the two labs in each round, in turn. 1 GiB was not run, for lack of disk, nor the chained mappers and SequenceFiles at 512 MiB.
+Uploading the input is not timed.
+
+What stays slower is short jobs that write much or come in chains. A job without reducers writes 370 MiB from 512, which takes
+7.8 s on two links of 200 Mbit/s. A second job's input must be held by three sites and bound as a dataset, which adds about nine round trips.
+
+Far away, gzip took 18.8, 39.3 and 26.4 s. Of three more runs, two had a takeover with no fault, and took 33.7 and 24.2 s against 17.4: in this setting a
+standby takes its cores from the active sites. One site had voted on a map and the other had not, an allowance later. The likely cause is that a gzip file's
+first map does all of its work while its other maps are empty, and an empty one waits behind a long one at one site only. That is not mended.
+
 ## A mistake
 
 The adapter's classes are on the command's classpath and Hadoop's are not. The step that makes the command's class archive loads every
