@@ -39,7 +39,7 @@ benchmark does not yet repeat them by itself.
 
 ## Measured again, in the standard setting
 
-Commit `bf90932`, three runs each (`bench/results/main-number.txt`). The site now goes dark in place of its last vote, which cannot come too late, and the benchmark sets apart any run whose fault did.
+Commit `bf90932`, three runs each (`bench/results/main-number-bf90932.txt`). The site now goes dark in place of its last vote, which cannot come too late, and the benchmark sets apart any run whose fault did.
 
 | | No fault, s | No fault, core-seconds a GB | Attempts a task | Site dark, s |
 |---|---|---|---|---|
