@@ -64,6 +64,10 @@ final class Draft implements AutoCloseable {
                 open = false;
                 sink.close();
             }
+        } catch (IOException e) {
+            // HDFS throws the very exception that failed the write again. A try-with-resources cannot add that
+            // to itself, and would throw an IllegalArgumentException, which here means a bad request.
+            throw new IOException("cannot close the draft of " + destination + ": " + e.getMessage(), e);
         } finally {
             if (!named) {
                 volume.delete(path());
