@@ -12,3 +12,15 @@ price is that each start replays all edits, which suits a stand-in and not a sto
 
 The regression test is the outside check's run on separate machines with power cuts: one host cannot drop unsynced writes.
 A provider's own HDFS needs the same care, or name folders on several machines.
+
+## A failed write that looked like a bad request
+
+A later run on separate machines, at `697ec26`, broke the verdict `COMPLETES` with one call. With one site destroyed, another's HDFS refused new blocks for 14 s. A
+`dataset from-job` met that, and then waited out its 180 s, although the site had long been taking uploads again.
+
+The first guess was that the client never repeats an upload. It does, unless the site says that the request is at fault. HDFS throws one and the same exception from the
+write and from the close; Java cannot add an exception to itself as suppressed, and throws an `IllegalArgumentException` instead; and from the store, that means a bad path.
+`Draft` now throws an exception of its own when the close fails (`d256f4d`), and `DraftTest` fails without that. No lab had shown it, since a full disk there throws a new exception each time.
+
+The run on separate machines was not repeated. Why HDFS refused is not known: its disks were 11% full, and the site was restoring many small outputs at once, for each of which
+HDFS may have reserved a whole block.

@@ -135,3 +135,6 @@ No seed gave a wrong answer or broke any other rule of safety. The failures are 
 With the fix for 148025, at `8d05d71`, **seeds 0 to 999,999 all pass**: 4.66 billion events in 5,196 simulated hours, for 27,637
 core-seconds of one busy host. So do seeds 5,000,000 to 5,099,999 with `--full`, which adds the queue, removals of output and head starts.
 A seed draws other faults once the code has changed, so this run does not replay the old 148025; a scripted scene in `CatchUpTest` does.
+
+At `697ec26`, with ended jobs on disk, counters in statements and the excuse for stray maps, **700,000 new seeds all pass**: 10,000,000 to 10,699,999, of which
+200,000 with `--full`. A million were planned; the run was stopped to free the host.
