@@ -121,7 +121,21 @@ the same (mended in `812e038`). The documents had told users not to do that, so 
 HDFS too. On `80b3abe`, the commit before the mending, seed 503 broke `DATASETS` at its first delivery, and the job on it stalled; that run was then cut short.
 A warning in the documents is a place to test, not one to avoid.
 
-`REMOVED` and `QUEUE` are shown to fail on doctored records only, not on a broken build. The runs are in [docs/promises.md](../docs/promises.md).
+`REMOVED` and `QUEUE` are shown to fail on doctored records only, not on a broken build.
+
+On `8025d47`, up to four labs side by side, all thirteen verdicts held on every seed. These runs told only one lie.
+
+| Seed | Options | Hours | Jobs | Calls | Faults | Episodes beyond f |
+|---|---|---|---|---|---|---|
+| 601 | `--duration 530s --large 2` | 0.27 | 439 | 2,017 | 29 | 2 |
+| 602 | `--duration 350s --large 6` | 0.23 | 272 | 1,251 | 25 | 1 |
+| 603 | `--duration 470s --large 2 --workers 2` | 0.25 | 341 | 1,521 | 27 | 2 |
+| 604 | `--duration 350s --large 2 --workers 2 --store hdfs` | 0.22 | 286 | 1,370 | 22 | 1 |
+| 605 | `--duration 150s` | 0.08 | 231 | 1,028 | 17 | 1 |
+| All | | 1.06 | 1,569 | 7,187 | 120 | 7 |
+
+Seeds 701 to 703 (embedded) and 704 and 705 (`--workers 2`), of seven minutes each, were first cut off in their closing phases by a time limit around the command,
+and so have no verdicts. Run to their end on `b5db5bb`, all thirteen held on each: 1.17 hours, 2,122 jobs, 9,969 calls, 143 faults and 10 episodes beyond f.
 
 ## Old jobs, roles and lies
 
@@ -143,9 +157,54 @@ for the last wipe, so the judge had no receipt for it, though three stores held 
 
 **The second broke `AUTHORISED` and `COMMAND_LINE`, through a race of the checker's** (seed 803). The guest was to cancel another's job of five
 seconds, but on a crowded host the job ended first, and the guest was told so with exit 3, as documented. Allowing that answer would have let the test pass
-without a refusal. Instead the job now runs until its owner cancels it, and a further rule sees that the refused cancel did nothing.
+without a refusal. Instead the job now runs until its owner cancels it, and a further rule sees that the refused cancel did nothing. Someone who had not written
+the replacement (`697ec26`) read it, and found it as strict. In that run, on `0377457`, the other thirteen verdicts held over 1,068 jobs and 59 faults, 18 of them lies.
 
 One rule became stricter. Jobs that began after the links were last read, those of the full queue, had each added 256 KB to the bound under load.
 
 Three runs had seemed to take three minutes to recover from a plain pause or cut. Each time that was the eighth episode, the planned outage
 of 140 s; the sites were restored 4 to 5 s after the healing.
+
+## The runs before the release
+
+All on `697ec26`; [docs/promises.md](../docs/promises.md#the-latest-runs) has the counts, and the runs in the lab.
+
+Seed 903 ran on virtual machines: four sites of a head with two cores and two workers with one, HDFS, 80 ms and 200 Mbit/s, and the clients on four cores,
+which were what limited the load. The faults were made by hand, in this order, and noted with `scripts/check-faults`.
+
+| Fault | For, s | All `ready` after, s | Jobs begun and committed meanwhile |
+|---|---|---|---|
+| a partitioned from everyone | 51 | 3 | 21 |
+| Power lost everywhere | 11 | 18 | 0 |
+| a, b partitioned from c, d | 41 | 2 | 0 |
+| Nothing that c sends arrives | 51 | 3 | 20 |
+| b equivocates | 52 | 3 | 16 |
+| Power lost at d | 41 | 22 | 10 |
+| Power lost everywhere, then every map corrupt | 79 | 2 | 0 |
+| A worker of b destroyed, and replaced | 105 | 3 | 25 |
+| The head of c destroyed, and replaced by an empty one | 85 | 64 | 29 |
+| Power lost everywhere | 11 | 29 | 0 |
+| d forges | 52 | 3 | 17 |
+| b paused | 51 | 2 | 13 |
+| c partitioned from a and d | 51 | 3 | 9 |
+| a, c partitioned from b, d; power lost at a and at b | 36 | 26 | 0 |
+| All of d destroyed, and replaced by empty machines | 180 | 18 | 89 |
+| Power lost everywhere, and again while the sites start | 30 | 42 | 0 |
+| a claims parts that it does not store | 47 | 3 | 15 |
+| b partitioned from everyone | 51 | 2 | 15 |
+| The head of c partitioned from its own workers | 46 | 2 | 10 |
+| Power lost everywhere, then every map corrupt | 81 | 2 | 0 |
+| c withholds, and serves wrong bytes | 52 | 2 | 19 |
+| Power lost at b | 31 | 45 | 10 |
+| All of a destroyed, for good | 1,247, to the end | | about 150, until the load ended |
+
+Four of the losses of power everywhere were set off by a fresh acknowledgement. Twice the last 24 results were then fetched while no map could be computed rightly.
+Without a, each remaining site was asked alone after 28 old jobs, and every result that had not been removed was fetched.
+
+**`COMPLETES` was broken by one call.** Two minutes after a was destroyed, the others began to restore its output. For 14 s c's NameNode then found no place for new
+blocks, though both DataNodes were up and their disks of 8 GB were 11% full. Our guess, which was not tested, is that each of many open files reserves a whole block.
+A `dataset from-job` that needed all three remaining sites was told "Self-suppression not permitted" by c, never asked c again, and exited 4 after 180 s. Other uploads
+reached c meanwhile, and the repeat took 4 s. HDFS's error had been masked by one that a site reports as a final refusal. `d256f4d` mends that, with a unit test;
+it does not change how fast output is restored. The verdict stands, and no run on separate machines followed.
+
+Also seen: `quorate sites` called the replaced site d `ready` while none of its machines had joined. So the table's times do not include the machines' joining.
