@@ -8,9 +8,10 @@ import java.nio.file.Path;
 /** All of a context that the built-in jobs use. */
 @FunctionalInterface
 interface Emitter extends Context {
+    /** The peers keep no counters. */
     @Override
     default Counter counter(String name) {
-        throw new UnsupportedOperationException("the peers keep no counters");
+        return amount -> {};
     }
 
     @Override

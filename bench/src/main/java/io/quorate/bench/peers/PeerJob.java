@@ -22,7 +22,7 @@ import java.util.Map;
 import java.util.SplittableRandom;
 
 /**
- * A built-in job as the Hadoop and RDD peers run it: with its own parser, combiner and reducers, so that only the
+ * A built-in job as the peers run it: with its own parser, combiner and reducers, so that only the
  * runtimes differ.
  *
  * @param bySet whether settlement is one round keyed by netting set, or two of which the first is keyed by payment

@@ -39,39 +39,42 @@ import scala.Tuple2;
 final class RddPeer implements Peer {
     private final JavaSparkContext spark;
 
+    /** A reduce task's work, which emits its pairs. */
+    interface Reduction {
+        void emitTo(Emitter emitter) throws Exception;
+    }
+
     RddPeer(Path scratch) {
-        spark = new JavaSparkContext(Sparks.settings(scratch)
+        spark = start(scratch);
+    }
+
+    static JavaSparkContext start(Path scratch) {
+        return new JavaSparkContext(Sparks.settings(scratch)
                 .set("spark.kryo.referenceTracking", "false")
                 .registerKryoClasses(new Class<?>[] {Key.class}));
     }
 
-    @Override
-    public void run(PeerJob job, Path input, Path output) throws IOException {
+    static JavaPairRDD<LongWritable, Text> lines(JavaSparkContext spark, Path input) {
         Configuration reading = new Configuration(spark.hadoopConfiguration());
         reading.setLong("mapreduce.input.fileinputformat.split.minsize", 128 << 20);
-        JavaPairRDD<Key, byte[]> pairs = spark.newAPIHadoopFile(
-                        input.toString(), TextInputFormat.class, LongWritable.class, Text.class, reading)
+        return spark.newAPIHadoopFile(input.toString(), TextInputFormat.class, LongWritable.class, Text.class, reading);
+    }
+
+    @Override
+    public void run(PeerJob job, Path input, Path output) throws IOException {
+        JavaPairRDD<Key, byte[]> pairs = lines(spark, input)
                 .mapPartitionsToPair(lines -> new Mapped(job.plan().mapper().get(), lines));
         Partitions first = new Partitions(job, 0);
         String folder = Files.createDirectories(output).toString();
-        if (job.name().equals(Workload.SORT)) {
-            pairs.repartitionAndSortWithinPartitions(first)
-                    .foreachPartition(rest -> write(job, folder, rest, List::of));
-            return;
-        }
         Merge merge = new Merge(job);
-        pairs = pairs.combineByKey(value -> value, merge, merge, first, job.combinesInMaps(), null);
+        pairs = job.name().equals(Workload.SORT)
+                ? pairs.repartitionAndSortWithinPartitions(first)
+                : pairs.combineByKey(value -> value, merge, merge, first, job.combinesInMaps(), null);
         if (job.plan().rounds().size() == 1) {
-            pairs.foreachPartition(rest -> write(job, folder, rest, List::of));
-            return;
+            pairs.foreachPartition(rest -> write(job, folder, reduction(job, 0, rest, List::of)));
+        } else {
+            net(job, folder, pairs.mapPartitionsToPair(rest -> collect(reduction(job, 0, rest, List::of))));
         }
-        pairs.mapPartitionsToPair(rest -> {
-                    List<Tuple2<Key, byte[]>> totals = new ArrayList<>();
-                    reduce(job, 0, rest, List::of, (key, value) -> totals.add(pair(key, value)));
-                    return totals.iterator();
-                })
-                .groupByKey(new Partitions(job, 1))
-                .foreachPartition(rest -> write(job, folder, rest, values -> values));
     }
 
     @Override
@@ -79,16 +82,23 @@ final class RddPeer implements Peer {
         Sparks.tidy();
     }
 
-    private interface ValuesOf<V> {
-        Iterable<byte[]> in(V grouped);
+    /** The second round of a settlement by payment, which adds up the partial totals of each set. */
+    static void net(PeerJob job, String folder, JavaPairRDD<Key, byte[]> totals) {
+        totals.groupByKey(new Partitions(job, 1))
+                .foreachPartition(rest -> write(job, folder, reduction(job, 1, rest, values -> values)));
     }
 
-    private static <V> void write(PeerJob job, String folder, Iterator<Tuple2<Key, V>> rest, ValuesOf<V> valuesOf)
-            throws Exception {
+    static Iterator<Tuple2<Key, byte[]>> collect(Reduction reduction) throws Exception {
+        List<Tuple2<Key, byte[]>> pairs = new ArrayList<>();
+        reduction.emitTo((key, value) -> pairs.add(pair(key, value)));
+        return pairs.iterator();
+    }
+
+    static void write(PeerJob job, String folder, Reduction reduction) throws Exception {
         Path file = Path.of(folder, "part-%05d".formatted(TaskContext.getPartitionId()));
         Format format = job.plan().format();
         try (OutputStream part = new BufferedOutputStream(Files.newOutputStream(file), 128 << 10)) {
-            reduce(job, job.plan().rounds().size() - 1, rest, valuesOf, (key, value) -> {
+            reduction.emitTo((key, value) -> {
                 try {
                     format.write(key, value, part);
                 } catch (IOException e) {
@@ -98,17 +108,22 @@ final class RddPeer implements Peer {
         }
     }
 
-    private static <V> void reduce(
-            PeerJob job, int round, Iterator<Tuple2<Key, V>> rest, ValuesOf<V> valuesOf, Emitter emitter)
-            throws Exception {
-        Reducer reducer = job.plan().rounds().get(round).reducer().get();
-        IteratedValues<byte[]> values = IteratedValues.ofArrays();
-        Bytes key = new Bytes();
-        while (rest.hasNext()) {
-            Tuple2<Key, V> next = rest.next();
-            reducer.reduce(next._1().in(key), values.of(valuesOf.in(next._2())), emitter);
-        }
-        reducer.finish(emitter);
+    private interface ValuesOf<V> {
+        Iterable<byte[]> in(V grouped);
+    }
+
+    private static <V> Reduction reduction(
+            PeerJob job, int round, Iterator<Tuple2<Key, V>> rest, ValuesOf<V> valuesOf) {
+        return emitter -> {
+            Reducer reducer = job.plan().rounds().get(round).reducer().get();
+            IteratedValues<byte[]> values = IteratedValues.ofArrays();
+            Bytes key = new Bytes();
+            while (rest.hasNext()) {
+                Tuple2<Key, V> next = rest.next();
+                reducer.reduce(next._1().in(key), values.of(valuesOf.in(next._2())), emitter);
+            }
+            reducer.finish(emitter);
+        };
     }
 
     private static Tuple2<Key, byte[]> pair(Bytes key, Bytes value) {

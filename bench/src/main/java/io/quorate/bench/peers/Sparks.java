@@ -3,7 +3,7 @@ package io.quorate.bench.peers;
 import java.nio.file.Path;
 import org.apache.spark.SparkConf;
 
-/** What the two Spark peers share. They run in local mode, which spares them all network traffic. */
+/** What the Spark peers share. They run in local mode, which spares them all network traffic. */
 final class Sparks {
     /** Spark deletes a shuffle's files in the background, once it has been collected as garbage. */
     private static final long CLEANING_MILLIS = 700;

@@ -2,9 +2,14 @@ package io.quorate.bench.peers;
 
 import io.quorate.bench.data.Workload;
 import java.nio.file.Path;
+import org.apache.spark.api.java.function.MapPartitionsFunction;
+import org.apache.spark.sql.Encoders;
 import org.apache.spark.sql.SparkSession;
 
-/** Spark SQL over lines of text. Its CSV reader is no use here: it cannot reject what the job's rules reject. */
+/**
+ * Spark SQL. For settlement the job's own parser turns lines into rows: Spark's CSV reader cannot reject what the job's
+ * rules reject, and a regular expression would cost more than all the rest.
+ */
 final class SqlPeer implements Peer {
     private static final String WORD_COUNT = """
             SELECT concat(word, '\\t', count(*))
@@ -14,41 +19,35 @@ final class SqlPeer implements Peer {
     private static final String SORT = "SELECT value FROM lines ORDER BY value";
 
     /**
-     * A rejected line has no set, and is its own payment. The hint's shuffle comes before the first grouping, since
-     * hardly any payment has both its reports in one map.
+     * The words of a row are laid out as the job's NettingSet and Reports describe. The hint's shuffle comes before the
+     * first grouping, since hardly any payment has both its reports in one map.
      */
     private static final String SETTLEMENT = """
-            WITH fields AS (
-              SELECT substr(value, 1, 36) AS uetr, substr(value, 38, 8) AS reporter, substr(value, 47, 8) AS debtor,
-                substr(value, 56, 8) AS creditor, substr(value, 65, 3) AS currency, substr(value, 69, 34) AS rest,
-                octet_length(value) <= 65536 AND value RLIKE concat(
-                  '^[0-9a-f]{8}-[0-9a-f]{4}-[0-9a-f]{4}-[0-9a-f]{4}-[0-9a-f]{12},[A-Z0-9]{8},[A-Z0-9]{8},[A-Z0-9]{8},',
-                  '[A-Z]{3},[1-9][0-9]{0,17}+,(?!0000)[0-9]{4}-[0-9]{2}-[0-9]{2},(?:NEW|CXL),[^,]*+,[^,]*+,[^,]*+$')
-                  AS formed
-              FROM lines),
-            cut AS (SELECT *, instr(rest, ',') AS comma FROM fields),
-            dated AS (SELECT *, substr(rest, comma + 1, 10) AS day FROM cut),
-            reports AS (
-              SELECT /*+ REPARTITION(%d, %s) */ uetr,
-                CASE WHEN formed AND debtor != creditor AND reporter IN (debtor, creditor)
-                    AND try_cast(day AS DATE) IS NOT NULL
-                  THEN concat_ws(',', day, currency, least(debtor, creditor), greatest(debtor, creditor)) END AS net_set,
-                try_cast(substr(rest, 1, comma - 1) AS BIGINT) * if(debtor < creditor, 1, -1) AS amount,
-                if(substr(rest, comma + 12, 3) = 'CXL', 4, if(reporter = least(debtor, creditor), 1, 2)) AS flags
-              FROM dated),
+            WITH reports AS (
+              SELECT /*+ REPARTITION(%d, %s) */ * FROM parsed),
+            merged AS (
+              SELECT setHigh, setLow, bit_or(word) AS anyBits, bit_and(word) AS allBits,
+                sum(if(setHigh = -1, word, 0)) AS rejected
+              FROM reports GROUP BY setHigh, setLow, uetrHigh, uetrLow),
             payments AS (
-              SELECT net_set, count(*) AS reports, min(amount) AS amount, bit_or(flags) >= 4 AS cancelled,
-                bit_or(flags) = 3 AND min(amount) = max(amount) AS settled
-              FROM reports GROUP BY net_set, uetr),
+              SELECT setHigh, setLow, rejected, anyBits < 0 AS cancelled, bit_get(anyBits, 60) = 1 AS a_pays,
+                shiftrightunsigned(anyBits, 61) = 3 AND shiftleft(anyBits ^ allBits, 3) = 0 AS settled,
+                cast(shiftrightunsigned(shiftleft(anyBits, 4), 4) AS DECIMAL(20)) AS amount
+              FROM merged),
             totals AS (
-              SELECT net_set, sum(reports) AS reports, count(*) AS payments, count_if(settled) AS settled,
-                count_if(cancelled) AS cancelled,
-                sum(cast(if(settled AND amount > 0, amount, 0) AS DECIMAL(20))) AS a_to_b,
-                sum(cast(if(settled AND amount < 0, -amount, 0) AS DECIMAL(20))) AS b_to_a
-              FROM payments GROUP BY net_set)
-            SELECT if(net_set IS NULL, concat('REJECTED,', reports), concat_ws(',', net_set, string(settled),
-              string(a_to_b), string(b_to_a), string(a_to_b - b_to_a), string(payments - settled - cancelled),
-              string(cancelled)))
+              SELECT setHigh, setLow, sum(rejected) AS rejected, count(*) AS payments, count_if(settled) AS settled,
+                count_if(cancelled) AS cancelled, sum(if(settled AND a_pays, amount, 0)) AS a_to_b,
+                sum(if(settled AND NOT a_pays, amount, 0)) AS b_to_a
+              FROM payments GROUP BY setHigh, setLow)
+            SELECT if(setHigh = -1, concat('REJECTED,', rejected), concat_ws(',',
+              format_string('%%04d-%%02d-%%02d', shiftrightunsigned(setHigh, 50), shiftright(setHigh, 46) & 15,
+                shiftright(setHigh, 41) & 31),
+              concat(char(64 + (shiftright(setHigh, 36) & 31)), char(64 + (shiftright(setHigh, 31) & 31)),
+                char(64 + (shiftright(setHigh, 26) & 31))),
+              lpad(conv(shiftleft(setHigh & 67108863, 16) | shiftright(setLow, 42), 10, 36), 8, '0'),
+              lpad(conv(setLow & 4398046511103, 10, 36), 8, '0'),
+              string(settled), string(a_to_b), string(b_to_a), string(a_to_b - b_to_a),
+              string(payments - settled - cancelled), string(cancelled)))
             FROM totals
             """;
 
@@ -65,7 +64,15 @@ final class SqlPeer implements Peer {
         String query = switch (job.name()) {
             case Workload.WORD_COUNT -> WORD_COUNT;
             case Workload.SORT -> SORT;
-            default -> SETTLEMENT.formatted(job.partitions(), job.bySet() ? "net_set" : "uetr");
+            default -> {
+                spark.sql("SELECT cast(value AS BINARY) FROM lines")
+                        .as(Encoders.BINARY())
+                        .mapPartitions(
+                                (MapPartitionsFunction<byte[], ReportRow>) lines -> ReportRow.parse(job, lines),
+                                Encoders.bean(ReportRow.class))
+                        .createOrReplaceTempView("parsed");
+                yield SETTLEMENT.formatted(job.partitions(), job.bySet() ? "setHigh, setLow" : "uetrHigh");
+            }
         };
         spark.sql(query).write().text(output.toString());
     }

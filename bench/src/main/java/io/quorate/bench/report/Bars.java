@@ -13,7 +13,7 @@ import java.util.stream.Stream;
 
 /** What the figures have to reach. A bar is judged on the median; where moments were swept, on the worst moment's. */
 final class Bars {
-    private static final String PEERS = "/(hadoop|rdd|sql)-by-\\w+";
+    private static final String PEERS = "/(hadoop|rdd|sql|packed)-by-\\w+";
 
     /** The figures are not numbers if they were not measured. */
     record Bar(String text, double median, double worst, double limit) {
@@ -41,10 +41,12 @@ final class Bars {
         for (String night : List.of("ordinary", "quarter-end")) {
             double fastest = least(night + PEERS, SECONDS);
             time("Night, " + night + ": 0.5 x the fastest peer", night + "/quorate", 0.5 * fastest);
+            time("The same from files on disk, hashing included", night + "/quorate-from-files", 0.5 * fastest);
         }
         double hadoop = least("ordinary/hadoop-by-\\w+", CPU);
         add("CPU of all sites: 0.75 x Hadoop's (core-s/GB)", "ordinary/quorate", CPU, 0.75 * hadoop);
-        add("CPU of all sites: 20 core-s/GB", "ordinary/quorate", CPU, 20);
+        add("The same, hashing included (core-s/GB)", "ordinary/quorate-from-files", CPU, 0.75 * hadoop);
+        add("CPU of all sites, hashing included: 20 core-s/GB", "ordinary/quorate-from-files", CPU, 20);
         double ordinary = seconds("nights/ordinary/quorate");
         time("Quarter-end: 1.2 x ordinary", "nights/quarter-end/quorate", 1.2 * ordinary);
         time("Storm: 1.2 x ordinary", "nights/storm/quorate", 1.2 * ordinary);

@@ -38,7 +38,7 @@ record Chart(Results results) {
         long best =
                 LABEL_PIXELS + Math.round(results.values(name, Results.SECONDS).get(0) * pixelsPerSecond);
         long worst = LABEL_PIXELS + Math.round(worst(name) * pixelsPerSecond);
-        String colour = name.matches(".*/quorate|(dark|garbage)/.*") ? "#2a6fb0" : "#b8bec6";
+        String colour = name.matches(".*/quorate.*|(dark|garbage)/.*") ? "#2a6fb0" : "#b8bec6";
         return """
                 <g transform="translate(0 %d)"><text x="%d" y="13" text-anchor="end">%s</text>\
                 <rect x="%d" width="%d" height="16" fill="%s"/><path d="M%d 8H%d" stroke="black"/>\

@@ -40,8 +40,9 @@ public final class Setting {
             names = "--peers",
             split = ",",
             paramLabel = "PEER",
-            description = "Of hadoop, rdd, sql and floor (all). For a night, name the first three with a keying, as in"
-                    + " rdd-by-set or rdd-by-payment.")
+            description =
+                    "Of hadoop, rdd, sql, packed and floor (all). For a night, name the first four with a keying, as in"
+                            + " rdd-by-set or rdd-by-payment.")
     private List<String> peers = new ArrayList<>();
 
     @Option(

@@ -207,8 +207,28 @@ public final class Sites implements AutoCloseable {
 
     /** Links the input into every site's store. Repeating it puts back a file that was damaged. */
     public void deliver(Workload workload) throws IOException {
+        link(workload, datasetOf(workload));
+        client.adopt(datasetOf(workload), datasetOf(workload), PATIENCE);
+    }
+
+    /** What it costs to make a dataset of files that no site has seen under that path. The CPU is that of all sites. */
+    public Cost adoptAfresh(Workload workload) throws IOException, InterruptedException {
+        String name = datasetOf(workload) + "-again-" + jobs.incrementAndGet();
+        link(workload, name);
+        Cpu before = cpu(status());
+        long startNanos = System.nanoTime();
+        client.adopt(name, name, PATIENCE);
+        double seconds = (System.nanoTime() - startNanos) / 1e9;
+        // The client does not wait for the slowest site.
+        awaitQuiet();
+        double cpuSeconds = cpu(status()).secondsSince(before);
+        remove(name);
+        return new Cost(seconds, cpuSeconds / workload.gigabytes());
+    }
+
+    private void link(Workload workload, String dataset) throws IOException {
         for (LabStatus.Site site : status().sites()) {
-            Path folder = Files.createDirectories(folderOf(workload, site));
+            Path folder = Files.createDirectories(Path.of(site.storeDir(), dataset));
             for (Path file : Lines.filesIn(workload.folder())) {
                 Path link = folder.resolve(file.getFileName());
                 if (!Files.exists(link) || !Files.isSameFile(link, file)) {
@@ -217,13 +237,12 @@ public final class Sites implements AutoCloseable {
                 }
             }
         }
-        client.adopt(datasetOf(workload), datasetOf(workload), PATIENCE);
     }
 
-    void remove(Workload workload) throws IOException {
-        client.remove(datasetOf(workload));
+    void remove(String dataset) throws IOException {
+        client.remove(dataset);
         for (LabStatus.Site site : status().sites()) {
-            WorkFolder.delete(folderOf(workload, site));
+            WorkFolder.delete(Path.of(site.storeDir(), dataset));
         }
     }
 
@@ -239,10 +258,6 @@ public final class Sites implements AutoCloseable {
 
     Path home() {
         return home;
-    }
-
-    private static Path folderOf(Workload workload, LabStatus.Site site) {
-        return Path.of(site.storeDir(), datasetOf(workload));
     }
 
     private LabStatus status() throws IOException {

@@ -47,7 +47,7 @@ public final class Workbench {
         }
         if (workload != null) {
             for (Sites holder : holders) {
-                holder.remove(workload);
+                holder.remove(Sites.datasetOf(workload));
             }
             holders.clear();
             WorkFolder.delete(workload.folder());

@@ -2,6 +2,8 @@ package io.quorate.bench.scenario;
 
 import io.quorate.bench.data.Workload;
 import io.quorate.bench.report.Results;
+import io.quorate.bench.rig.Cost;
+import io.quorate.bench.rig.Sample;
 import io.quorate.bench.rig.Sites;
 import io.quorate.bench.rig.Version;
 import io.quorate.bench.rig.Workbench;
@@ -14,7 +16,10 @@ import java.util.Set;
 
 /** Contenders take turns on the same input, without faults. */
 final class Contests {
-    private static final List<String> PEERS = List.of("hadoop", "rdd", "sql");
+    /** It runs only the settlement job. */
+    private static final String PACKED = "packed";
+
+    private static final List<String> PEERS = List.of("hadoop", "rdd", "sql", PACKED);
     /** Word count and sort cost several times as much for each byte as the settlement job. */
     private static final int OTHER_JOBS_SHARE = 8;
 
@@ -104,11 +109,13 @@ final class Contests {
     }
 
     private static void againstPeers(Workbench bench, Workload workload, List<String> keyings) throws Exception {
-        Map<String, Contender> contenders = contendingLabs(bench, workload);
+        Map<String, Contender> contenders = new LinkedHashMap<>();
+        labs(bench)
+                .forEach((name, sites) -> contenders.put(name, series -> runFromFiles(bench, workload, sites, series)));
         for (String peer : PEERS) {
             for (String keying : keyings) {
                 String name = keying.isEmpty() ? peer : peer + "-by-" + keying;
-                if (bench.setting().wants(name)) {
+                if (bench.setting().wants(name) && !name.equals(PACKED)) {
                     contenders.put(name, peer(bench, workload, peer, keying));
                 }
             }
@@ -117,6 +124,18 @@ final class Contests {
             contenders.put("floor", peer(bench, workload, "floor", ""));
         }
         hold(bench, workload, contenders);
+    }
+
+    /** A peer starts from files on disk. So besides the time from submit, this notes the sum with hashing them. */
+    private static void runFromFiles(Workbench bench, Workload workload, Sites sites, String series) throws Exception {
+        Cost hashing = sites.adoptAfresh(workload);
+        Sample job = sites.run(workload, bench.setting()::shape, Sites.Mishap.NONE);
+        bench.noteInFull(series, job);
+        bench.note(
+                series + "-from-files",
+                new Cost(
+                        hashing.seconds() + job.seconds(),
+                        hashing.coreSecondsPerGigabyte() + job.coreSecondsPerGigabyte()));
     }
 
     /**
