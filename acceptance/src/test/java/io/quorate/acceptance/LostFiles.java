@@ -1,5 +1,6 @@
 package io.quorate.acceptance;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.hash.Hashing;
@@ -10,6 +11,7 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
@@ -119,6 +121,31 @@ abstract class LostFiles {
         wipe("b");
 
         assertThat(lab.result("wiped")).isEqualTo(expected);
+    }
+
+    @Test
+    @Order(6)
+    void aFileThatIsForgedAlikeInEveryStoreIsNeverComputedOn() throws IOException {
+        byte[] delivered = "pay one\n".repeat(50_000).getBytes(UTF_8);
+        byte[] forged = delivered.clone();
+        // Adding CRC32C's own polynomial to any bytes leaves their CRC as it was.
+        byte[] polynomial = {(byte) 0xf1, 0x76, (byte) 0xec, 0x05, 0x01};
+        for (int at = 0; at < polynomial.length; at++) {
+            forged[100_000 + at] ^= polynomial[at];
+        }
+        for (Path store : stores) {
+            Files.write(Files.createDirectories(store.resolve("inbox")).resolve("bank"), delivered);
+        }
+        lab.run("dataset adopt forged inbox").expect(0);
+        for (Path store : stores) {
+            Path file = store.resolve("inbox/bank");
+            FileTime time = Files.getLastModifiedTime(file);
+            Files.setLastModifiedTime(Files.write(file, forged), time);
+        }
+
+        lab.run("submit forged --input forged --job wordcount --detach").expect(0);
+
+        assertThat(Drill.awaitStall(lab, "forged")).contains("forged");
     }
 
     private void wipe(String site) {

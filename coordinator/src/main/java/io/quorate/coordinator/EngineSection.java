@@ -5,6 +5,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 import com.google.common.base.Splitter;
 import io.quorate.coordinator.engine.EngineSettings;
 import io.quorate.coordinator.engine.Sandbox;
+import io.quorate.store.StoreKey;
 import io.quorate.transport.Settings;
 import io.quorate.transport.Units;
 import io.quorate.transport.Versions;
@@ -36,11 +37,13 @@ final class EngineSection {
 
     private EngineSection() {}
 
-    static EngineSettings read(Settings engine, Path state, Path keys, URI store, Map<String, String> hadoop) {
+    static EngineSettings read(
+            Settings engine, Path state, Path keys, URI store, Map<String, String> hadoop, StoreKey storeKey) {
         Path folder = state.resolve("engine");
         Path scratch = engine.optional("scratch", engine::resolve).orElse(folder.resolve("scratch"));
         SortedMap<String, String> properties = properties(engine);
         properties.put("store", store.toString());
+        properties.put("store.key", storeKey.toHex());
         properties.put("work", scratch.toString());
         hadoop.forEach((key, value) -> properties.put("hadoop." + key, value));
         SortedMap<String, String> environment =

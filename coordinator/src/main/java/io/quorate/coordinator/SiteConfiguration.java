@@ -7,6 +7,7 @@ import io.quorate.protocol.core.Timing;
 import io.quorate.protocol.model.Digests;
 import io.quorate.protocol.voting.QueueLimits;
 import io.quorate.store.Store;
+import io.quorate.store.StoreKey;
 import io.quorate.transport.FederationFile;
 import io.quorate.transport.Identity;
 import io.quorate.transport.Settings;
@@ -56,8 +57,13 @@ record SiteConfiguration(
 
     Store openStore() throws IOException {
         return engine.sandbox().isPresent()
-                ? Store.openFenced(store.toString(), hadoop)
-                : Store.open(store.toString(), hadoop);
+                ? Store.openFenced(store.toString(), hadoop, storeKeyOf(identity))
+                : Store.open(store.toString(), hadoop, storeKeyOf(identity));
+    }
+
+    /** Derived, so that there is no further secret to back up, and the indexes outlast a lost state folder. */
+    private static StoreKey storeKeyOf(Identity identity) {
+        return StoreKey.of(identity.deriveSecret("quorate store key"));
     }
 
     String journalOwner() {
@@ -94,7 +100,7 @@ record SiteConfiguration(
                 storeUri,
                 store.optional("reserve", Units::bytes).orElse(DEFAULT_RESERVE_BYTES),
                 hadoop,
-                EngineSection.read(site.table("engine"), state, identityFolder, storeUri, hadoop),
+                EngineSection.read(site.table("engine"), state, identityFolder, storeUri, hadoop, storeKeyOf(identity)),
                 timing(site.table("timing")),
                 queue(site.table("jobs")));
     }

@@ -86,7 +86,7 @@ final class Locator {
 
     private synchronized Store store() throws IOException {
         if (store == null) {
-            store = Store.open(settings.store(), settings.hadoop());
+            store = settings.openStore();
         }
         return store;
     }

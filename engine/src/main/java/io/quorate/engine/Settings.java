@@ -43,6 +43,7 @@ public record Settings(
     private static final int DEFAULT_REHEARSAL_SCENES = 48;
     private static final Set<String> KEYS = Set.of(
             "store",
+            "store.key",
             "work",
             "master",
             "cores",
@@ -89,6 +90,7 @@ public record Settings(
                 new MachineSettings(
                         absolute(required(properties, "store")),
                         hadoop,
+                        required(properties, "store.key"),
                         positive(properties, "task.limit.seconds", DEFAULT_TASK_LIMIT_SECONDS),
                         compresses(properties)));
     }

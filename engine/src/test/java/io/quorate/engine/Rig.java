@@ -9,6 +9,7 @@ import io.quorate.protocol.wire.EngineEvent;
 import io.quorate.protocol.wire.SurveyFiles;
 import io.quorate.protocol.wire.Surveyed;
 import io.quorate.store.Store;
+import io.quorate.store.StoreKey;
 import java.io.BufferedInputStream;
 import java.io.Closeable;
 import java.io.IOException;
@@ -47,11 +48,12 @@ final class Rig implements Closeable {
     Rig(Path folder, List<String> jvmOptions, String... properties) throws IOException {
         this.folder = folder;
         this.jvmOptions = jvmOptions;
-        this.store = Store.open(folder.resolve("store").toString(), Map.of());
+        StoreKey key = StoreKey.random();
+        this.store = Store.open(folder.resolve("store").toString(), Map.of(), key);
         Files.createDirectories(folder.resolve("faults"));
         Files.writeString(
                 folder.resolve("engine.properties"),
-                "store=" + folder.resolve("store") + "\nwork=" + folder.resolve("work")
+                "store=" + folder.resolve("store") + "\nstore.key=" + key.toHex() + "\nwork=" + folder.resolve("work")
                         + "\nrehearsal.scenes=0\nexecutor.java.options=" + faultsOption() + "\n"
                         + String.join("\n", properties));
     }

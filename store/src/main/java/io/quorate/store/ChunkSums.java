@@ -6,20 +6,14 @@ import com.google.protobuf.ByteString;
 import io.quorate.protocol.model.Digests;
 import io.quorate.protocol.model.Hasher;
 import java.io.Serializable;
-import java.nio.ByteBuffer;
 import java.security.MessageDigest;
 import java.util.Arrays;
-import java.util.zip.CRC32C;
 
-/** The SHA-256 and CRC32C of some consecutive chunks of a file: 36 bytes for each 64 KiB. */
+/** The SHA-256s of some consecutive chunks of a file: 32 bytes for each 64 KiB. */
 public final class ChunkSums implements Serializable {
     private static final long serialVersionUID = 1;
 
-    // Big-endian: | SHA-256 (32) | CRC32C (4) |
-    static final int BYTES = Digests.BYTES + Integer.BYTES;
-
-    /** Stands for a CRC that is not known. The one chunk in four billion that has it is checked by SHA-256. */
-    private static final int NO_CRC = 0;
+    static final int BYTES = Digests.BYTES;
 
     private byte[] sums = new byte[BYTES];
     private int size;
@@ -38,19 +32,6 @@ public final class ChunkSums implements Serializable {
         return all;
     }
 
-    static int crc(byte[] bytes, int offset, int length) {
-        CRC32C crc = new CRC32C();
-        crc.update(bytes, offset, length);
-        return (int) crc.getValue();
-    }
-
-    /** The CRC answers for nearly every chunk; SHA-256 has the last word when it does not match. */
-    static boolean matches(byte[] sum, int sumOffset, byte[] chunk, int offset, int length) {
-        int crc = ByteBuffer.wrap(sum).getInt(sumOffset + Digests.BYTES);
-        return (crc != NO_CRC && crc == crc(chunk, offset, length))
-                || matchesDigest(sum, sumOffset, chunk, offset, length);
-    }
-
     static boolean matchesDigest(byte[] sum, int sumOffset, byte[] chunk, int offset, int length) {
         MessageDigest sha256 = Hasher.newSha256();
         sha256.update(chunk, offset, length);
@@ -61,12 +42,10 @@ public final class ChunkSums implements Serializable {
         return size;
     }
 
-    /** The CRC comes first: a bit that flips between the two then spoils the digest, where it is noticed. */
     void addChunk(byte[] chunk, int offset, int length) {
-        int crc = crc(chunk, offset, length);
         MessageDigest sha256 = Hasher.newSha256();
         sha256.update(chunk, offset, length);
-        addSum(ByteBuffer.allocate(BYTES).put(sha256.digest()).putInt(crc).array(), 0);
+        addSum(sha256.digest(), 0);
     }
 
     void addSum(byte[] sum, int offset) {

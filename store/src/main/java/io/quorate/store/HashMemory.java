@@ -21,9 +21,11 @@ public final class HashMemory {
     private static final long SETTLED_AFTER_MILLIS = 2_000;
 
     private final Volume volume;
+    private final StoreKey key;
 
-    HashMemory(Volume volume) {
+    HashMemory(Volume volume, StoreKey key) {
         this.volume = volume;
+        this.key = key;
     }
 
     /** Whether a listing made at this time can tell any later change of the file. */
@@ -65,11 +67,11 @@ public final class HashMemory {
                 files.addFilesBuilder().setFile(file).setStamp(stamps.get(file.getPath()));
             }
         }
-        Memo.write(volume, StorePaths.hashed(root), files.build().toByteString());
+        Memo.write(volume, key, StorePaths.hashed(root), files.build().toByteString());
     }
 
     /** Empty if it is missing or damaged. */
     HashedFiles read(String path) throws IOException {
-        return HashedFiles.parseFrom(Memo.read(volume, path));
+        return HashedFiles.parseFrom(Memo.read(volume, key, path));
     }
 }

@@ -24,6 +24,7 @@ public final class InputFile implements Closeable {
     private static final Striped<Lock> REBUILDING = Striped.lock(64);
 
     private final Volume volume;
+    private final StoreKey key;
     private final String path;
     private final ManifestFile file;
     private final byte[] sum = new byte[ChunkSums.BYTES];
@@ -33,12 +34,13 @@ public final class InputFile implements Closeable {
     private Optional<ChunkSums> rebuilt = Optional.empty();
     private final Optional<Volume.Source> source;
 
-    InputFile(Volume volume, String root, ManifestFile file) throws IOException {
+    InputFile(Volume volume, StoreKey key, String root, ManifestFile file) throws IOException {
         this.volume = volume;
+        this.key = key;
         this.path = StorePaths.input(root, file.getPath());
         this.file = file;
         this.held = new byte[(int) Math.min(CHUNK_BYTES, file.getLengthBytes())];
-        this.index = chunks() > 1 ? Optional.of(new ChunkIndex(volume, file.getDigest())) : Optional.empty();
+        this.index = chunks() > 1 ? Optional.of(new ChunkIndex(volume, key, file.getDigest())) : Optional.empty();
         this.source = openIfPresent(path);
     }
 
@@ -132,10 +134,7 @@ public final class InputFile implements Closeable {
         }
         int length = lengthOf(chunk);
         boolean whole = readFully(source, chunk * CHUNK_BYTES, buffer, offset, length);
-        if (whole
-                && (index.isPresent()
-                        ? ChunkSums.matches(sum, 0, buffer, offset, length)
-                        : matchesDigest(buffer, offset, length))) {
+        if (whole && matchesDigest(buffer, offset, length)) {
             return;
         }
         if (!readRepair(chunk, buffer, offset) || !matchesDigest(buffer, offset, length)) {
@@ -209,7 +208,7 @@ public final class InputFile implements Closeable {
 
     private void saveIndexIfPossible(ChunkSums sums) {
         try {
-            ChunkIndex.write(volume, sums);
+            ChunkIndex.write(volume, key, file.getDigest(), sums);
         } catch (IOException cannotWrite) {
             // A full disk must not stop a read. The next reader will hash the file again.
         }

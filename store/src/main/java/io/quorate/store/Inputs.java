@@ -24,9 +24,11 @@ public final class Inputs {
     private static final Pattern REPAIR = Pattern.compile("([0-9a-f]{64})/([0-9]{1,18})");
 
     private final Volume volume;
+    private final StoreKey key;
 
-    Inputs(Volume volume) {
+    Inputs(Volume volume, StoreKey key) {
         this.volume = volume;
+        this.key = key;
     }
 
     /** Every file under the root, at any depth, in order of path. Empty if there is no such folder. */
@@ -48,7 +50,7 @@ public final class Inputs {
 
     /** A missing file opens too, and fails when it is read. */
     public InputFile open(String root, ManifestFile file) throws IOException {
-        return new InputFile(volume, root, file);
+        return new InputFile(volume, key, root, file);
     }
 
     /** The machines whose disks hold most of this range, best first. Empty if that makes no difference. */
@@ -91,24 +93,22 @@ public final class Inputs {
                 sums.size(),
                 lengthBytes,
                 path);
-        ChunkIndex.write(volume, sums);
+        ByteString digest = sums.fileDigest();
+        ChunkIndex.write(volume, key, digest, sums);
         return ManifestFile.newBuilder()
                 .setPath(path)
                 .setLengthBytes(lengthBytes)
-                .setDigest(sums.fileDigest())
+                .setDigest(digest)
                 .build();
     }
 
-    /**
-     * Stores an index from a peer's {@link InputFile#chunkDigests}. It has no CRCs, because the
-     * manifest cannot vouch for a peer's; the file is checked by SHA-256 until it is hashed again.
-     */
+    /** Stores an index from a peer's {@link InputFile#chunkDigests}. */
     public void restoreIndex(ManifestFile file, ByteString chunkDigests) throws IOException {
         if (chunkDigests.size() != Manifests.countChunks(file.getLengthBytes()) * Digests.BYTES
                 || !Digests.sha256(chunkDigests).equals(file.getDigest())) {
             throw new WrongBytesException("the digests sent for " + file.getPath() + " are not those of its chunks");
         }
-        ChunkIndex.write(volume, ChunkSums.ofDigests(chunkDigests));
+        ChunkIndex.write(volume, key, file.getDigest(), ChunkSums.ofDigests(chunkDigests));
     }
 
     /** The numbers of the chunks that have a repair, by the digests of their files. */

@@ -24,9 +24,11 @@ public final class Leftovers {
     private static final Pattern DIGEST = Pattern.compile("[0-9a-f]{64}");
 
     private final Volume volume;
+    private final StoreKey key;
 
-    Leftovers(Volume volume) {
+    Leftovers(Volume volume, StoreKey key) {
         this.volume = volume;
+        this.key = key;
     }
 
     /** The paths of the files and folders that the command does not keep. */
@@ -56,7 +58,7 @@ public final class Leftovers {
         Map<String, Duration> ages = new HashMap<>();
         for (String line : Splitter.on('\n')
                 .omitEmptyStrings()
-                .split(Memo.read(volume, StorePaths.LEFTOVER_AGES).toStringUtf8())) {
+                .split(Memo.read(volume, key, StorePaths.LEFTOVER_AGES).toStringUtf8())) {
             int space = line.indexOf(' ');
             ages.put(line.substring(0, space), Duration.parse(line.substring(space + 1)));
         }
@@ -67,6 +69,7 @@ public final class Leftovers {
     public void saveAges(Map<String, Duration> ages) throws IOException {
         Memo.write(
                 volume,
+                key,
                 StorePaths.LEFTOVER_AGES,
                 ByteString.copyFromUtf8(
                         Joiner.on('\n').withKeyValueSeparator(' ').join(ages)));
@@ -88,7 +91,7 @@ public final class Leftovers {
             }
         }
         for (String memory : memories) {
-            new HashMemory(volume).read(memory).getFilesList().forEach(each -> keep.accept(each.getFile()));
+            new HashMemory(volume, key).read(memory).getFilesList().forEach(each -> keep.accept(each.getFile()));
         }
         return paths;
     }

@@ -7,25 +7,32 @@ import java.io.IOException;
 import java.nio.file.NoSuchFileException;
 
 /**
- * A file that a site writes for itself, and can do without.
+ * A file that a site writes for itself, and can do without. One that somebody else wrote or moved counts as missing.
  *
- * <pre>| SHA-256 of the rest (32) | content |</pre>
+ * <pre>| HMAC(path, content) (32) | content |</pre>
  */
 final class Memo {
     private Memo() {}
 
-    static void write(Volume volume, String path, ByteString content) throws IOException {
-        Draft.write(volume, path, Digests.sha256(content).concat(content).toByteArray());
+    static void write(Volume volume, StoreKey key, String path, ByteString content) throws IOException {
+        Draft.write(volume, path, tag(key, path, content).concat(content).toByteArray());
     }
 
     /** Empty if it is missing or damaged. */
-    static ByteString read(Volume volume, String path) throws IOException {
+    static ByteString read(Volume volume, StoreKey key, String path) throws IOException {
         try {
             ByteString all = volume.read(path, 0, Math.toIntExact(volume.lengthBytes(path)));
             ByteString content = all.substring(Math.min(Digests.BYTES, all.size()));
-            return all.startsWith(Digests.sha256(content)) ? content : ByteString.EMPTY;
+            return all.startsWith(tag(key, path, content)) ? content : ByteString.EMPTY;
         } catch (FileNotFoundException | NoSuchFileException | Volume.UnreadableException lost) {
             return ByteString.EMPTY;
         }
+    }
+
+    private static ByteString tag(StoreKey key, String path, ByteString content) {
+        return ByteString.copyFrom(key.newTag("cache file " + path)
+                .putBytes(content.asReadOnlyByteBuffer())
+                .hash()
+                .asBytes());
     }
 }

@@ -19,9 +19,11 @@ public final class Store implements Closeable {
     private static final Duration ABANDONED_AFTER = Duration.ofDays(1);
 
     private final Volume volume;
+    private final StoreKey key;
 
-    Store(Volume volume) {
+    Store(Volume volume, StoreKey key) {
         this.volume = volume;
+        this.key = key;
     }
 
     /**
@@ -29,21 +31,26 @@ public final class Store implements Closeable {
      *
      * @param location a Hadoop FileSystem's URI, or a local path
      * @param hadoopSettings laid over Hadoop's defaults; a local store needs none
+     * @param key the same in all processes of the site; with another, every file is hashed again when it is read
      */
-    public static Store open(String location, Map<String, String> hadoopSettings) throws IOException {
-        if (!location.matches("[A-Za-z][A-Za-z0-9+.-]*:/.*")) {
-            return new Store(new LocalVolume(Path.of(location)));
-        }
-        URI uri = URI.create(location.replace(" ", "%20"));
-        return new Store(
-                uri.getScheme().equals("file")
-                        ? new LocalVolume(Path.of(uri.getPath()))
-                        : new HadoopVolume(uri, hadoopSettings));
+    public static Store open(String location, Map<String, String> hadoopSettings, StoreKey key) throws IOException {
+        return new Store(openVolume(location, hadoopSettings), key);
     }
 
     /** For a process that may open more than others who write to the store: see {@link Fence}. */
-    public static Store openFenced(String location, Map<String, String> hadoopSettings) throws IOException {
-        return new Store(open(location, hadoopSettings).volume.fenced());
+    public static Store openFenced(String location, Map<String, String> hadoopSettings, StoreKey key)
+            throws IOException {
+        return new Store(openVolume(location, hadoopSettings).fenced(), key);
+    }
+
+    private static Volume openVolume(String location, Map<String, String> hadoopSettings) throws IOException {
+        if (!location.matches("[A-Za-z][A-Za-z0-9+.-]*:/.*")) {
+            return new LocalVolume(Path.of(location));
+        }
+        URI uri = URI.create(location.replace(" ", "%20"));
+        return uri.getScheme().equals("file")
+                ? new LocalVolume(Path.of(uri.getPath()))
+                : new HadoopVolume(uri, hadoopSettings);
     }
 
     public Blobs blobs() {
@@ -51,15 +58,15 @@ public final class Store implements Closeable {
     }
 
     public Inputs inputs() {
-        return new Inputs(volume);
+        return new Inputs(volume, key);
     }
 
     public HashMemory hashMemory() {
-        return new HashMemory(volume);
+        return new HashMemory(volume, key);
     }
 
     public Leftovers leftovers() {
-        return new Leftovers(volume);
+        return new Leftovers(volume, key);
     }
 
     public Outputs outputs() {

@@ -11,6 +11,8 @@ import java.util.Random;
 import java.util.stream.Stream;
 
 final class Fixtures {
+    static final StoreKey KEY = StoreKey.of(randomBytes(32, 0));
+
     private Fixtures() {}
 
     static byte[] randomBytes(int length, long seed) {

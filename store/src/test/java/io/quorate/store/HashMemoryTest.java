@@ -25,7 +25,7 @@ class HashMemoryTest {
 
     @BeforeEach
     void hashOneFile() throws IOException {
-        store = Store.open(folder.toString(), Map.of());
+        store = Store.open(folder.toString(), Map.of(), Fixtures.KEY);
         file = Files.writeString(
                 Files.createDirectories(folder.resolve("inbox")).resolve("bank"), "100");
         StoredFile listed = store.inputs().list("inbox").get(0);
@@ -69,6 +69,17 @@ class HashMemoryTest {
         byte[] bytes = Files.readAllBytes(memory);
         bytes[Digests.BYTES + 20] ^= 1;
         Files.write(memory, bytes);
+        assertThat(recall()).isEmpty();
+    }
+
+    @Test
+    void aMemoryThatAnyoneButTheSiteWroteCannotPassACorrectedFileOffAsTheOldOne() throws IOException {
+        Manifest old = Manifests.of(List.copyOf(recall().values()));
+        Files.writeString(file, "900");
+        try (Store forger = Store.open(folder.toString(), Map.of(), StoreKey.random())) {
+            String stamp = forger.inputs().list("inbox").get(0).stamp();
+            forger.hashMemory().remember("inbox", old, Map.of("bank", stamp));
+        }
         assertThat(recall()).isEmpty();
     }
 

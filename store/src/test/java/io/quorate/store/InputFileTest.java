@@ -8,6 +8,7 @@ import static io.quorate.store.Fixtures.truncate;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
 import io.quorate.protocol.model.Digests;
 import io.quorate.protocol.wire.ManifestFile;
@@ -19,6 +20,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -43,7 +45,9 @@ class InputFileTest {
 
     @BeforeEach
     void deliver() throws IOException {
-        store = throughHadoop ? NoRenameFileSystem.storeAt(folder) : Store.open(folder.toString(), Map.of());
+        store = throughHadoop
+                ? NoRenameFileSystem.storeAt(folder)
+                : Store.open(folder.toString(), Map.of(), Fixtures.KEY);
         file = deliver("f", BYTES);
     }
 
@@ -93,6 +97,63 @@ class InputFileTest {
         assertDamaged(file, 2, "changed");
         Files.delete(data());
         assertDamaged(file, 0, "missing");
+    }
+
+    @Test
+    void aChangeThatKeepsTheChunksCrcIsNeverRead() throws IOException {
+        // Adding CRC32C's own polynomial to any bytes leaves their CRC as it was.
+        byte[] polynomial = {(byte) 0xf1, 0x76, (byte) 0xec, 0x05, 0x01};
+        byte[] forged = BYTES.clone();
+        for (int at = 0; at < polynomial.length; at++) {
+            forged[2 * CHUNK_BYTES + 100 + at] ^= polynomial[at];
+        }
+        assertThat(Hashing.crc32c().hashBytes(forged))
+                .isEqualTo(Hashing.crc32c().hashBytes(BYTES));
+
+        Files.write(data(), forged);
+        assertDamaged(file, 2, "changed");
+    }
+
+    @Test
+    void anIndexThatAnyoneButTheSiteWroteCannotVouchForChangedBytes() throws IOException {
+        flipBit(data(), CHUNK_BYTES);
+        StoreKey guessed = StoreKey.random();
+        ChunkSums forged =
+                Store.open(folder.toString(), Map.of(), guessed).inputs().hash("in", "f", 0, BYTES.length);
+        ChunkIndex.write(new LocalVolume(folder), guessed, file.getDigest(), forged);
+
+        assertDamaged(file, 0, "so is its index");
+    }
+
+    @Test
+    void chunksCannotSwapPlacesTogetherWithTheirEntries() throws IOException {
+        swapFirstTwo(data(), CHUNK_BYTES);
+        swapFirstTwo(index(file), (int) Files.size(index(file)) / 6);
+        assertDamaged(file, 0, "so is its index");
+    }
+
+    @Test
+    void aChangeWhileTheFileIsOpenIsNeverRead() throws IOException {
+        byte[] buffer = new byte[BYTES.length];
+        try (InputFile input = store.inputs().open("in", file)) {
+            input.read(0, buffer, 0, buffer.length);
+            // Every byte of a short last chunk, and every alignment at both ends of a whole one.
+            for (int position : IntStream.concat(
+                            IntStream.range(0, 200), IntStream.range(5 * CHUNK_BYTES - 200, BYTES.length))
+                    .toArray()) {
+                flipBit(data(), position);
+                assertThatThrownBy(() -> input.read(0, buffer, 0, buffer.length))
+                        .isInstanceOf(DamagedInputException.class);
+                flipBit(data(), position);
+            }
+        }
+    }
+
+    @Test
+    void aSiteWithANewKeyStillReadsItsFiles() throws IOException {
+        store.close();
+        store = Store.open(folder.toString(), Map.of(), StoreKey.random());
+        assertThat(readAll(file)).isEqualTo(BYTES);
     }
 
     @Test
@@ -176,6 +237,14 @@ class InputFileTest {
     private ManifestFile deliver(String name, byte[] bytes) throws IOException {
         Files.write(Files.createDirectories(folder.resolve("in")).resolve(name), bytes);
         return store.inputs().index(name, bytes.length, List.of(store.inputs().hash("in", name, 0, bytes.length)));
+    }
+
+    private static void swapFirstTwo(Path path, int length) throws IOException {
+        byte[] before = Files.readAllBytes(path);
+        byte[] after = before.clone();
+        System.arraycopy(before, 0, after, length, length);
+        System.arraycopy(before, length, after, 0, length);
+        Files.write(path, after);
     }
 
     private Path data() {

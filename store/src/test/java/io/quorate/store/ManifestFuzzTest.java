@@ -27,7 +27,7 @@ public final class ManifestFuzzTest {
 
     public static void fuzzerTestOneInput(byte[] input) throws IOException {
         Path top = Files.createTempDirectory("manifest");
-        try (Store store = Store.open(top.resolve("deep/store").toUri().toString(), Map.of())) {
+        try (Store store = Store.open(top.resolve("deep/store").toUri().toString(), Map.of(), Fixtures.KEY)) {
             ByteString bytes = asManifest(ByteString.copyFrom(input));
             ByteString digest = store.blobs().put(bytes);
             try {

@@ -12,7 +12,8 @@ import org.apache.hadoop.fs.RawLocalFileSystem;
 /** The local disk behind Hadoop's interface, without the one operation that a store must not rely on. */
 public final class NoRenameFileSystem extends RawLocalFileSystem {
     static Store storeAt(java.nio.file.Path folder) throws IOException {
-        return Store.open("norename://" + folder, Map.of("fs.norename.impl", NoRenameFileSystem.class.getName()));
+        return Store.open(
+                "norename://" + folder, Map.of("fs.norename.impl", NoRenameFileSystem.class.getName()), Fixtures.KEY);
     }
 
     @Override

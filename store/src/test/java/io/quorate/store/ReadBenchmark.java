@@ -32,7 +32,7 @@ public final class ReadBenchmark {
             }
         }
         Volume volume = new LocalVolume(folder);
-        Inputs inputs = new Store(volume).inputs();
+        Inputs inputs = new Store(volume, Fixtures.KEY).inputs();
         ManifestFile file = inputs.index("f", FILE_BYTES, List.of(inputs.hash("in", "f", 0, FILE_BYTES)));
         byte[] buffer = new byte[4 * CHUNK_BYTES];
         Pass checked = () -> {

@@ -46,7 +46,7 @@ class StoreTest {
     void open() throws IOException {
         store = throughHadoop
                 ? NoRenameFileSystem.storeAt(folder)
-                : Store.open(folder.toUri().toString(), Map.of());
+                : Store.open(folder.toUri().toString(), Map.of(), Fixtures.KEY);
     }
 
     @AfterEach
@@ -72,7 +72,7 @@ class StoreTest {
         Path delivery = Files.createDirectories(folder.resolve("inbox"));
         Files.write(delivery.resolve("first-bank"), BYTES);
         Files.createSymbolicLink(delivery.resolve("second-bank"), folder.resolve("nowhere"));
-        try (Store local = Store.open(folder.toUri().toString(), Map.of())) {
+        try (Store local = Store.open(folder.toUri().toString(), Map.of(), Fixtures.KEY)) {
             assertThatThrownBy(() -> local.inputs().listDelivered("inbox"))
                     .isInstanceOf(IllegalArgumentException.class)
                     .hasMessageContaining("inbox/second-bank");
@@ -83,7 +83,7 @@ class StoreTest {
     void outputIsFoundWhereAnOperatorHasLinkedItsFolderToAnotherDisk() throws IOException {
         Path base = Files.createDirectories(folder.resolve("store"));
         Files.createSymbolicLink(base.resolve("outputs"), Files.createDirectories(folder.resolve("other-disk")));
-        try (Store local = Store.open(base.toString(), Map.of())) {
+        try (Store local = Store.open(base.toString(), Map.of(), Fixtures.KEY)) {
             try (Outputs.PartWriter part = local.outputs().create("job", 0)) {
                 part.write(BYTES);
                 part.finish(sha256(BYTES));
@@ -120,7 +120,7 @@ class StoreTest {
         Path bank = Files.write(Files.createDirectories(base.resolve("banks")).resolve("first"), BYTES);
         Files.createSymbolicLink(Files.createDirectories(base.resolve("inbox")).resolve("first"), bank);
         try (Store local = Store.open(
-                Files.createSymbolicLink(folder.resolve("alias"), base).toString(), Map.of())) {
+                Files.createSymbolicLink(folder.resolve("alias"), base).toString(), Map.of(), Fixtures.KEY)) {
             assertThat(local.inputs().listDelivered("inbox")).hasSize(1);
             for (Path outside : List.of(keys, keys.getParent())) {
                 Path link = Files.createSymbolicLink(base.resolve("inbox/second"), outside);

@@ -6,6 +6,7 @@ import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.SYNC;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
 import io.quorate.protocol.model.Ed25519;
 import io.quorate.protocol.model.Names;
@@ -91,6 +92,13 @@ public final class Identity {
 
     public Signer signer(Notary notary) {
         return notary.signer(name(), signingKey);
+    }
+
+    /** A secret of 32 bytes for one purpose. It tells nothing of the signing key, so a less trusted process may have it. */
+    public byte[] deriveSecret(String purpose) {
+        return Hashing.hmacSha256(signingKey.toByteArray())
+                .hashString(purpose, UTF_8)
+                .asBytes();
     }
 
     PrivateKey tlsKey() {

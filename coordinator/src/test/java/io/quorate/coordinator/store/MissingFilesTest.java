@@ -9,6 +9,7 @@ import io.quorate.protocol.wire.Manifest;
 import io.quorate.protocol.wire.ManifestFile;
 import io.quorate.store.Outputs;
 import io.quorate.store.Store;
+import io.quorate.store.StoreKey;
 import io.quorate.store.StorePaths;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -23,7 +24,7 @@ class MissingFilesTest {
 
     @Test
     void aHolderCopiesItsOwnGoodPartsAndAsksForTheRest(@TempDir Path folder) throws IOException {
-        Store store = Store.open(folder.toString(), Map.of());
+        Store store = Store.open(folder.toString(), Map.of(), StoreKey.of(new byte[32]));
         write(store, 0, "held");
         write(store, 2, "mistaken");
         write(store, 3, "");

@@ -33,6 +33,7 @@ import io.quorate.protocol.wire.Surveyed;
 import io.quorate.protocol.wire.WritePiece;
 import io.quorate.store.Outputs;
 import io.quorate.store.Store;
+import io.quorate.store.StoreKey;
 import io.quorate.store.StorePaths;
 import io.quorate.transport.wire.BlobDigests;
 import io.quorate.transport.wire.DatasetFile;
@@ -91,7 +92,7 @@ class SiteFilesTest implements SiteFiles.Host {
     }
 
     private void serveWithReserve(long reserveBytes) throws IOException {
-        store = Store.open(folder.toString(), Map.of());
+        store = Store.open(folder.toString(), Map.of(), StoreKey.of(new byte[32]));
         worker = new StoreWorker(store, events::add);
         InetAddress loopback = InetAddress.getLoopbackAddress();
         server = NettyServerBuilder.forAddress(new InetSocketAddress(loopback, 0))

@@ -22,6 +22,7 @@ import io.quorate.protocol.wire.Tidy;
 import io.quorate.store.ChunkSums;
 import io.quorate.store.Outputs;
 import io.quorate.store.Store;
+import io.quorate.store.StoreKey;
 import io.quorate.store.StoredFile;
 import java.io.IOException;
 import java.io.RandomAccessFile;
@@ -69,7 +70,7 @@ final class TestSite implements Custody.Host {
         this.federation = federation;
         this.name = name;
         this.folder = Files.createDirectories(folder);
-        this.store = Store.open(folder.toString(), Map.of());
+        this.store = Store.open(folder.toString(), Map.of(), StoreKey.of(new byte[32]));
         restart();
     }
 

@@ -8,6 +8,7 @@ import io.quorate.protocol.model.Manifests;
 import io.quorate.protocol.wire.ManifestFile;
 import io.quorate.protocol.wire.Tidy;
 import io.quorate.store.Store;
+import io.quorate.store.StoreKey;
 import io.quorate.store.StorePaths;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -34,7 +35,7 @@ class TidyingTest {
 
     @BeforeEach
     void open() throws IOException {
-        store = Store.open(folder.toString(), Map.of());
+        store = Store.open(folder.toString(), Map.of(), StoreKey.of(new byte[32]));
         tidying = new Tidying(store, guard, () -> nowNanos);
     }
 

@@ -47,7 +47,7 @@ final class ChildMain {
 
     private void serve() throws IOException {
         MachineSettings settings = (MachineSettings) pipe.receive();
-        Store store = Store.open(settings.store(), settings.hadoop());
+        Store store = settings.openStore();
         Computer computer = new KernelComputer(store, new LocalJobs(store, scratch), settings.compress());
         pipe.send(ChildPipe.Signal.READY);
         Thread reporter = new Thread(this::reportProgress, "progress");

@@ -1,5 +1,8 @@
 package io.quorate.engine.machine;
 
+import io.quorate.store.Store;
+import io.quorate.store.StoreKey;
+import java.io.IOException;
 import java.io.Serializable;
 import java.util.List;
 import java.util.Locale;
@@ -9,15 +12,21 @@ import java.util.TimeZone;
 /**
  * What every JVM that runs tasks needs to know.
  *
+ * @param storeKeyHex the site's {@link StoreKey}, which is a secret
  * @param taskLimitSeconds how long a task may go without progress before it counts as hanging
  * @param compress whether segments and spills are stored with LZ4, which changes no digest
  */
-public record MachineSettings(String store, Map<String, String> hadoop, long taskLimitSeconds, boolean compress)
+public record MachineSettings(
+        String store, Map<String, String> hadoop, String storeKeyHex, long taskLimitSeconds, boolean compress)
         implements Serializable {
 
     /** What a JVM that runs tasks must be started with, so that a job behaves and fails alike everywhere. */
     public static final List<String> PINNED_JVM_OPTIONS =
             List.of("-Dfile.encoding=UTF-8", "-Duser.timezone=UTC", "-XX:-OmitStackTraceInFastThrow");
+
+    public Store openStore() throws IOException {
+        return Store.open(store, hadoop, StoreKey.fromHex(storeKeyHex));
+    }
 
     public boolean hasLocalStore() {
         return store.startsWith("/") || store.startsWith("file:");

@@ -15,6 +15,7 @@ import io.quorate.protocol.wire.Parameter;
 import io.quorate.protocol.wire.Specification;
 import io.quorate.store.ChunkSums;
 import io.quorate.store.Store;
+import io.quorate.store.StoreKey;
 import java.io.BufferedOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -151,7 +152,7 @@ final class Rehearsal {
     }
 
     private void prepare() throws IOException {
-        store = Store.open(folder.resolve("store").toString(), Map.of());
+        store = Store.open(folder.resolve("store").toString(), Map.of(), StoreKey.random());
         jobs = new LocalJobs(store, folder);
         Path input =
                 Files.createDirectories(folder.resolve("store").resolve(ROOT)).resolve(FILE);

@@ -71,7 +71,7 @@ public final class Workshop {
 
     public Workshop(MachineSettings settings, BlockStore blocks, Path scratch) throws IOException {
         MachineSettings.pinLocaleAndTimeZone();
-        this.store = Store.open(settings.store(), settings.hadoop());
+        this.store = settings.openStore();
         this.settings = settings;
         this.blocks = blocks;
         this.scratch = scratch;

@@ -8,6 +8,7 @@ import io.quorate.engine.work.Assignment;
 import io.quorate.engine.work.Machine;
 import io.quorate.engine.work.Report;
 import io.quorate.engine.work.Scene;
+import io.quorate.store.StoreKey;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -32,7 +33,8 @@ class RehearsalTest {
     private boolean fetching;
 
     private Report playOnlyScene(BooleanSupplier isUnwanted) throws Exception {
-        MachineSettings settings = new MachineSettings(folder.resolve("store").toString(), Map.of(), 600, false);
+        MachineSettings settings = new MachineSettings(
+                folder.resolve("store").toString(), Map.of(), StoreKey.random().toHex(), 600, false);
         return new Workshop(settings, new Unanswering(), folder)
                 .perform(new Assignment(-1, MACHINE, new Scene(0, true)), isUnwanted);
     }
