@@ -6,21 +6,23 @@ import com.google.protobuf.ByteString;
 import io.quorate.protocol.model.Digests;
 import io.quorate.protocol.model.Hasher;
 import java.io.Serializable;
+import java.nio.ByteBuffer;
 import java.security.MessageDigest;
 import java.util.Arrays;
 
-/** The SHA-256s of some consecutive chunks of a file: 32 bytes for each 64 KiB. */
+/** The SHA-256 and the {@linkplain StoreKey#chunkTag tag} of some consecutive chunks of a file: 40 bytes for each 64 KiB. */
 public final class ChunkSums implements Serializable {
     private static final long serialVersionUID = 1;
 
-    static final int BYTES = Digests.BYTES;
+    // Big-endian: | SHA-256 (32) | tag (8) |
+    static final int BYTES = Digests.BYTES + Long.BYTES;
 
     private byte[] sums = new byte[BYTES];
     private int size;
 
     ChunkSums() {}
 
-    /** From digests alone, 32 bytes for each chunk. */
+    /** From digests alone, 32 bytes for each chunk. The tags are zero, so these chunks are checked by SHA-256. */
     static ChunkSums ofDigests(ByteString joined) {
         checkArgument(joined.size() % Digests.BYTES == 0, "%s bytes are not whole digests", joined.size());
         ChunkSums all = new ChunkSums();
@@ -32,20 +34,29 @@ public final class ChunkSums implements Serializable {
         return all;
     }
 
-    static boolean matchesDigest(byte[] sum, int sumOffset, byte[] chunk, int offset, int length) {
+    /** The tag answers for every chunk that this site has hashed itself. If it does not match, SHA-256 decides. */
+    static boolean matches(StoreKey key, byte[] sum, byte[] chunk, int offset, int length) {
+        return ByteBuffer.wrap(sum).getLong(Digests.BYTES)
+                        == key.chunkTag(sum, key.universalHash(chunk, offset, length))
+                || Arrays.equals(sha256(chunk, offset, length), 0, Digests.BYTES, sum, 0, Digests.BYTES);
+    }
+
+    private static byte[] sha256(byte[] chunk, int offset, int length) {
         MessageDigest sha256 = Hasher.newSha256();
         sha256.update(chunk, offset, length);
-        return Arrays.equals(sha256.digest(), 0, Digests.BYTES, sum, sumOffset, sumOffset + Digests.BYTES);
+        return sha256.digest();
     }
 
     int size() {
         return size;
     }
 
-    void addChunk(byte[] chunk, int offset, int length) {
-        MessageDigest sha256 = Hasher.newSha256();
-        sha256.update(chunk, offset, length);
-        addSum(sha256.digest(), 0);
+    void addChunk(StoreKey key, byte[] chunk, int offset, int length) {
+        // The tag's hash comes first: a bit that flips between the two then spoils the digest, where it is noticed.
+        long universalHash = key.universalHash(chunk, offset, length);
+        byte[] sum = Arrays.copyOf(sha256(chunk, offset, length), BYTES);
+        ByteBuffer.wrap(sum).putLong(Digests.BYTES, key.chunkTag(sum, universalHash));
+        addSum(sum, 0);
     }
 
     void addSum(byte[] sum, int offset) {

@@ -102,7 +102,7 @@ public final class InputFile implements Closeable {
      * Saves a chunk that came from elsewhere, beside the file: that may be another's hard link, or
      * on a file system that cannot overwrite.
      *
-     * @throws WrongBytesException if its SHA-256 is not the chunk's
+     * @throws WrongBytesException if they are not the chunk's bytes
      */
     public void repair(long chunk, ByteString bytes) throws IOException {
         Objects.checkIndex(chunk, chunks());
@@ -110,7 +110,7 @@ public final class InputFile implements Closeable {
         if (index.isPresent()) {
             loadSum(chunk);
         }
-        if (data.length != lengthOf(chunk) || !matchesDigest(data, 0, data.length)) {
+        if (data.length != lengthOf(chunk) || !matches(data, 0, data.length)) {
             throw new WrongBytesException("the bytes sent for chunk " + chunk + " of " + path + " have another digest");
         }
         Draft.write(volume, StorePaths.repair(file.getDigest(), chunk), data);
@@ -134,10 +134,10 @@ public final class InputFile implements Closeable {
         }
         int length = lengthOf(chunk);
         boolean whole = readFully(source, chunk * CHUNK_BYTES, buffer, offset, length);
-        if (whole && matchesDigest(buffer, offset, length)) {
+        if (whole && matches(buffer, offset, length)) {
             return;
         }
-        if (!readRepair(chunk, buffer, offset) || !matchesDigest(buffer, offset, length)) {
+        if (!readRepair(chunk, buffer, offset) || !matches(buffer, offset, length)) {
             throw new DamagedInputException(
                     path,
                     chunk,
@@ -145,9 +145,9 @@ public final class InputFile implements Closeable {
         }
     }
 
-    private boolean matchesDigest(byte[] buffer, int offset, int length) {
+    private boolean matches(byte[] buffer, int offset, int length) {
         return index.isPresent()
-                ? ChunkSums.matchesDigest(sum, 0, buffer, offset, length)
+                ? ChunkSums.matches(key, sum, buffer, offset, length)
                 : Digests.sha256(Digests.sha256(ByteString.copyFrom(buffer, offset, length)))
                         .equals(file.getDigest());
     }
@@ -191,7 +191,7 @@ public final class InputFile implements Closeable {
                 sums.addSum(sum, 0);
             } else if ((repaired && readRepair(chunk, buffer, 0))
                     || readFully(source, chunk * CHUNK_BYTES, buffer, 0, lengthOf(chunk))) {
-                sums.addChunk(buffer, 0, lengthOf(chunk));
+                sums.addChunk(key, buffer, 0, lengthOf(chunk));
                 hashed = true;
             } else {
                 return Optional.empty();

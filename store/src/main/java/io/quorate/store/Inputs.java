@@ -77,7 +77,7 @@ public final class Inputs {
                 if (source.read(offsetBytes + done, chunk, 0, length) != length) {
                     throw new IOException(path + " shrank while it was hashed; try again when its delivery is over");
                 }
-                sums.addChunk(chunk, 0, length);
+                sums.addChunk(key, chunk, 0, length);
             }
         }
         return sums;
@@ -102,7 +102,10 @@ public final class Inputs {
                 .build();
     }
 
-    /** Stores an index from a peer's {@link InputFile#chunkDigests}. */
+    /**
+     * Stores an index from a peer's {@link InputFile#chunkDigests}. It has no tags, since those need the chunks
+     * themselves; the file is checked by SHA-256 until it is hashed again.
+     */
     public void restoreIndex(ManifestFile file, ByteString chunkDigests) throws IOException {
         if (chunkDigests.size() != Manifests.countChunks(file.getLengthBytes()) * Digests.BYTES
                 || !Digests.sha256(chunkDigests).equals(file.getDigest())) {
@@ -176,7 +179,7 @@ public final class Inputs {
                 done += step;
                 writtenBytes += step;
                 if (filled + step == CHUNK_BYTES || writtenBytes == file.getLengthBytes()) {
-                    sums.addChunk(chunk, 0, filled + step);
+                    sums.addChunk(key, chunk, 0, filled + step);
                 }
             }
         }
@@ -203,7 +206,7 @@ public final class Inputs {
                 for (long at = 0; at <= file.getLengthBytes(); at += CHUNK_BYTES) {
                     int length = existing.read(at, buffer, 0, CHUNK_BYTES);
                     if (length > 0) {
-                        found.addChunk(buffer, 0, length);
+                        found.addChunk(key, buffer, 0, length);
                     }
                 }
                 existing.sync();

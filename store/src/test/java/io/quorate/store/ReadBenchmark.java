@@ -49,7 +49,7 @@ public final class ReadBenchmark {
                 }
             }
         });
-        measure("read checked by CRC32C", checked);
+        measure("read checked by keyed tag", checked);
         try (InputFile input = inputs.open("in", file)) {
             inputs.restoreIndex(file, input.chunkDigests().orElseThrow());
         }
