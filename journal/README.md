@@ -83,6 +83,7 @@ on which every vote rests; [catch-up](catch-up.md), where our first rule was uns
 | [hadoop-adapter](hadoop-adapter.md) | How does an unchanged Hadoop job become deterministic? |
 | [same-answer-as-hadoop](same-answer-as-hadoop.md) | Where did all sites agree on an answer that was not Hadoop's? |
 | [counters](counters.md) | How does a client get a job's totals when only one of its witnesses answers? |
+| [input-formats](input-formats.md) | Which files are input, and how is a compressed or binary one kept from being read as lines? |
 | [trial](trial.md) | How is nondeterminism found without any site? |
 
 ## Knowing that it works

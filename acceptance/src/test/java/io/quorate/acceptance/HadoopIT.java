@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.parallel.ExecutionMode.CONCURRENT;
 
 import com.google.gson.JsonObject;
 import io.quorate.acceptance.hadoop.Catalogue;
+import io.quorate.acceptance.hadoop.CopyLines;
 import io.quorate.acceptance.hadoop.Habits;
 import io.quorate.acceptance.hadoop.Shop;
 import io.quorate.acceptance.hadoop.TwoInputs;
@@ -14,6 +15,7 @@ import io.quorate.acceptance.harness.JobJar;
 import io.quorate.acceptance.harness.Lab;
 import io.quorate.acceptance.harness.Tools;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -21,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.spi.ToolProvider;
 import java.util.stream.Stream;
+import java.util.zip.DeflaterOutputStream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
@@ -84,6 +87,32 @@ class HadoopIT {
         Finished run = lab.run(
                 "hadoop --timeout 4m habits %s %s %s %s", JAR, Habits.class.getName(), input, lab.file("habits"));
         assertThat(run.expect(0).out()).startsWith("name,age\t3,\nzed").isEqualTo(expected);
+    }
+
+    @ParameterizedTest
+    @Execution(CONCURRENT)
+    @CsvSource({
+        "text, org.apache.hadoop.mapreduce.lib.input.TextInputFormat",
+        "own, io.quorate.acceptance.hadoop.CopyLines$OwnFormat"
+    })
+    void aReaderOfLinesGetsCompressedFilesDecodedAndNoBinaryFile(String id, String format) throws IOException {
+        Path packed = PackedFiles.write(lab, ".cache/packed-" + id);
+        Path plain = lab.write("plain-" + id, Map.of("g", "elsewhere\n"));
+        try (OutputStream out = new DeflaterOutputStream(Files.newOutputStream(plain.resolve("h.deflate")))) {
+            out.write('h');
+        }
+        String command = "hadoop --split-size 16 %s %s " + CopyLines.class.getName() + " -D %s %s %s";
+        String setting = "mapreduce.job.inputformat.class=" + format;
+        lab.run(command, "packed-" + id, JAR, setting, packed + "," + plain, lab.file("lines-" + id))
+                .expect(0);
+        assertThat(Lab.joinParts(lab.file("lines-" + id)))
+                .isEqualTo(PackedFiles.NAMES_AND_LINES + "g\telsewhere\nh.deflate\th\n");
+
+        Path binary = lab.write("binary-" + id, Map.of("bank", "Obj\1\4\26avro.schema"));
+        assertThat(lab.run(command, "binary-" + id, JAR, setting, binary, lab.file("none-" + id))
+                        .expect(1)
+                        .err())
+                .contains("bank is in the format Avro");
     }
 
     /** Each line is one command: whether site a corrupts, whether the input is a dataset, and the jobs. */

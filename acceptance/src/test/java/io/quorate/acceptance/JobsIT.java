@@ -12,6 +12,7 @@ import io.quorate.acceptance.jobs.Gated;
 import io.quorate.acceptance.jobs.Quitting;
 import io.quorate.acceptance.jobs.Tariff;
 import io.quorate.acceptance.jobs.Throwing;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -51,6 +52,44 @@ class JobsIT {
         assertThat(lab.run("jobs").expect(0).out()).containsPattern("count +committed +words");
         assertThat(lab.run("explain count").expect(0).out()).contains("is committed");
         lab.run("cancel count").expect(3);
+    }
+
+    @Test
+    @Execution(CONCURRENT)
+    void javaAndStreamingJobsSeeTheSameDecodedFilesAndAreToldOfTheHiddenOnes() throws IOException {
+        Path folder = PackedFiles.write(lab, "packed");
+        lab.run("dataset put packed %s", folder).expect(0);
+        assertThat(lab.run("submit packed-java --input packed --job sort --split-size 16")
+                        .expect(0)
+                        .err())
+                .contains("leaves out 2 of 8 files", "_RECEIPT", ".e.crc");
+        lab.commit("packed-script", "--input packed --mapper cat --reducer cat --split-size 16");
+        assertThat(lab.run("try --input %s --job sort --output %s", folder, lab.file("packed-trial"))
+                        .expect(0)
+                        .err())
+                .contains("_RECEIPT");
+        assertThat(List.of(
+                        lab.result("packed-java"),
+                        lab.result("packed-script").replace("\t", ""),
+                        Lab.joinParts(lab.file("packed-trial"))))
+                .containsOnly("bzip2\ngzip\ngzip\nplain\nxz\nzstd\n");
+
+        assertThat(lab.commit("packed-settlement", "--input packed --job settlement")
+                        .counters())
+                .isEqualTo(Map.of("rejected lines", 6L));
+        assertThat(lab.run("status packed-settlement").expect(0).out()).contains("rejected lines = 6");
+    }
+
+    @Test
+    @Execution(CONCURRENT)
+    void inputThatAJobCannotReadIsRefusedByName() {
+        lab.put("columns", Map.of("bank 1", "a line\n", "bank 2", "Obj\1\4\26avro.schema"));
+        assertThat(lab.run("submit columns --input columns --job settlement")
+                        .expect(1)
+                        .err())
+                .contains("bank 2 is in the format Avro");
+        lab.put("unseen", Map.of("_bank", "a line\n"));
+        assertRefused("_bank", "submit unseen --input unseen --job settlement");
     }
 
     @Test

@@ -51,8 +51,9 @@ abstract class RightAnswers {
             files.put("deep/er/bank " + index, index % 2 == 0 || line.isEmpty() ? line + "\n" : line);
         }
         files.put("empty", "");
-        files.put(".hidden at 01:00", "rejected");
-        files.put("_longer than a split", "x".repeat(300_000) + "\n");
+        files.put("late at 01:00", "rejected");
+        files.put(".hidden", "not read");
+        files.put("longer than a split", "x".repeat(300_000) + "\n");
         files.put("huge", "rejected\n".repeat(100_000));
         lab().put("awkward", files);
 

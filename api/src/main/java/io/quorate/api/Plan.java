@@ -12,8 +12,10 @@ import java.util.function.Supplier;
  * @param mapper makes a mapper for each task
  * @param longestLineBytes longer lines, LF excluded, go to {@link Mapper#skipLongLine}
  * @param format how the last round's pairs become the bytes of a part
+ * @param raw see {@link #rawInput}
  */
-public record Plan(Supplier<? extends Mapper> mapper, int longestLineBytes, List<Round> rounds, Format format) {
+public record Plan(
+        Supplier<? extends Mapper> mapper, int longestLineBytes, List<Round> rounds, Format format, boolean raw) {
     /** Far beyond ordinary text, yet small enough for every core of a machine to hold a few copies. */
     public static final int DEFAULT_LONGEST_LINE_BYTES = 16 << 20;
 
@@ -35,22 +37,30 @@ public record Plan(Supplier<? extends Mapper> mapper, int longestLineBytes, List
     }
 
     public static Plan map(Supplier<? extends Mapper> mapper) {
-        return new Plan(mapper, DEFAULT_LONGEST_LINE_BYTES, List.of(), Format.KEY_TAB_VALUE);
+        return new Plan(mapper, DEFAULT_LONGEST_LINE_BYTES, List.of(), Format.KEY_TAB_VALUE, false);
     }
 
     public Plan longestLine(int bytes) {
-        return new Plan(mapper, bytes, rounds, format);
+        return new Plan(mapper, bytes, rounds, format, raw);
+    }
+
+    /**
+     * Gives the mapper each file's bytes as they are stored. Without this, gzip, bzip2, zstd and xz are decoded, and a
+     * file in a known binary format, such as Parquet, fails the job. {@link HiddenFiles} are left out either way.
+     */
+    public Plan rawInput() {
+        return new Plan(mapper, longestLineBytes, rounds, format, true);
     }
 
     /** Adds a round, which reads what the map or the round before it emits. */
     public Plan reduce(Round round) {
         List<Round> longer = new ArrayList<>(rounds);
         longer.add(round);
-        return new Plan(mapper, longestLineBytes, longer, format);
+        return new Plan(mapper, longestLineBytes, longer, format, raw);
     }
 
     public Plan writtenAs(Format newFormat) {
-        return new Plan(mapper, longestLineBytes, rounds, newFormat);
+        return new Plan(mapper, longestLineBytes, rounds, newFormat, raw);
     }
 
     /** The plan that runs if the first round has so many partitions: see {@link Round#gathering}. */
@@ -63,7 +73,7 @@ public record Plan(Supplier<? extends Mapper> mapper, int longestLineBytes, List
                 sized.add(round.inPartitions(firstPartitions / round.fanIn()));
             }
         }
-        return new Plan(mapper, longestLineBytes, sized, format);
+        return new Plan(mapper, longestLineBytes, sized, format, raw);
     }
 
     /** The number of partitions in each round that runs, given the number that the submitter asked for. */

@@ -1,8 +1,12 @@
 package io.quorate.api;
 
+import java.util.Optional;
+
 /**
  * A stretch of one of the dataset's files. The splits of a file follow each other without a gap, and know nothing of
  * records, so a mapper may read any of the file's bytes. One thread at a time may use it.
+ *
+ * <p>Unless the plan has {@link Plan#rawInput}, the split that a mapper gets is {@link #decoded} already, and is text.
  */
 public interface RawSplit {
     /** The file's path inside the dataset, with slashes. */
@@ -20,4 +24,14 @@ public interface RawSplit {
      * @return how many were read, which is at least one if one was asked for; or -1 at the end of the file
      */
     int read(long positionBytes, byte[] target, int offset, int length);
+
+    /**
+     * This split without compression. If the file is in gzip, bzip2, zstd or xz, its first split becomes one that spans
+     * all of the decoded content, and its other splits become empty. That content is best read from start to end,
+     * since going back decodes it again. Throws, to fail the job, if the file cannot be decoded to its very end.
+     */
+    Optional<RawSplit> decoded();
+
+    /** Throws, to fail the job with the names of the file and of its format, if the file is in a known binary format. */
+    void requireText();
 }

@@ -83,6 +83,7 @@ final class TryCommand implements Callable<Integer> {
             }
             job.partitions.ifPresent(trial::partitions);
             trial.input(existing(input.get()));
+            trial.describeHiddenFiles().map(Untrusted::line).ifPresent(terminal::warn);
         });
         terminal.result(
                 document(verdict), Untrusted.block(verdict.describe()).lines().toList());

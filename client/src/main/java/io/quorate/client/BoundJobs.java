@@ -59,7 +59,7 @@ final class BoundJobs {
                 if (!outcome.isDone()) {
                     progress.accept(
                             new ViewMerger(sites.federation(), binding.value().getJob(), Sites.join(views))
-                                    .merge(Optional.empty()));
+                                    .merge(Optional.empty(), ended -> Optional.empty()));
                 }
             }
         }
@@ -72,18 +72,20 @@ final class BoundJobs {
         Optional<Register.Proof> outcome = register.survey(
                 Names.OUTCOME + id, Patience.after(sites.patience().report()));
         return new ViewMerger(sites.federation(), binding.value().getJob(), Sites.join(views))
-                .merge(outcome.map(proof -> Outcome.of(sites.notary(), binding, proof)));
+                .merge(
+                        outcome.map(proof -> Outcome.of(sites.notary(), binding, proof)),
+                        ended -> counters(ended, sites.patience().report()));
     }
 
     /** The receipt has their digest, so the first site that shows the right totals is enough. */
-    Optional<SortedMap<String, Long>> counters(Outcome outcome) {
+    Optional<SortedMap<String, Long>> counters(Outcome outcome, Duration patience) {
         DescribeJobRequest request =
                 DescribeJobRequest.newBuilder().setJobId(outcome.job().getId()).build();
         return outcome.openCounters(List.of()).or(() -> {
             try (Canvass<SortedMap<String, Long>> canvass = sites.canvass(
                     site -> outcome.openCounters(site.ask().describeJob(request).getCountersList())
                             .orElseThrow(() -> Site.trouble("does not have the job's counters")))) {
-                Deadline deadline = Patience.after(sites.patience().answer());
+                Deadline deadline = Patience.after(patience);
                 return canvass.await(so -> !so.answers().isEmpty(), deadline).answers().values().stream()
                         .findAny();
             }

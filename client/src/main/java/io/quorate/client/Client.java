@@ -187,7 +187,9 @@ public final class Client implements AutoCloseable {
      * ran all of it answers with them.
      */
     public Optional<SortedMap<String, Long>> counters(Outcome outcome) {
-        return outcome.state() == JobState.COMMITTED ? jobs.counters(outcome) : Optional.empty();
+        return outcome.state() == JobState.COMMITTED
+                ? jobs.counters(outcome, sites.patience().answer())
+                : Optional.empty();
     }
 
     /** What went wrong during the job, and what was done about it, oldest first. */

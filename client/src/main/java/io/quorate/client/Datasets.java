@@ -6,7 +6,6 @@ import io.grpc.Deadline;
 import io.quorate.protocol.evidence.RequestRules;
 import io.quorate.protocol.evidence.Requests;
 import io.quorate.protocol.model.Digests;
-import io.quorate.protocol.model.Manifests;
 import io.quorate.protocol.model.Names;
 import io.quorate.protocol.model.Signer;
 import io.quorate.protocol.wire.BindDataset;
@@ -160,15 +159,17 @@ final class Datasets {
                 .value();
     }
 
-    long countSplits(BindDataset dataset, long splitBytes, Deadline deadline) {
-        return Manifests.countSplits(manifest(dataset, Download.lastTurn(sites).minimum(deadline)), splitBytes);
+    Manifest manifestOf(BindDataset dataset, Deadline deadline) {
+        return manifest(dataset, Download.lastTurn(sites).minimum(deadline));
     }
 
     SortedMap<String, Long> filesOf(String name, Deadline deadline) {
+        return lengthsIn(manifest(Requests.datasetOf(find(name, deadline).getDataset()), Download.lastTurn(sites)));
+    }
+
+    static SortedMap<String, Long> lengthsIn(Manifest manifest) {
         SortedMap<String, Long> lengths = new TreeMap<>();
-        manifest(Requests.datasetOf(find(name, deadline).getDataset()), Download.lastTurn(sites))
-                .getFilesList()
-                .forEach(file -> lengths.put(file.getPath(), file.getLengthBytes()));
+        manifest.getFilesList().forEach(file -> lengths.put(file.getPath(), file.getLengthBytes()));
         return lengths;
     }
 

@@ -5,11 +5,11 @@ import java.util.Optional;
 import java.util.SortedMap;
 
 /**
- * A job as the sites see it. Only the outcome is proven. Progress, disputes and counters take the word
+ * A job as the sites see it. Only the outcome and the counters are proven. Progress and disputes take the word
  * of f+1 sites; attempts and traffic are each site's word on itself.
  *
  * @param reason why the job is stalled, failed or cancelled
- * @param counters empty unless f+1 sites have signed for the same totals, or report them
+ * @param counters the totals that the receipt covers; empty until the job is committed
  */
 public record JobStatus(
         String id,

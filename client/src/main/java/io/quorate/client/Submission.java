@@ -3,14 +3,17 @@ package io.quorate.client;
 import com.google.common.primitives.Ints;
 import com.google.protobuf.ByteString;
 import io.grpc.Deadline;
+import io.quorate.api.HiddenFiles;
 import io.quorate.api.Plan;
 import io.quorate.protocol.evidence.RequestRules;
 import io.quorate.protocol.evidence.Requests;
 import io.quorate.protocol.model.Digests;
+import io.quorate.protocol.model.Manifests;
 import io.quorate.protocol.model.Names;
 import io.quorate.protocol.model.Signer;
 import io.quorate.protocol.wire.BindDataset;
 import io.quorate.protocol.wire.JobBinding;
+import io.quorate.protocol.wire.Manifest;
 import io.quorate.protocol.wire.Proposal;
 import io.quorate.protocol.wire.Request;
 import io.quorate.protocol.wire.Signed;
@@ -28,10 +31,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.SortedMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import java.util.stream.Stream;
 
 /** One attempt to bind a job's ID. All that can be wrong with the job is found before anything is sent. */
 final class Submission {
@@ -87,7 +92,9 @@ final class Submission {
                                 bound.get().getSpecification().getMaps())));
                 return new Accepted(bound.get(), true, List.of());
             }
-            long maps = datasets.countSplits(dataset, specification.getSplitBytes(), deadline);
+            Manifest manifest = datasets.manifestOf(dataset, deadline);
+            Optional<String> hiddenFiles = describeHiddenFiles(manifest);
+            long maps = Manifests.countSplits(manifest, specification.getSplitBytes());
             SubmitJob job = checked(specification.setMaps(Ints.saturatedCast(maps)));
             SubmitJob winner =
                     offer(signer.sign(Request.newBuilder().setSubmitJob(job).build()), through, missing);
@@ -95,9 +102,24 @@ final class Submission {
             return new Accepted(
                     winner,
                     false,
-                    SitesReport.of(sites.federation(), views.replies()).javaWarning().stream()
+                    Stream.of(
+                                    hiddenFiles,
+                                    SitesReport.of(sites.federation(), views.replies())
+                                            .javaWarning())
+                            .flatMap(Optional::stream)
                             .toList());
         }
+    }
+
+    /** A job on nothing but hidden files would commit an empty result, so it is refused. */
+    private Optional<String> describeHiddenFiles(Manifest manifest) {
+        SortedMap<String, Long> lengths = Datasets.lengthsIn(manifest);
+        Optional<String> description = HiddenFiles.describe(lengths).map(Untrusted::line);
+        if (description.isPresent() && lengths.keySet().stream().allMatch(HiddenFiles::isHidden)) {
+            throw QuorateException.refused("dataset " + request.dataset
+                    + " has nothing to read; rename its files and make a new one: " + description.get());
+        }
+        return description;
     }
 
     private Specification.Builder describeCode() {

@@ -1,10 +1,8 @@
 package io.quorate.client;
 
-import com.google.common.collect.Maps;
 import io.quorate.protocol.evidence.Requests;
 import io.quorate.protocol.model.Federation;
 import io.quorate.protocol.model.TaskLayout;
-import io.quorate.protocol.wire.Counter;
 import io.quorate.protocol.wire.JobBinding;
 import io.quorate.protocol.wire.JobView;
 import io.quorate.protocol.wire.SubmitJob;
@@ -17,6 +15,7 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Function;
 import java.util.function.ToLongFunction;
 
 /** Makes one status of the sites' views of a job, such that no f of them can change what it says of the job's health. */
@@ -40,7 +39,8 @@ final class ViewMerger {
         this.views = replies.answers();
     }
 
-    JobStatus merge(Optional<Outcome> outcome) {
+    /** @param askForCounters is used if the job is committed and no view has the totals that its receipt covers */
+    JobStatus merge(Optional<Outcome> outcome, Function<Outcome, Optional<SortedMap<String, Long>>> askForCounters) {
         TaskLayout layout = new TaskLayout(job.getSpecification());
         Optional<String> reason = outcome.isPresent() ? outcome.get().reason() : stallReason();
         JobState state = outcome.map(Outcome::state).orElse(reason.isPresent() ? JobState.STALLED : JobState.RUNNING);
@@ -60,7 +60,7 @@ final class ViewMerger {
                         .mapToLong(JobView::getSentBytes)
                         .filter(bytes -> bytes >= 0 && bytes < MAX_SENT_BYTES)
                         .sum(),
-                counters(outcome),
+                counters(outcome.filter(ended -> committed), askForCounters),
                 warnings());
     }
 
@@ -111,10 +111,11 @@ final class ViewMerger {
         return attempts;
     }
 
-    private SortedMap<String, Long> counters(Optional<Outcome> outcome) {
+    private SortedMap<String, Long> counters(
+            Optional<Outcome> outcome, Function<Outcome, Optional<SortedMap<String, Long>>> askForCounters) {
         SortedMap<String, Long> counters = new TreeMap<>();
-        outcome.flatMap(this::provenCounters)
-                .orElseGet(this::sharedCounters)
+        outcome.flatMap(ended -> provenCounters(ended).or(() -> askForCounters.apply(ended)))
+                .orElseGet(TreeMap::new)
                 .forEach((name, total) -> counters.put(Untrusted.line(name), total));
         return counters;
     }
@@ -123,16 +124,6 @@ final class ViewMerger {
         return views.values().stream()
                 .flatMap(view -> outcome.openCounters(view.getCountersList()).stream())
                 .findFirst();
-    }
-
-    private SortedMap<String, Long> sharedCounters() {
-        SortedMap<String, List<Counter>> claims = new TreeMap<>(Maps.transformValues(views, JobView::getCountersList));
-        claims.values().removeIf(List::isEmpty);
-        SortedMap<String, Long> counters = new TreeMap<>();
-        Claims.sharedBy(claims, federation.witnesses())
-                .orElse(List.of())
-                .forEach(counter -> counters.put(counter.getName(), counter.getValue()));
-        return counters;
     }
 
     private List<String> warnings() {

@@ -142,7 +142,7 @@ class BeliefTest extends WithFakeSites {
         assertThat(status.disputes()).isZero();
         assertThat(status.crossSiteBytes()).isEqualTo(30);
         assertThat(status.attempts()).containsEntry("d", 0L);
-        assertThat(status.counters()).isEqualTo(Map.of("lines", 2L));
+        assertThat(status.counters()).isEmpty();
         assertThat(status.warnings()).containsExactly("according to site a alone: forged line");
     }
 
@@ -157,9 +157,11 @@ class BeliefTest extends WithFakeSites {
         Client client = federation.client();
         Outcome outcome = client.await("job", AMPLE).orElseThrow();
         assertThat(client.counters(outcome)).isEmpty();
+        assertThat(client.status("job").counters()).isEmpty();
 
         federation.site("b").view = JobView.newBuilder().addCounters(lines).build();
         assertThat(client.counters(outcome)).contains(new TreeMap<>(Map.of("lines", 2L)));
+        assertThat(client.status("job").counters()).isEqualTo(Map.of("lines", 2L));
     }
 
     @Test

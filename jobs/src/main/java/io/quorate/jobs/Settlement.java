@@ -36,6 +36,9 @@ public final class Settlement implements Job {
     /** After every set, as "REJECTED" is after every date. */
     private static final Bytes REJECTED = Bytes.of(new byte[] {(byte) 0xFF});
 
+    /** It exists only if a line was rejected, since a standby can skip more work in a job without counters. */
+    private static final String REJECTED_COUNTER = "rejected lines";
+
     @Override
     public Plan plan(Parameters parameters) {
         return Plan.map(Parse::new)
@@ -146,7 +149,9 @@ public final class Settlement implements Job {
         public void reduce(Bytes key, Values values, Context context) {
             line.clear();
             if (key.length() == REJECTED.length()) {
-                line.append(Bytes.of("REJECTED,")).appendDecimal(new Counts().sum(values));
+                long rejected = new Counts().sum(values);
+                context.counter(REJECTED_COUNTER).add(rejected);
+                line.append(Bytes.of("REJECTED,")).appendDecimal(rejected);
             } else {
                 NettingSet.print(key.longAt(0), key.longAt(Long.BYTES), line);
                 totals.printSum(values, line);

@@ -134,6 +134,12 @@ class SettlementTest {
     }
 
     @Test
+    void rejectedLinesAreCountedInACounterToo() throws Exception {
+        LocalRun run = new LocalRun(new Settlement(), List.of(new byte[] {'x', '\n', '\n'}, new byte[] {'y'}), 3, 100);
+        assertThat(run.outcomes(2).get(0).counters()).containsExactly(Map.entry("rejected lines", 3L));
+    }
+
+    @Test
     void emptyFilesGiveAnEmptyResult() throws Exception {
         assertThat(new LocalRun(new Settlement(), List.of(new byte[0], new byte[0]), 3, 100).result())
                 .isEmpty();

@@ -4,13 +4,11 @@ import io.quorate.api.AdapterContext;
 import io.quorate.api.Bytes;
 import io.quorate.api.Counter;
 import io.quorate.api.Keys;
-import io.quorate.api.RawSplit;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
-import java.util.Objects;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 
@@ -30,10 +28,6 @@ final class AdapterRun implements AdapterContext {
         this.context = context;
         this.task = context.task;
         this.place = place;
-    }
-
-    RawSplit open(Dataset dataset, Split split) {
-        return new BufferedSplit(dataset, split);
     }
 
     Keys open(Run input) {
@@ -72,11 +66,7 @@ final class AdapterRun implements AdapterContext {
 
     @Override
     public void progress() {
-        try {
-            task.resources().progress().run();
-        } catch (Throwable thrown) {
-            throw task.blame().onMachine(thrown);
-        }
+        task.blame().reportProgress();
     }
 
     @Override
@@ -122,73 +112,6 @@ final class AdapterRun implements AdapterContext {
             }
         }
         Files.deleteIfExists(path);
-    }
-
-    private final class BufferedSplit implements RawSplit {
-        /** A dataset is read in whole chunks of this size. */
-        private static final int CHUNK_BYTES = 64 * 1024;
-
-        private final Dataset dataset;
-        private final Split split;
-
-        /** Not the workspace's, which a thread that the job left behind could spoil for the next task. */
-        private final byte[] buffer = new byte[4 * CHUNK_BYTES];
-
-        private long start;
-        private int held;
-
-        BufferedSplit(Dataset dataset, Split split) {
-            this.dataset = dataset;
-            this.split = split;
-        }
-
-        @Override
-        public String path() {
-            return dataset.path(split.file());
-        }
-
-        @Override
-        public long fileLengthBytes() {
-            return dataset.lengthBytes(split.file());
-        }
-
-        @Override
-        public long offsetBytes() {
-            return split.offsetBytes();
-        }
-
-        @Override
-        public long lengthBytes() {
-            return Math.min(split.lengthBytes(), fileLengthBytes() - offsetBytes());
-        }
-
-        @Override
-        public int read(long positionBytes, byte[] target, int offset, int length) {
-            Objects.checkFromIndexSize(offset, length, target.length);
-            Objects.checkIndex(positionBytes, Long.MAX_VALUE);
-            if (positionBytes >= fileLengthBytes()) {
-                return -1;
-            }
-            if (positionBytes < start || positionBytes >= start + held) {
-                fill(positionBytes - positionBytes % CHUNK_BYTES);
-            }
-            int count = (int) Math.min(length, start + held - positionBytes);
-            System.arraycopy(buffer, (int) (positionBytes - start), target, offset, count);
-            return count;
-        }
-
-        private void fill(long from) {
-            task.blame().refuseAfterTrouble();
-            int length = (int) Math.min(buffer.length, fileLengthBytes() - from);
-            held = 0;
-            try {
-                dataset.read(split.file(), from, buffer, 0, length);
-            } catch (Throwable thrown) {
-                throw task.blame().onMachine(thrown);
-            }
-            start = from;
-            held = length;
-        }
     }
 
     private final class PulledKeys implements Keys {

@@ -26,7 +26,7 @@ final class Blame {
     }
 
     /** Carries trouble through the job's frames. */
-    private static final class Interruption extends RuntimeException {
+    static final class Interruption extends RuntimeException {
         private static final long serialVersionUID = 1;
 
         Interruption(Throwable trouble) {
@@ -100,6 +100,15 @@ final class Blame {
             throwTrouble();
         }
         step();
+    }
+
+    /** For kernel code that the job may have called. A cancellation is then not taken for the job's failure. */
+    void reportProgress() {
+        try {
+            progress.run();
+        } catch (Throwable thrown) {
+            throw onMachine(thrown);
+        }
     }
 
     void step() {

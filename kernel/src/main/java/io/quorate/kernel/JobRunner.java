@@ -2,16 +2,20 @@ package io.quorate.kernel;
 
 import static java.util.Objects.requireNonNull;
 
+import io.quorate.api.HiddenFiles;
 import io.quorate.api.Lifecycle;
 import io.quorate.api.Mapper;
 import io.quorate.api.PartitionReducer;
 import io.quorate.api.Plan;
+import io.quorate.api.RawSplit;
 import io.quorate.api.Reducer;
 import io.quorate.api.Round;
 import io.quorate.api.SplitMapper;
 import java.io.IOException;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Supplier;
+import java.util.function.ToLongFunction;
 
 /** Takes a mapper or a reducer through its life, and feeds it. */
 final class JobRunner {
@@ -22,23 +26,61 @@ final class JobRunner {
 
     private JobRunner() {}
 
-    static void map(Plan plan, Dataset dataset, List<Split> splits, TaskContext context, AdapterRun.Place place)
+    /**
+     * Maps the splits, but for those of hidden files.
+     *
+     * @param decodedBytes how much of a compressed file's content its first split reads as lines
+     */
+    static void map(
+            Plan plan,
+            Dataset dataset,
+            List<Split> splits,
+            ToLongFunction<Split> decodedBytes,
+            TaskContext context,
+            AdapterRun.Place place)
             throws IOException, JobFailure {
+        Blame blame = context.task.blame();
+        InputFiles files = new InputFiles(dataset, context.task);
         LineReader lines = new LineReader(
                 dataset, plan.longestLineBytes(), context.task.workspace().inputBuffer());
+        AdapterRun adapter = new AdapterRun(context, place);
         run(plan.mapper(), context, mapper -> {
-            if (mapper instanceof SplitMapper whole) {
-                AdapterRun adapter = new AdapterRun(context, place);
-                for (Split split : splits) {
-                    context.task.blame().run(() -> whole.mapSplit(adapter.open(dataset, split), adapter));
-                }
-                return;
-            }
             for (Split split : splits) {
-                lines.open(split);
-                mapLines(mapper, lines, context);
+                String path = dataset.path(split.file());
+                if (HiddenFiles.isHidden(path)) {
+                    continue;
+                }
+                if (mapper instanceof SplitMapper whole) {
+                    blame.run(() -> mapSplit(whole, files.open(split), plan.raw(), adapter));
+                    continue;
+                }
+                FileFormat format = plan.raw() ? FileFormat.TEXT : blame.call(() -> files.formatOf(split.file()));
+                if (!format.isDecoded()) {
+                    blame.run(() -> format.requireText(path));
+                    lines.open(split);
+                    mapLines(mapper, lines, context);
+                } else if (split.offsetBytes() == 0) {
+                    try (DecodedFile content = files.decode(split.file())) {
+                        content.format().requireText(path);
+                        lines.open(split.file(), content, decodedBytes.applyAsLong(split));
+                        mapLines(mapper, lines, context);
+                    } catch (UnreadableInputException | Blame.Interruption e) {
+                        throw blame.onJob(e, "");
+                    }
+                }
             }
         });
+    }
+
+    private static void mapSplit(SplitMapper mapper, RawSplit stored, boolean raw, AdapterRun adapter)
+            throws Exception {
+        Optional<RawSplit> split = raw ? Optional.of(stored) : stored.decoded();
+        if (split.isPresent()) {
+            if (!raw) {
+                split.get().requireText();
+            }
+            mapper.mapSplit(split.get(), adapter);
+        }
     }
 
     static void reduce(Round round, Run input, TaskContext context, AdapterRun.Place place)

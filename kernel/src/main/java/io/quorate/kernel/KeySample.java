@@ -1,5 +1,8 @@
 package io.quorate.kernel;
 
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.toList;
+
 import io.quorate.api.Bytes;
 import io.quorate.api.Plan;
 import java.io.IOException;
@@ -41,9 +44,33 @@ final class KeySample extends TaskContext {
     /** Sorted. */
     static List<byte[]> take(Task task, Plan plan, Dataset dataset, int partitions) throws IOException, JobFailure {
         KeySample sample = new KeySample(task);
-        JobRunner.map(plan, dataset, windows(dataset, partitions), sample, new AdapterRun.Place(0, partitions));
+        List<Split> windows = windows(dataset, partitions);
+        JobRunner.map(
+                plan,
+                dataset,
+                plan.raw() ? windows : joinInCompressedFiles(windows, dataset),
+                Split::lengthBytes,
+                sample,
+                new AdapterRun.Place(0, partitions));
         sample.keys.sort(Arrays::compareUnsigned);
         return sample.keys;
+    }
+
+    /** A compressed file can be read only from its start, so its windows become one that starts there. */
+    private static List<Split> joinInCompressedFiles(List<Split> windows, Dataset dataset) throws IOException {
+        List<Split> joined = new ArrayList<>();
+        for (Map.Entry<Integer, List<Split>> file : windows.stream()
+                .collect(groupingBy(Split::file, TreeMap::new, toList()))
+                .entrySet()) {
+            if (FileFormat.of(dataset, file.getKey()).isDecoded()) {
+                long lengthBytes =
+                        file.getValue().stream().mapToLong(Split::lengthBytes).sum();
+                joined.add(new Split(file.getKey(), 0, lengthBytes));
+            } else {
+                joined.addAll(file.getValue());
+            }
+        }
+        return joined;
     }
 
     /** One window in each equal stretch of the joined files, or all of a small dataset. */

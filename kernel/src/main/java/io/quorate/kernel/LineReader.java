@@ -6,8 +6,11 @@ import java.util.Arrays;
 
 /** Reads the lines that start within a split, holding no more than the longest one that the job allows. */
 final class LineReader {
-    /** The unit in which the engine checks input: reading less would save it nothing. */
-    private static final int CHUNK_BYTES = 64 * 1024;
+    private static final int CHUNK_BYTES = InputFiles.CHUNK_BYTES;
+
+    /** Stands for the length of decoded content until its end is found. Adding a chunk to it cannot overflow. */
+    static final long UNKNOWN_LENGTH = Long.MAX_VALUE / 2;
+
     /** Small enough to still be in the cache when its lines are mapped. */
     private static final int READ_BYTES = 4 * CHUNK_BYTES;
 
@@ -29,6 +32,9 @@ final class LineReader {
     private int limit;
     private int file = -1;
     private long fileLength;
+
+    /** Null unless the lines are those of a compressed file. */
+    private DecodedFile decoded;
     /** Where in the file the byte at {@code limit} is. */
     private long readEnd;
 
@@ -47,6 +53,7 @@ final class LineReader {
         long first = Math.max(0, split.offsetBytes() - 1);
         boolean buffered = split.file() == file && first >= readEnd - limit && first < readEnd;
         file = split.file();
+        decoded = null;
         fileLength = dataset.lengthBytes(file);
         splitEnd = Math.min(fileLength, split.offsetBytes() + split.lengthBytes());
         if (split.offsetBytes() >= splitEnd) {
@@ -63,6 +70,15 @@ final class LineReader {
         }
     }
 
+    /** Reads the lines that start within the first {@code lengthBytes} of a compressed file's content. */
+    void open(int newFile, DecodedFile content, long lengthBytes) {
+        file = newFile;
+        decoded = content;
+        fileLength = UNKNOWN_LENGTH;
+        splitEnd = lengthBytes;
+        startAt(0);
+    }
+
     boolean next() throws IOException {
         lineStart = readEnd - (limit - position);
         if (lineStart >= splitEnd) {
@@ -77,6 +93,9 @@ final class LineReader {
                 return true;
             }
             read();
+            if (lineStart == fileLength) {
+                return false;
+            }
             end = findLineFeed(searched);
         }
         tooLong = end - position > longestLineBytes;
@@ -128,7 +147,16 @@ final class LineReader {
             System.arraycopy(buffer, position, target, 0, unread);
         }
         buffer = target;
-        dataset.read(file, readEnd, buffer, unread, length);
+        if (decoded == null) {
+            dataset.read(file, readEnd, buffer, unread, length);
+        } else {
+            int count = decoded.read(buffer, unread, length);
+            if (count < length) {
+                length = count;
+                fileLength = readEnd + count;
+                splitEnd = Math.min(splitEnd, fileLength);
+            }
+        }
         readEnd += length;
         position = 0;
         limit = unread + length;

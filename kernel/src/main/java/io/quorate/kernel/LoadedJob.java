@@ -87,7 +87,12 @@ public final class LoadedJob {
                     plan.rounds().get(0).combiner().isPresent(),
                     resources.memoryBytes());
             JobRunner.map(
-                    plan, dataset, List.of(split), collector, new AdapterRun.Place(taskNumber, partitions.get(0)));
+                    plan,
+                    dataset,
+                    List.of(split),
+                    first -> LineReader.UNKNOWN_LENGTH,
+                    collector,
+                    new AdapterRun.Place(taskNumber, partitions.get(0)));
             SegmentWriter.Origin origin =
                     new SegmentWriter.Origin(taskNumber, Tamper.Point.MAP_OUTPUT, collector.counters());
             return new SegmentWriter(

@@ -1,6 +1,8 @@
 package io.quorate.trial;
 
+import io.quorate.api.HiddenFiles;
 import io.quorate.kernel.Dataset;
+import io.quorate.kernel.FileFormat;
 import io.quorate.kernel.Split;
 import java.io.IOException;
 import java.io.RandomAccessFile;
@@ -8,7 +10,10 @@ import java.nio.file.FileVisitOption;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.EnumMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
@@ -29,7 +34,7 @@ final class Sample implements Dataset {
         }
     }
 
-    /** By their paths in a dataset. Those that start with a dot or an underscore hold no records. */
+    /** By their paths in a dataset. */
     static SortedMap<String, Path> filesUnder(Path input) throws IOException {
         Path root = Files.isDirectory(input) ? input : input.toAbsolutePath().getParent();
         SortedMap<String, Path> files = new TreeMap<>();
@@ -38,25 +43,39 @@ final class Sample implements Dataset {
                     .forEach(file ->
                             files.put(root.toAbsolutePath().relativize(file).toString(), file));
         }
-        files.keySet().removeIf(name -> name.matches("(?s)(.*/)?[._].*"));
         return files;
     }
 
-    List<Split> splits(long splitBytes, long sampleBytes) {
+    /** They include the start of a file of each binary format, so that a trial refuses what the sites would. */
+    List<Split> splits(long splitBytes, long sampleBytes) throws IOException {
         List<Split> all = new ArrayList<>();
+        Map<FileFormat, Split> binary = new EnumMap<>(FileFormat.class);
         long totalBytes = 0;
         for (int file = 0; file < lengths.length; file++) {
-            // Only the first split of such a file has records.
-            long end = names.get(file).endsWith(".gz") ? 0 : lengths[file];
+            if (HiddenFiles.isHidden(names.get(file))) {
+                continue;
+            }
+            FileFormat format = FileFormat.of(this, file);
+            if (format != FileFormat.TEXT && !format.isDecoded()) {
+                binary.putIfAbsent(format, new Split(file, 0, Math.min(splitBytes, lengths[file])));
+            }
+            // Only the first split of a compressed file has records.
+            long end = format.isDecoded() ? 0 : lengths[file];
             for (long offset = 0; offset == 0 || offset < end; offset += splitBytes) {
                 all.add(new Split(file, offset, Math.min(splitBytes, lengths[file] - offset)));
             }
             totalBytes += lengths[file];
         }
         int wanted = (int) Math.min(all.size(), Math.ceil((double) all.size() * sampleBytes / Math.max(1, totalBytes)));
-        return IntStream.range(0, wanted)
-                .mapToObj(index -> all.get((int) ((long) index * all.size() / wanted)))
-                .toList();
+        Stream<Split> spread =
+                IntStream.range(0, wanted).mapToObj(index -> all.get((int) ((long) index * all.size() / wanted)));
+        return Stream.concat(spread, binary.values().stream()).distinct().toList();
+    }
+
+    Optional<String> describeHiddenFiles() {
+        SortedMap<String, Long> lengthsByPath = new TreeMap<>();
+        IntStream.range(0, lengths.length).forEach(file -> lengthsByPath.put(names.get(file), lengths[file]));
+        return HiddenFiles.describe(lengthsByPath);
     }
 
     @Override

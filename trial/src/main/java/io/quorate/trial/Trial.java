@@ -1,5 +1,6 @@
 package io.quorate.trial;
 
+import io.quorate.api.HiddenFiles;
 import io.quorate.api.InvalidJobException;
 import io.quorate.api.Job;
 import io.quorate.api.Jobs;
@@ -116,7 +117,7 @@ public final class Trial {
         return this;
     }
 
-    /** About so much of the input is read, and what comes of it is held in memory. A gzip file is read whole. */
+    /** About so much of the input is read, and what comes of it is held in memory. A compressed file is read whole. */
     public Trial sampleBytes(long bytes) {
         sampleBytes = positive(bytes, "the sample's size");
         return this;
@@ -134,6 +135,11 @@ public final class Trial {
         return this;
     }
 
+    /** Says which files of the input no job reads, if there are any. */
+    public Optional<String> describeHiddenFiles() throws IOException {
+        return new Sample(input).describeHiddenFiles();
+    }
+
     /** Throws an {@link AssertionError} that shows the first record that differs, or the job's failure. */
     public void assertRepeats() throws IOException, InvalidJobException {
         Verdict verdict = run();
@@ -143,8 +149,9 @@ public final class Trial {
     }
 
     public Verdict run() throws IOException, InvalidJobException {
-        if (input.isEmpty()) {
-            throw new IllegalArgumentException("the trial's input has no files");
+        if (input.keySet().stream().allMatch(HiddenFiles::isHidden)) {
+            throw new IllegalArgumentException(
+                    "the trial's input has no files" + (input.isEmpty() ? "" : " but hidden ones"));
         }
         Path scratch = Files.createTempDirectory("quorate-trial");
         try {

@@ -35,7 +35,8 @@ final class TrialRun {
                         () -> ReversedMapper.of(plan.mapper().get()),
                         plan.longestLineBytes(),
                         plan.rounds(),
-                        plan.format())
+                        plan.format(),
+                        plan.raw())
                 : plan;
         this.job = new LoadedJob(varied, partitions, files);
         this.partitions = partitions;

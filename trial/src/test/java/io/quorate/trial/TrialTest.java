@@ -85,6 +85,13 @@ class TrialTest {
     }
 
     @Test
+    void aBinaryFileFailsTheTrialHoweverSmallTheSample() throws Exception {
+        Path binary = Files.writeString(folder.resolve("binary"), "Obj\1");
+        assertThat(trial("none").input(Map.of("z", binary)).sampleBytes(1).run().describe())
+                .contains("z is in the format Avro");
+    }
+
+    @Test
     void aSoundJobRepeatsAndTheJvmIsLeftAsItWas() throws Exception {
         Locale locale = Locale.getDefault();
         TimeZone zone = TimeZone.getDefault();

@@ -2,6 +2,7 @@ package io.quorate.hadoop.driver;
 
 import static io.quorate.hadoop.driver.ShownPaths.HERE;
 
+import io.quorate.api.HiddenFiles;
 import io.quorate.hadoop.launch.Step;
 import io.quorate.hadoop.task.Description;
 import io.quorate.hadoop.task.ReadOnlyFileSystem;
@@ -172,8 +173,12 @@ final class Inputs {
         return isInDataset(path) ? "dataset " + DatasetFileSystem.Place.of(path).dataset() : "local files";
     }
 
-    private Step.Input fromDataset() {
+    private Step.Input fromDataset() throws Unsupported {
         for (Found file : found) {
+            if (HiddenFiles.isHidden(DatasetFileSystem.Place.of(file.path()).path())) {
+                throw new Unsupported(
+                        "reading " + file.path() + ", which a name that starts with _ or . hides from every job,");
+            }
             add(
                     file,
                     DatasetFileSystem.Place.of(file.path()).path(),
@@ -188,7 +193,9 @@ final class Inputs {
         SortedMap<String, java.nio.file.Path> files = new TreeMap<>();
         for (Found file : found) {
             String shown = paths.of(localPath(file));
-            String inDataset = paths.areInOneFolder() ? file.path().getName() : shown;
+            // Hadoop has listed the file, so no folder on the way to it, such as .cache, may hide it in the dataset.
+            String inDataset =
+                    (paths.areInOneFolder() ? file.path().getName() : shown).replaceAll("(^|/)([._%])", "$1%$2");
             java.nio.file.Path namesake = files.put(inDataset, localPath(file));
             if (namesake != null && !namesake.equals(localPath(file))) {
                 throw new Unsupported("reading both " + namesake + " and " + localPath(file)

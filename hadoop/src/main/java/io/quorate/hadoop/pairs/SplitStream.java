@@ -32,10 +32,4 @@ public class SplitStream extends InputStream {
         position += Math.max(0, count);
         return count;
     }
-
-    /** Exact, since the JDK's gzip reader asks this to learn whether another member follows. */
-    @Override
-    public int available() {
-        return (int) Math.max(0, Math.min(Integer.MAX_VALUE, split.fileLengthBytes() - position));
-    }
 }

@@ -23,9 +23,6 @@ final class ScriptMapper implements SplitMapper {
 
     @Override
     public void mapSplit(RawSplit split, AdapterContext context) throws IOException, InterruptedException {
-        if (!SplitLines.isInput(split)) {
-            return;
-        }
         if (settings.isMapOnly()) {
             map(split, context, new MapOnly(context, settings.keepOrder)::emit);
         } else if (settings.combiner.isEmpty()) {
@@ -77,7 +74,6 @@ final class ScriptMapper implements SplitMapper {
                 "mapreduce_map_input_file", split.path(),
                 "map_input_file", split.path(),
                 "mapreduce_map_input_start", Long.toString(split.offsetBytes()),
-                "mapreduce_map_input_length",
-                        Long.toString(SplitLines.isGzip(split) ? split.fileLengthBytes() : split.lengthBytes()));
+                "mapreduce_map_input_length", Long.toString(split.lengthBytes()));
     }
 }

@@ -7,16 +7,12 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.PushbackInputStream;
 import java.util.Arrays;
-import java.util.regex.Pattern;
-import java.util.zip.GZIPInputStream;
 
 /** The lines that start in a split, as Hadoop's text input would find them. Each is given out with an LF at its end. */
 final class SplitLines {
     private static final int READ_BYTES = 64 * 1024;
     private static final Bytes LINE_FEED = Bytes.of("\n");
     private static final byte[] BYTE_ORDER_MARK = {(byte) 0xEF, (byte) 0xBB, (byte) 0xBF};
-    private static final Pattern HIDDEN = Pattern.compile("(^|/)[._]");
-    private static final Pattern OTHER_CODECS = Pattern.compile("\\.(bz2|deflate|lz4|snappy|zst)$");
 
     private final RawSplit split;
     private final boolean keepBytes;
@@ -28,27 +24,9 @@ final class SplitLines {
         this.ends = new LineEnds(keepBytes);
     }
 
-    /** Whether Hadoop would start a mapper here. */
-    static boolean isInput(RawSplit split) {
-        return !HIDDEN.matcher(split.path()).find() && !(isGzip(split) && split.offsetBytes() > 0);
-    }
-
-    /** Such a file cannot be cut, so its first split reads all of it. */
-    static boolean isGzip(RawSplit split) {
-        return split.path().endsWith(".gz") && split.fileLengthBytes() > 0;
-    }
-
     void copyTo(Script target) throws IOException, InterruptedException {
-        if (OTHER_CODECS.matcher(split.path()).find()) {
-            throw new UnsupportedOperationException(
-                    "the compression of " + split.path() + " is not supported; expand it, or use gzip");
-        }
         SplitStream file = new SplitStream(split);
-        if (isGzip(split)) {
-            try (InputStream expanded = new GZIPInputStream(file, READ_BYTES)) {
-                copyFromStart(expanded, Long.MAX_VALUE, target);
-            }
-        } else if (split.offsetBytes() == 0) {
+        if (split.offsetBytes() == 0) {
             copyFromStart(file, split.lengthBytes(), target);
         } else {
             long end = split.offsetBytes() + split.lengthBytes();

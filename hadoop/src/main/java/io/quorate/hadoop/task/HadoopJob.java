@@ -20,6 +20,7 @@ public final class HadoopJob implements Job {
         Partitioner partitioner = mapOnly ? MapOnly.PARTITIONER : HadoopJob::partitionOf;
         // Not method references, which would load Hadoop when the submitter only asks for the plan.
         return Plan.map(() -> new MapTask())
+                .rawInput()
                 .reduce(Round.of(() -> new ReduceTask())
                         .inPartitions(partitions)
                         .partitionedBy(partitioner))

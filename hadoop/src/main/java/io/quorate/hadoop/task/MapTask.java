@@ -8,6 +8,7 @@ import io.quorate.hadoop.pairs.MapOnly;
 import io.quorate.hadoop.pairs.Pairs;
 import io.quorate.hadoop.pairs.Sorter;
 import java.io.IOException;
+import java.util.Optional;
 import java.util.function.BiConsumer;
 import org.apache.hadoop.fs.Path;
 import org.apache.hadoop.mapred.JobConf;
@@ -29,6 +30,8 @@ import org.apache.hadoop.mapreduce.task.TaskAttemptContextImpl;
 /** Runs a Hadoop mapper on a split, and then the combiner, if any, once on all of its sorted output. */
 @SuppressWarnings("unchecked") // The classes come from the configuration, and as in Hadoop a wrong one shows in use.
 final class MapTask implements SplitMapper {
+    private record Input(Description.Source source, RawSplit split, SplitReading reading) {}
+
     @Override
     public void mapSplit(RawSplit split, AdapterContext context) throws Exception {
         context.counter(Description.MAPS_COUNTER).increment();
@@ -36,33 +39,40 @@ final class MapTask implements SplitMapper {
         for (Description.Source source : JobSetup.of(context).sourcesAt(split.path())) {
             if (source.splittable() || split.offsetBytes() == 0) {
                 try (HadoopTask task = new HadoopTask(context, TaskType.MAP)) {
-                    run(task, source, split, records);
+                    SplitReading reading = new SplitReading(task.configuration, pathOf(source));
+                    Optional<RawSplit> content = reading.open(split);
+                    if (content.isPresent()) {
+                        run(task, new Input(source, content.get(), reading), records);
+                    }
                     task.reportCounters();
                 }
             }
         }
     }
 
-    private static void run(HadoopTask task, Description.Source source, RawSplit split, MapOnly records)
-            throws Exception {
+    private static Path pathOf(Description.Source source) {
+        return new Path(ReadOnlyFileSystem.SCHEME, null, "/" + source.shownPath());
+    }
+
+    private static void run(HadoopTask task, Input input, MapOnly records) throws Exception {
         JobConf configuration = task.configuration;
         if (configuration.getNumReduceTasks() == 0) {
             PartFormat format = PartFormat.of(task);
             // Hadoop keeps the order, so a header stays on top. With several threads there is none to keep.
-            boolean threaded =
-                    MultithreadedMapper.class.isAssignableFrom(configuration.getClassByName(source.mapper()));
+            boolean threaded = MultithreadedMapper.class.isAssignableFrom(
+                    configuration.getClassByName(input.source().mapper()));
             records.startReading(configuration.getBoolean(MapOnly.KEEP_ORDER, !threaded));
-            map(task, source, split, (key, value) -> records.emit(format.encode(key, value)));
+            map(task, input, (key, value) -> records.emit(format.encode(key, value)));
             return;
         }
         Shuffle shuffle = new Shuffle(task);
         Class<?> combiner = configuration.getClass(MRJobConfig.COMBINE_CLASS_ATTR, null);
         if (combiner == null) {
-            map(task, source, split, partitioning(task, shuffle, task.context::emit));
+            map(task, input, partitioning(task, shuffle, task.context::emit));
             return;
         }
         try (Sorter sorter = new Sorter(task.context, shuffle.order())) {
-            map(task, source, split, partitioning(task, shuffle, sorter::add));
+            map(task, input, partitioning(task, shuffle, sorter::add));
             for (Partitions pairs = new Partitions(sorter.sorted(), task.context.partitions());
                     pairs.nextPartition(); ) {
                 int partition = pairs.partition;
@@ -98,10 +108,11 @@ final class MapTask implements SplitMapper {
         };
     }
 
-    private static void map(HadoopTask task, Description.Source source, RawSplit split, CountedWriter.Sink sink)
-            throws Exception {
+    private static void map(HadoopTask task, Input input, CountedWriter.Sink sink) throws Exception {
         JobConf configuration = task.configuration;
-        Path path = new Path(ReadOnlyFileSystem.SCHEME, null, "/" + source.shownPath());
+        Description.Source source = input.source();
+        RawSplit split = input.split();
+        Path path = pathOf(source);
         FileSplit stretch = new FileSplit(
                 path,
                 split.offsetBytes(),
@@ -128,6 +139,7 @@ final class MapTask implements SplitMapper {
                         }
                     });
             reader.initialize(stretch, context);
+            input.reading().afterInitialising(reader, split);
             mapper.run(context);
         }
     }

@@ -91,9 +91,9 @@ class StreamingTest {
 
     @ParameterizedTest
     @ValueSource(strings = {"a.bz2", "a.deflate", "a.lz4", "a.snappy", "a.zst"})
-    void aFileThatOnlyHadoopCanExpandIsNotTakenForText(String name) throws Exception {
+    void aFileThatIsNamedAsCompressedIsNotTakenForText(String name) throws Exception {
         run.input(name, "packed");
-        assertThatThrownBy(() -> run.result("cat", "cat")).hasMessageContainingAll(name, "not supported");
+        assertThatThrownBy(() -> run.result("cat", "cat")).hasMessageContaining("the input file " + name);
     }
 
     /** The usual reducer ends by writing its last key, which is then Python's None. */

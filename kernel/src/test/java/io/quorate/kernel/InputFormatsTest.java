@@ -1,0 +1,344 @@
+package io.quorate.kernel;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_16;
+import static java.nio.charset.StandardCharsets.UTF_16LE;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.github.luben.zstd.ZstdOutputStream;
+import io.quorate.api.Bytes;
+import io.quorate.api.Mapper;
+import io.quorate.api.Plan;
+import io.quorate.api.SplitMapper;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import java.util.zip.DeflaterOutputStream;
+import java.util.zip.GZIPOutputStream;
+import java.util.zip.ZipEntry;
+import java.util.zip.ZipOutputStream;
+import org.apache.commons.compress.archivers.tar.TarArchiveEntry;
+import org.apache.commons.compress.archivers.tar.TarArchiveOutputStream;
+import org.apache.commons.compress.compressors.bzip2.BZip2CompressorOutputStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.tukaani.xz.LZMA2Options;
+import org.tukaani.xz.XZOutputStream;
+
+/** A mapper of lines and a mapper of splits get all of a file's content exactly once, or the job fails. Text is Latin-1. */
+class InputFormatsTest {
+    private static final List<String> COMPRESSIONS = List.of("gzip", "bzip2", "zstd", "xz");
+    private static final String LINES =
+            new Random(1).longs(40_000).mapToObj(each -> each + "\n").collect(Collectors.joining());
+
+    private final StringBuilder seen = new StringBuilder();
+    private final Mapper ofLines =
+            (line, context) -> seen.append(Tasks.text(line)).append('\n');
+    private final SplitMapper ofSplits = (split, context) -> {
+        byte[] bytes = new byte[(int) split.lengthBytes()];
+        for (int done = 0; done < bytes.length; ) {
+            done += split.read(split.offsetBytes() + done, bytes, done, bytes.length - done);
+        }
+        seen.append(new String(bytes, ISO_8859_1));
+    };
+
+    private int splitBytes = 50_000;
+    private Runnable progress = () -> {};
+    private Tasks.Content beforeRead = (position, target, offset, length) -> {};
+    private UnaryOperator<Plan> option = UnaryOperator.identity();
+
+    static List<String> compressions() {
+        return COMPRESSIONS;
+    }
+
+    @ParameterizedTest
+    @MethodSource("compressions")
+    void aCompressedFileIsReadOnceWhateverItsNameAndSize(String compression) throws Exception {
+        for (String name : List.of("a.csv", "a.GZ", "a.csv.xz")) {
+            assertReads(name, pack(compression, LINES), LINES);
+        }
+        for (int length : List.of(0, 1, 4 * 65_536 - 1, 4 * 65_536, 4 * 65_536 + 1)) {
+            String lines = length == 0 ? "" : LINES.substring(0, length - 1) + "\n";
+            assertReads("a", pack(compression, lines), lines);
+        }
+        assertThat(read(ofLines, "a", pack(compression, "a\n\nb"))).isEqualTo("a\n\nb\n");
+    }
+
+    @ParameterizedTest
+    @MethodSource("compressions")
+    void everyMemberAndEveryLayerIsDecoded(String compression) throws Exception {
+        String members = pack(compression, "one\ntw") + pack(compression, "") + pack(compression, "o\n");
+        assertReads("a", members, "one\ntwo\n");
+        assertReads("a.gz", pack("gzip", members), "one\ntwo\n");
+        assertRefused("a", pack("gzip", pack("gzip", pack("gzip", members))), "more than 3 times");
+    }
+
+    @Test
+    void skippableFramesOfZstdAreSkipped() throws Exception {
+        String skippable = "P*M\u0018\4\0\0\0size";
+        assertReads("a", skippable + pack("zstd", "one\n") + skippable + pack("zstd", "two\n"), "one\ntwo\n");
+        for (int length = 1; length < skippable.length(); length++) {
+            assertRefused("a", pack("zstd", "one\n") + skippable.substring(0, length), "cannot be decoded");
+        }
+    }
+
+    @ParameterizedTest
+    @MethodSource("compressions")
+    void aFileThatIsCutAnywhereInAMemberFailsTheJob(String compression) throws Exception {
+        String first = pack(compression, LINES.substring(0, 600));
+        String whole = first + pack(compression, "last\n");
+        String name = "bank." + compression;
+        for (int length = 0; length < whole.length(); length++) {
+            if (length != first.length()) {
+                assertRefused(name, whole.substring(0, length), "cannot be decoded as " + compression);
+            }
+        }
+    }
+
+    @ParameterizedTest
+    @MethodSource("compressions")
+    void damageOrTrailingBytesFailTheJob(String compression) throws Exception {
+        String whole = pack(compression, LINES);
+        for (String tail : List.of("\n", "x", "a line that was appended\n")) {
+            assertRefused("a", whole + tail, "cannot be decoded");
+        }
+        for (int place : List.of(whole.length() / 2, whole.length() - 3)) {
+            char[] damaged = whole.toCharArray();
+            damaged[place] = (char) (damaged[place] ^ 4);
+            assertRefused("a", new String(damaged), "cannot be decoded");
+        }
+    }
+
+    @Test
+    void aWindowBeyondTheLimitIsRefusedOnEveryMachine() throws Exception {
+        char[] zstd = pack("zstd", LINES).toCharArray();
+        zstd[5] = (28 - 10) << 3;
+        assertRefused("a", new String(zstd), "too much memory");
+    }
+
+    @ParameterizedTest
+    @MethodSource("compressions")
+    void aStoresFaultOrACancellationIsNotTheJobsFailure(String compression) throws Exception {
+        String packed = pack(compression, LINES);
+        IOException fault = new IOException("a chunk is damaged");
+        for (Mapper mapper : List.of(ofLines, ofSplits)) {
+            for (int failingRead : List.of(1, 2, 3)) {
+                AtomicInteger reads = new AtomicInteger();
+                beforeRead = (position, target, offset, length) -> {
+                    if (reads.incrementAndGet() == failingRead) {
+                        throw fault;
+                    }
+                };
+                assertThatThrownBy(() -> read(mapper, "a", packed)).isSameAs(fault);
+            }
+        }
+        CancellationException cancellation = new CancellationException();
+        progress = () -> {
+            throw cancellation;
+        };
+        assertThatThrownBy(() -> read(ofSplits, "a", packed)).isSameAs(cancellation);
+    }
+
+    @Test
+    void decodingShowsProgressEvenWithoutLines() throws Exception {
+        AtomicInteger ticks = new AtomicInteger();
+        progress = ticks::incrementAndGet;
+        read((SplitMapper) (split, context) -> {}, "a", pack("zstd", "x".repeat(32 << 20)));
+        assertThat(ticks.get()).isGreaterThan(32);
+    }
+
+    static Stream<Arguments> binaryFiles() throws IOException {
+        return Stream.of(
+                Arguments.of("Parquet", "PAR1\u0015\4\u0015\u0010"),
+                Arguments.of("ORC", "ORC\n\6\n\4\u0012\2"),
+                Arguments.of("ORC", "ORC\u0011\0\0\n"),
+                Arguments.of("Avro", "Obj\1\4\u0016avro.schema"),
+                Arguments.of("SequenceFile", "SEQ\6\u0019org.apache.hadoop.io.Text"),
+                Arguments.of("zip", pack("zip", "a\n")),
+                Arguments.of("tar", pack("tar", "a\n")),
+                Arguments.of("deflate", pack("deflate", "a\n")),
+                Arguments.of("LZ4", "\4\"M\u0018d@"),
+                Arguments.of("PGP", "-----BEGIN PGP MESSAGE-----\n"),
+                Arguments.of("UTF-16", new String("a,b\n".getBytes(UTF_16), ISO_8859_1)),
+                Arguments.of("UTF-16", new String(LINES.getBytes(UTF_16LE), ISO_8859_1)));
+    }
+
+    @ParameterizedTest(name = "{0}")
+    @MethodSource("binaryFiles")
+    void aKnownBinaryFormatIsRefusedByNameUnlessTheJobAsksForRawBytes(String format, String content) throws Exception {
+        assertRefused("in/bank.csv", content, "the format " + format + ",");
+        assertRefused("in/bank.gz", pack("gzip", content), "the format " + format + ",");
+        option = Plan::rawInput;
+        assertThat(read(ofSplits, "a", content)).isEqualTo(content);
+        assertThat(read(ofSplits, "a.gz", pack("gzip", content))).isEqualTo(pack("gzip", content));
+    }
+
+    @Test
+    void everySplitOfABinaryFileIsRefused() {
+        Dataset dataset = dataset("a", "Obj\1" + LINES);
+        LoadedJob job = Tasks.job(Plan.map(() -> ofLines).reduce(Tasks.copying()), 1);
+        assertThatThrownBy(() -> job.map(3, dataset, new Split(0, 300_000, 100), Tasks.resources(Tasks.ROOMY, false)))
+                .isInstanceOf(JobFailure.class);
+    }
+
+    @Test
+    void aFileThatIsNotWhatItsNameSaysIsNotTakenForText() throws Exception {
+        assertRefused("a.gz", "plain\n", "cannot be decoded as gzip");
+        assertRefused("a.Snappy", "plain\n", "Snappy");
+        assertRefused("a.snappy.gz", pack("gzip", "plain\n"), "Snappy");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "ORC",
+                "ORCA,1\r",
+                "PAR1",
+                "PAR1,x\tPAR1",
+                "BZh",
+                "BZh91",
+                "Obj",
+                "SEQ,1",
+                "PK",
+                "x^",
+                "7z",
+                "%PDF-1.4",
+                "\u00ff\u00fe bad",
+                "\u00ff\u00fe\0",
+                "\u001f\u008b",
+                "\0\0\0\0",
+                "\u00ef\u00bb\u00bfa"
+            })
+    void aLineThatOnlyStartsLikeABinaryFormatIsText(String line) throws Exception {
+        String text = line + "\nan ordinary line\n\0\1\2\n" + line + "\n";
+        assertReads("a.csv", text, text);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"_RECEIPT", ".a.crc", "day/_logs/history", "day/.tmp/a.gz"})
+    void hiddenFilesAreNoInput(String name) throws Exception {
+        assertReads(name, "hidden\n", "");
+        assertReads("day_1/a._b", "shown\n", "shown\n");
+    }
+
+    @Test
+    void aPlainFileCostsEachSplitOneMoreChunk() throws Exception {
+        splitBytes = 4 * 65_536;
+        long[] readBytes = {0};
+        beforeRead = (position, target, offset, length) -> readBytes[0] += length;
+        read(ofLines, "a", LINES);
+        long withFormats = readBytes[0];
+        option = Plan::rawInput;
+        read(ofLines, "a", LINES);
+        assertThat(2 * withFormats - readBytes[0]).isEqualTo(65_536L * (LINES.length() / splitBytes + 1));
+    }
+
+    @Test
+    void rangesOfKeysAreBalancedOnCompressedInputToo() throws Exception {
+        Plan plan = Plan.map(() -> (line, context) -> context.emit(line, new Bytes()))
+                .reduce(Tasks.copying().partitionedByRange());
+        Dataset dataset = dataset("a", pack("gzip", LINES.repeat(16)));
+        List<Piece> pieces = Tasks.finish(
+                        Tasks.job(plan, 4).map(0, dataset, new Split(0, 0, 1), Tasks.resources(Tasks.ROOMY, false)))
+                .pieces();
+        assertThat(pieces.stream().filter(piece -> piece.length() > 10_000).map(Piece::partition))
+                .contains(0, 1, 2, 3);
+    }
+
+    private void assertReads(String name, String stored, String content) throws IOException, JobFailure {
+        for (Mapper mapper : List.of(ofLines, ofSplits)) {
+            assertThat(read(mapper, name, stored).equals(content)).as(name).isTrue();
+        }
+    }
+
+    private void assertRefused(String name, String stored, String reason) {
+        List<Digest> digests = new ArrayList<>();
+        for (Mapper mapper : List.of(ofLines, ofSplits)) {
+            assertThatThrownBy(() -> read(mapper, name, stored), "%s bytes", stored.length())
+                    .isInstanceOfSatisfying(JobFailure.class, failure -> digests.add(failure.digest()))
+                    .hasMessageContainingAll("the input file " + name, reason);
+        }
+        assertThat(digests.get(0)).isEqualTo(digests.get(1));
+    }
+
+    private String read(Mapper mapper, String name, String stored) throws IOException, JobFailure {
+        seen.setLength(0);
+        LoadedJob job = Tasks.job(option.apply(Plan.map(() -> mapper)).reduce(Tasks.copying()), 1);
+        Resources resources = new Resources(Tasks.ROOMY, Tasks.SCRATCH, false, Tamper.NONE, progress);
+        for (long offset = 0; offset == 0 || offset < stored.length(); offset += splitBytes) {
+            Tasks.finish(job.map(0, dataset(name, stored), new Split(0, offset, splitBytes), resources));
+        }
+        return seen.toString();
+    }
+
+    private Dataset dataset(String name, String stored) {
+        Dataset bytes = Tasks.dataset(stored);
+        return new Dataset() {
+            @Override
+            public int files() {
+                return 1;
+            }
+
+            @Override
+            public String path(int file) {
+                return name;
+            }
+
+            @Override
+            public long lengthBytes(int file) {
+                return stored.length();
+            }
+
+            @Override
+            public void read(int file, long position, byte[] target, int offset, int length) throws IOException {
+                beforeRead.read(position, target, offset, length);
+                bytes.read(file, position, target, offset, length);
+            }
+        };
+    }
+
+    private static String pack(String format, String content) throws IOException {
+        ByteArrayOutputStream packed = new ByteArrayOutputStream();
+        try (OutputStream out = packer(format, packed, content.length())) {
+            out.write(content.getBytes(ISO_8859_1));
+            if (out instanceof TarArchiveOutputStream tar) {
+                tar.closeArchiveEntry();
+            }
+        }
+        return packed.toString(ISO_8859_1);
+    }
+
+    private static OutputStream packer(String format, OutputStream out, int lengthBytes) throws IOException {
+        return switch (format) {
+            case "gzip" -> new GZIPOutputStream(out);
+            case "bzip2" -> new BZip2CompressorOutputStream(out, 1);
+            case "zstd" -> new ZstdOutputStream(out).setChecksum(true);
+            case "xz" -> new XZOutputStream(out, new LZMA2Options(0));
+            case "deflate" -> new DeflaterOutputStream(out);
+            case "zip" -> {
+                ZipOutputStream zip = new ZipOutputStream(out);
+                zip.putNextEntry(new ZipEntry("a"));
+                yield zip;
+            }
+            default -> {
+                TarArchiveOutputStream tar = new TarArchiveOutputStream(out);
+                TarArchiveEntry entry = new TarArchiveEntry("a");
+                entry.setSize(lengthBytes);
+                tar.putArchiveEntry(entry);
+                yield tar;
+            }
+        };
+    }
+}
