@@ -103,6 +103,19 @@ class RestartIT {
     }
 
     @Test
+    void jobIdsThatALiarNamedWhileADiskWasReplacedStillOutlastTheLossOfASite() {
+        lab.run("lab lie d --how invent-names").expect(0);
+        lab.run("lab wipe a").expect(0);
+        Lab.awaitUntil("a is ready", () -> isReady("a"));
+        lab.run("lab heal").expect(0);
+        lab.put("future", FILES);
+
+        lab.run("lab cut b").expect(0);
+
+        lab.commit("future-1", "--input future --job sort");
+    }
+
+    @Test
     void namesAndOutputSurviveWhenEachSiteIsWipedAsSoonAsTheLastIsReady() {
         String settled = lab.generate("night", "--size 64M");
         assertThat(settled.length()).as("a result beyond the budget for copies").isGreaterThan(1_000_000);

@@ -135,6 +135,13 @@ final class Diagnosis {
                     "site " + site + " is catching up",
                     "wait; if it lasts, bring up the peers that its log names");
         }
+        if (view.getDoubtsCount() > 0) {
+            add(
+                    "peers",
+                    "site " + site + " " + view.getDoubts(0).getExplanation(),
+                    "bring every site up, and repeat the request for each name that `quorate sites` lists. Until then those"
+                            + " names may not outlast the loss of another site; other names are not affected");
+        }
         // A site that nobody reaches has its own finding.
         view.getPeersList().stream()
                 .filter(PeerView::getSilent)

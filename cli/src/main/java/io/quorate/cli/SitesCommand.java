@@ -90,6 +90,10 @@ final class SitesCommand extends Subcommand {
             remarks.add("counts among the faulty sites for now: "
                     + view.getCustody().getRestoring());
         }
+        first(view.getDoubtsList()).forEach(doubt -> remarks.add(doubt.getExplanation()));
+        if (view.getDoubtCount() > view.getDoubtsCount()) {
+            remarks.add("abstains on " + Units.count(view.getDoubtCount(), "name") + " in all");
+        }
         remarks.addAll(first(view.getCustody().getGivenUpList()));
         for (MachineView machine : first(view.getMachinesList())) {
             if (!machine.getQuarantineReason().isEmpty()) {
@@ -141,6 +145,12 @@ final class SitesCommand extends Subcommand {
                                 "name", Untrusted.line(peer.getName()),
                                 "silent", peer.getSilent(),
                                 "demerits", peer.getDemerits())),
+                "doubts",
+                Json.object(
+                        "count",
+                        view.getDoubtCount(),
+                        "names",
+                        Lists.transform(first(view.getDoubtsList()), doubt -> Untrusted.line(doubt.getName()))),
                 "remarks",
                 remarks);
     }

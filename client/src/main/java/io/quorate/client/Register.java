@@ -69,7 +69,7 @@ final class Register {
     /** Empty if the name is not seen to be bound by the deadline. */
     Optional<Proof> await(String name, Deadline deadline) {
         return recall(name).or(() -> {
-            try (Canvass<Proof> canvass = sites.canvass(site -> decided(ask(site, name, POLL)))) {
+            try (Canvass<Proof> canvass = sites.canvass(site -> decided(request(site, name, POLL), name))) {
                 return canvass.await(so -> !so.answers().isEmpty(), deadline).answers().values().stream()
                         .findAny();
             }
@@ -83,9 +83,8 @@ final class Register {
                 .setWaitMillis((int) POLL.toMillis())
                 .build();
         Function<Site, Proof> errand = site -> decided(
-                through.contains(site.name())
-                        ? open(site.ask(POLL).offer(offer), value.getName())
-                        : ask(site, value.getName(), POLL));
+                through.contains(site.name()) ? site.ask(POLL).offer(offer) : request(site, value.getName(), POLL),
+                value.getName());
         int witnesses = sites.federation().witnesses();
         try (Canvass<Proof> canvass = sites.canvass(errand)) {
             Predicate<Replies<Proof>> proven = so -> !so.answers().isEmpty();
@@ -182,11 +181,15 @@ final class Register {
     }
 
     private Optional<Proof> ask(Site site, String name, Duration wait) {
+        return open(request(site, name, wait), name);
+    }
+
+    private static LookupReply request(Site site, String name, Duration wait) {
         LookupRequest request = LookupRequest.newBuilder()
                 .setName(name)
                 .setWaitMillis((int) wait.toMillis())
                 .build();
-        return open(site.ask(wait).lookup(request), name);
+        return site.ask(wait).lookup(request);
     }
 
     private Optional<Proof> open(LookupReply reply, String name) {
@@ -201,8 +204,12 @@ final class Register {
         return Optional.of(proof);
     }
 
-    private static Proof decided(Optional<Proof> proof) {
-        return proof.orElseThrow(() -> Site.trouble("is up, but has no decision yet"));
+    private Proof decided(LookupReply reply, String name) {
+        return open(reply, name)
+                .orElseThrow(() -> Site.trouble(
+                        reply.getDoubt().isEmpty()
+                                ? "is up, but has no decision yet"
+                                : Untrusted.line(reply.getDoubt())));
     }
 
     private static Optional<Proof> proofIn(Replies<Optional<Proof>> replies) {

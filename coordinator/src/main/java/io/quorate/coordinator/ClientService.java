@@ -129,10 +129,14 @@ final class ClientService extends ClientServiceGrpc.ClientServiceImplBase {
         CompletableFuture<Optional<Decision>> waiter = loop.awaitDecision(client, name, waitMillis);
         // Or a client could pile up waiters, by asking and hanging up.
         call.addListener(ended -> waiter.complete(Optional.empty()), Runnable::run);
-        return waiter.thenApply(decision -> {
+        return waiter.thenCompose(decision -> {
             LookupReply.Builder reply = LookupReply.newBuilder();
             decision.ifPresent(reply::setDecision);
-            return reply.build();
+            if (decision.isPresent() || waitMillis == 0 || call.isCancelled()) {
+                return CompletableFuture.completedFuture(reply.build());
+            }
+            return loop.call(client, core -> core.describeDoubt(name))
+                    .thenApply(doubt -> reply.setDoubt(doubt.orElse("")).build());
         });
     }
 

@@ -78,6 +78,10 @@ final class Gauges {
                         .add(peer.demerits(), "peer", peer.name());
             }
         }
+        family(
+                        "register.doubts",
+                        "Names on which this site abstains, since it may have voted before its journal was lost")
+                .add(site.doubts());
         family("machines.alive", "This site's live machines").add(count(site.machines(), SiteReport.Machine::alive));
         family("machines.quarantined", "This site's machines in quarantine")
                 .add(count(site.machines(), each -> each.quarantineReason().isPresent()));

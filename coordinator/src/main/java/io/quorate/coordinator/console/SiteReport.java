@@ -31,6 +31,7 @@ record SiteReport(
         List<Machine> machines,
         List<Dataset> datasets,
         List<ShortOutput> shortOutputs,
+        int doubts,
         long blobBytesSent,
         long rescueBytesSent,
         Optional<String> sparkUi) {
@@ -72,6 +73,7 @@ record SiteReport(
                         .map(each -> new ShortOutput(
                                 each.getJobId(), each.getShortParts(), each.getCopies(), each.getRestoring()))
                         .toList(),
+                view.getDoubtCount(),
                 view.getCustody().getBlobBytesSent(),
                 view.getCustody().getRescueBytesSent(),
                 sparkUi.map(URI::toString));
@@ -118,6 +120,11 @@ record SiteReport(
         List<Advice> concerns = new ArrayList<>();
         whyNotReady(view).ifPresent(why -> concerns.add(new Advice(Texts.sentence("this site is not ready: " + why))));
         absences(view, federation).ifPresent(concerns::add);
+        view.getDoubtsList().stream()
+                .findFirst()
+                .ifPresent(doubt -> concerns.add(new Advice(
+                        Texts.sentence("this site " + doubt.getExplanation()) + " To see what to do:",
+                        "quorate doctor")));
         CustodyView custody = view.getCustody();
         custody.getGivenUpList().forEach(loss -> concerns.add(new Advice(Texts.sentence(loss))));
         for (OutputCustody output : custody.getShortOutputsList()) {

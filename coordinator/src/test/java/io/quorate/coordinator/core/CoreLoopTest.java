@@ -138,6 +138,11 @@ class CoreLoopTest {
         }
 
         @Override
+        public Optional<String> describeDoubt(String name) {
+            return Optional.empty();
+        }
+
+        @Override
         public List<String> decidedNames(String prefix) {
             return List.of();
         }

@@ -62,6 +62,7 @@ public sealed interface Fault {
         FORGE,
         FLOOD,
         FALSE_STORE,
+        INVENT_NAMES,
         ECHO,
         STALL,
         WRONG_BYTES,

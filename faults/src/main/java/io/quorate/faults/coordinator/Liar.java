@@ -78,6 +78,7 @@ final class Liar implements SiteCore {
             case FORGE -> new Forgery(plot);
             case FLOOD -> new Flood(plot);
             case FALSE_STORE -> new FalseStore(plot);
+            case INVENT_NAMES -> new InventedNames(plot);
             case ECHO -> new Echo(plot);
             case LEAK -> new Leak(plot);
             case STALL -> new Stall(plot);
@@ -99,6 +100,11 @@ final class Liar implements SiteCore {
     @Override
     public Optional<Decision> decision(String name) {
         return core.decision(name);
+    }
+
+    @Override
+    public Optional<String> describeDoubt(String name) {
+        return core.describeDoubt(name);
     }
 
     @Override

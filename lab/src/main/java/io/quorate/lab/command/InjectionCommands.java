@@ -81,6 +81,7 @@ final class InjectionCommands {
                             required = true,
                             paramLabel = "HOW",
                             description = "equivocate, withhold, trickle, forge, flood, false-store, echo, stall,"
+                                    + " invent-names,"
                                     + " wrong-bytes or leak.")
                     Fault.Trick trick,
             @Option(

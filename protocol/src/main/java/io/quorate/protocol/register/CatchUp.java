@@ -8,9 +8,9 @@ import io.quorate.protocol.wire.RegisterMessage.OpenInstance;
 import io.quorate.protocol.wire.RegisterMessage.OpenInstances;
 import io.quorate.protocol.wire.RegisterMessage.Survey;
 import io.quorate.protocol.wire.Signed;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
@@ -29,12 +29,15 @@ final class CatchUp {
     /** Each takes a kilobyte or two. */
     private static final int INSTANCES_PER_PAGE = 256;
 
+    /** A page ends with the instance that passes this. With the largest value, that makes 3 MiB. */
+    private static final int BYTES_PER_PAGE = 1 << 20;
+
     /** Far more than clients keep undecided at once. A peer that lists more is not counted. */
     private static final int MAX_INSTANCES_PER_PEER = 16_384;
 
     /** One peer's answer so far. */
-    private static final class Answer {
-        final NavigableMap<String, Round> rounds = new TreeMap<>();
+    private final class Answer {
+        OpenNames names = new OpenNames(site);
         long nonce;
         long dueMillis;
         boolean isSurveyed;
@@ -71,17 +74,17 @@ final class CatchUp {
             Vote.open(site.notary(), Vote.Step.PREVOTE, survey.getAnnouncement())
                     .ifPresent(site.disk()::note);
         }
-        List<OpenInstance> page = instances
-                .openAfter(survey.getAfter())
-                .limit(INSTANCES_PER_PAGE)
-                .map(instance -> instance.describeTo(peer))
-                .toList();
-        return OpenInstances.newBuilder()
+        OpenInstances.Builder page = OpenInstances.newBuilder()
                 .setNonce(survey.getNonce())
-                .addAllInstances(page)
-                .setMore(page.size() == INSTANCES_PER_PAGE)
-                .addAllMarks(site.disk().marks())
-                .build();
+                .addAllMarks(site.disk().marks());
+        Iterator<Instance> open = instances.openAfter(survey.getAfter()).iterator();
+        for (int bytes = 0;
+                open.hasNext() && bytes < BYTES_PER_PAGE && page.getInstancesCount() < INSTANCES_PER_PAGE; ) {
+            OpenInstance instance = open.next().describeTo(peer, survey.hasAnnouncement());
+            page.addInstances(instance);
+            bytes += instance.getSerializedSize();
+        }
+        return page.setMore(open.hasNext()).build();
     }
 
     boolean isDone() {
@@ -108,7 +111,7 @@ final class CatchUp {
                 || answer.isSurveyed
                 || page.getNonce() != answer.nonce
                 || page.getInstancesCount() > INSTANCES_PER_PAGE
-                || answer.rounds.size() + page.getInstancesCount() > MAX_INSTANCES_PER_PEER) {
+                || answer.names.size() + page.getInstancesCount() > MAX_INSTANCES_PER_PEER) {
             return;
         }
         answer.nonce++;
@@ -120,7 +123,7 @@ final class CatchUp {
             String name = instance.getStanding().getName();
             if (Names.isBindable(name)) {
                 rollbacks.judgeOwnVotesIn(instance);
-                answer.rounds.put(name, Round.open(site.notary(), name, instance.getRoundProofList()));
+                answer.names.add(name, instance);
                 instances.onStanding(peer, instance.getStanding(), nowMillis);
             }
         }
@@ -138,17 +141,19 @@ final class CatchUp {
         }
         if (site.disk().isOld() && site.disk().announcement().isEmpty()) {
             site.disk().beginEra();
-            answers.forEach((peer, answer) -> {
-                answer.rounds.clear();
-                answer.isSurveyed = false;
-                answer.nonce++;
-                ask(peer, answer, nowMillis);
-            });
+            answers.keySet().forEach(peer -> askAgain(peer, nowMillis));
             return;
         }
         if (site.disk().isOld()) {
+            answered().stream()
+                    .filter(peer -> answers.get(peer).names.mustBeJudgedAgain())
+                    .forEach(peer -> askAgain(peer, nowMillis));
+            if (answered().size() < needed()) {
+                return;
+            }
             // One transaction holds the doubts and the trust, so a crash leaves both or neither.
-            answered().forEach(peer -> answers.get(peer).rounds.forEach(instances::doubt));
+            OpenNames.forEachCredible(
+                    answered().stream().map(peer -> answers.get(peer).names).toList(), instances::doubt);
             site.disk().trustAgain();
         }
         rollbacks.caughtUp();
@@ -185,10 +190,16 @@ final class CatchUp {
                 .toList();
     }
 
+    private void askAgain(String peer, long nowMillis) {
+        Answer answer = answers.get(peer);
+        answer.names = new OpenNames(site);
+        answer.isSurveyed = false;
+        answer.nonce++;
+        ask(peer, answer, nowMillis);
+    }
+
     private void ask(String peer, Answer answer, long nowMillis) {
-        Survey.Builder survey = Survey.newBuilder()
-                .setNonce(answer.nonce)
-                .setAfter(answer.rounds.isEmpty() ? "" : answer.rounds.lastKey());
+        Survey.Builder survey = Survey.newBuilder().setNonce(answer.nonce).setAfter(answer.names.lastName());
         site.disk().announcement().ifPresent(survey::setAnnouncement);
         site.links().send(peer, RegisterMessage.newBuilder().setSurvey(survey));
         answer.dueMillis = nowMillis + RETRY_MILLIS;

@@ -127,13 +127,25 @@ final class Consensus {
         this.isInDoubt = isInDoubt;
     }
 
-    /** Does nothing if the site is there already. */
+    /** If the site is there already, it takes only a proof that it lacks. */
     void enter(Round later) {
         if (later.number() > round.number()) {
-            round = later;
             proposalDeadlineMillis = NEVER;
             stepDeadlineMillis = NEVER;
             roundDeadlineMillis = NEVER;
+        }
+        if (later.supersedes(round)) {
+            round = later;
+        }
+    }
+
+    /** Keeps the first f+1 sites' votes as the first round's proof, to show to a site that has lost its disk. */
+    void keepWitnesses() {
+        int witnesses = site.federation().witnesses();
+        if (!round.isWitnessed() && (locks.latest().isPresent() || votes.isWitnessed(0))) {
+            List<Vote> known =
+                    locks.latest().map(latest -> latest.polka().prevotes()).orElseGet(votes::furthest);
+            enter(new Round(0, known.stream().limit(witnesses).map(Vote::signed).toList()));
         }
     }
 

@@ -20,7 +20,7 @@ import java.util.stream.Stream;
  * One undecided name: carries its {@link Consensus} to the peers and the journal.
  *
  * <p>It starts as a rumour, which is neither saved nor voted on nor passed on. It opens on a valid
- * value, a polka or f+1 sites' votes, none of which liars can make up.
+ * value, a polka or f+1 sites' votes, none of which liars can make up. It keeps that proof: see {@link OpenNames}.
  */
 final class Instance {
     /** An instance that is stuck then costs each link one small message in this time. */
@@ -171,10 +171,10 @@ final class Instance {
         consensus.dropVoidVotes();
         consensus.values.judge(nowMillis, mayKnowMore);
         consensus.learnPolkas();
+        consensus.keepWitnesses();
         if (!isOpen
                 && (consensus.values.candidate().isPresent()
-                        || consensus.locks.latest().isPresent()
-                        || isWitnessed())) {
+                        || consensus.round().isWitnessed())) {
             isOpen = true;
             postponeRepeat(nowMillis);
         }
@@ -207,9 +207,14 @@ final class Instance {
         }
     }
 
-    OpenInstance describeTo(String peer) {
+    /** A peer that has lost its disk needs proof that the name is open: the round's votes, or else the value. */
+    OpenInstance describeTo(String peer, boolean hasLostDisk) {
+        Standing.Builder standing = standing();
+        if (hasLostDisk && !consensus.round().isWitnessed()) {
+            consensus.values.lastCandidate().map(Value::bytes).ifPresent(standing::setValue);
+        }
         OpenInstance.Builder description = OpenInstance.newBuilder()
-                .setStanding(standing())
+                .setStanding(standing)
                 .addAllRoundProof(consensus.round().proof());
         for (Vote.Step step : Vote.Step.values()) {
             consensus.votes.latest(step, peer).map(Vote::signed).ifPresent(description::addAskersVotes);

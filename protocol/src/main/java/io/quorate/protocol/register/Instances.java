@@ -67,7 +67,7 @@ final class Instances {
 
     void doubt(String name, Round horizon) {
         Doubt held = doubts.get(name);
-        if (site.log().contains(name) || (held != null && held.horizon().number() >= horizon.number())) {
+        if (site.log().contains(name) || (held != null && !horizon.supersedes(held.horizon()))) {
             return;
         }
         Doubt doubt = new Doubt(horizon);
@@ -79,7 +79,12 @@ final class Instances {
                         RegisterDoubt.newBuilder()
                                 .addAllRoundProof(horizon.proof())
                                 .build());
-        find(name).ifPresent(instance -> instance.doubt(doubt));
+        // With the horizon's proof the instance opens, and its rounds can end even if no client asks again.
+        (horizon.isWitnessed() ? Optional.of(obtain(name)) : find(name)).ifPresent(instance -> instance.doubt(doubt));
+    }
+
+    Optional<Doubt> doubtOn(String name) {
+        return Optional.ofNullable(doubts.get(name));
     }
 
     Optional<Instance> find(String name) {

@@ -53,8 +53,8 @@ public final class Register {
     private static final long NEWS_PATIENCE_MILLIS = 150;
 
     /**
-     * How long a doubt on a name that few have voted on keeps a site from being caught up. A real
-     * name gathers votes in that time; one that a liar made up never does.
+     * How long a doubt on a name that few have voted on keeps a site from being caught up. A name
+     * that clients still want gathers votes in that time; a request that only a liar has kept never does.
      */
     private static final long UNWITNESSED_DOUBT_MILLIS = 10_000;
 
@@ -174,6 +174,26 @@ public final class Register {
         }
         return "it may have voted on %s before its journal was lost, and waits for a decision, or for %d peers to finish that round"
                 .formatted(pressingDoubt().orElse("an open name"), site.peersAfterLoss());
+    }
+
+    /** The names on which this site supports no value for now, in order. */
+    public List<String> doubtedNames() {
+        return instances.doubtedNames().toList();
+    }
+
+    /** For people: why this site supports no value on the name, in words that follow the site's name. */
+    public Optional<String> describeDoubt(String name) {
+        return instances.doubtOn(name).map(doubt -> {
+            List<String> unheard = site.context().peers().stream()
+                    .filter(peer -> !doubt.hasHeard(peer))
+                    .toList();
+            return "abstains on %s, because it may have voted on that before its journal was lost; it waits for %s"
+                    .formatted(
+                            name,
+                            unheard.isEmpty()
+                                    ? "the round to end"
+                                    : "a decision, or for word from " + String.join(", ", unheard));
+        });
     }
 
     /** Costs no read. */

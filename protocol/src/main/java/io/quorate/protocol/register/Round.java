@@ -10,10 +10,21 @@ import java.util.TreeMap;
 
 /**
  * A round, with the votes which prove that it was reached: those of q sites in the round before or
- * later, or those of f+1 sites in this round or later. Liars alone can prove none.
+ * later, or those of f+1 sites in this round or later. Liars alone can prove none. The first round
+ * has no proof until f+1 sites have voted.
  */
 record Round(int number, List<Signed> proof) {
     static final Round FIRST = new Round(0, List.of());
+
+    /** Whether the proof shows that a correct site has voted on the name. */
+    boolean isWitnessed() {
+        return !proof.isEmpty();
+    }
+
+    /** Whether it is later than the other, or the same round with a proof that the other lacks. */
+    boolean supersedes(Round other) {
+        return number > other.number || (number == other.number && isWitnessed() && !other.isWitnessed());
+    }
 
     /** The highest round that the votes prove. They are of distinct sites. */
     static Round provenBy(Federation federation, List<Vote> votes) {
@@ -21,10 +32,10 @@ record Round(int number, List<Signed> proof) {
                 .map(Vote::round)
                 .sorted(Comparator.reverseOrder())
                 .toList();
-        int number = 0;
-        if (rounds.size() >= federation.witnesses()) {
-            number = rounds.get(federation.witnesses() - 1);
+        if (rounds.size() < federation.witnesses()) {
+            return FIRST;
         }
+        int number = rounds.get(federation.witnesses() - 1);
         if (rounds.size() >= federation.quorum()) {
             number = Math.max(number, rounds.get(federation.quorum() - 1) + 1);
         }

@@ -38,6 +38,9 @@ import java.util.function.Consumer;
  * tasks, and {@link Custody} looks after files. The last two start when the first has caught up.
  */
 public final class Site implements SiteCore {
+    /** Enough for an operator to see the pattern. The view also has their number. */
+    private static final int MAX_DOUBTS_SHOWN = 16;
+
     private final Context context;
     private final SteadyClock clock;
     private final Presence presence;
@@ -218,6 +221,11 @@ public final class Site implements SiteCore {
     }
 
     @Override
+    public Optional<String> describeDoubt(String name) {
+        return register.describeDoubt(name);
+    }
+
+    @Override
     public List<String> decidedNames(String prefix) {
         return register.decidedNames(prefix);
     }
@@ -227,9 +235,11 @@ public final class Site implements SiteCore {
         Optional<String> removal = register.value(Names.OUTPUT_REMOVAL + jobId)
                 .map(value ->
                         "the output was removed by " + value.getOutputRemoval().getSigner());
+        Optional<String> doubt =
+                describeDoubt(Names.OUTCOME + jobId).map(words -> "site " + context.self() + " " + words);
         return jobs.view(jobId, withIncidents)
                 .map(view -> view.toBuilder()
-                        .addAllWarnings(removal.stream().toList())
+                        .addAllWarnings(removal.or(() -> doubt).stream().toList())
                         .build());
     }
 
@@ -246,6 +256,13 @@ public final class Site implements SiteCore {
                 .setImpediment(impediment().orElse(""))
                 .addAllMachines(trust.machines())
                 .setCustody(custody.view());
+        List<String> doubted = register.doubtedNames();
+        view.setDoubtCount(doubted.size());
+        doubted.stream()
+                .limit(MAX_DOUBTS_SHOWN)
+                .forEach(name -> view.addDoubtsBuilder()
+                        .setName(name)
+                        .setExplanation(describeDoubt(name).orElseThrow()));
         for (String peer : context.peers()) {
             List<Blame> demerits = trust.demeritsOf(peer);
             view.addPeers(PeerView.newBuilder()

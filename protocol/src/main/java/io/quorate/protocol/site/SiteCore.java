@@ -34,6 +34,9 @@ public interface SiteCore {
 
     Optional<Decision> decision(String name);
 
+    /** Why this site abstains on the name, if it does, in words that follow the site's name. */
+    Optional<String> describeDoubt(String name);
+
     /** In order. */
     List<String> decidedNames(String prefix);
 

@@ -254,7 +254,20 @@ final class Nemesis {
         }
         crash(node);
         node.replaceJournal(journal);
+        inventNamesFor(node);
         return true;
+    }
+
+    /** Throws no dice, so that each seed keeps its other faults. With the Byzantine sites, at most f sites ever lie. */
+    private void inventNamesFor(Node victim) {
+        if (world.byzantineSites().size() < world.federation().faults()
+                && world.nodes().stream().noneMatch(node -> node.inventsNames)) {
+            List<Node> peers = new ArrayList<>(world.correctNodes());
+            peers.remove(victim);
+            Node inventor = peers.get(meanGapMillis % peers.size());
+            world.timeline().note("fault", () -> inventor + " invents names for peers that catch up");
+            inventor.inventsNames = true;
+        }
     }
 
     /** A rollback that no peer exposes lets a site vote twice, so it counts until all that it knew of is bound. */

@@ -51,6 +51,8 @@ final class Node {
 
     /** How long the journal takes to sync. */
     int syncMillis = 2;
+    /** It is a {@link NameInventor} towards peers that catch up. */
+    boolean inventsNames;
     /** Real time spent in the core. It is only reported, and has no effect on the run. */
     long coreNanos;
 
@@ -336,7 +338,11 @@ final class Node {
                 liar.send(envelope.to(), envelope.message());
             } else {
                 world.oracle().sent(this, envelope.to(), envelope.message());
-                world.network().send(this, envelope.to(), envelope.message());
+                world.network()
+                        .send(
+                                this,
+                                envelope.to(),
+                                inventsNames ? NameInventor.addNames(envelope.message()) : envelope.message());
             }
         }
         for (EngineCommand command : effects.engine()) {

@@ -21,6 +21,20 @@ import org.junit.jupiter.params.provider.ValueSource;
 class OutageScenarioTest {
     private final Scenario scenario = new Scenario();
 
+    @ParameterizedTest
+    @ValueSource(strings = {"b", "c", "d"})
+    void namesThatALiarInventedWhileADiskWasReplacedAreBoundAfterAnyOneCrash(String crashed) {
+        scenario.site("d").inventsNames = true;
+        scenario.site("a").crash();
+        scenario.site("a").replaceJournal(new TreeMap<>());
+        scenario.site("a").start();
+        scenario.await(scenario.site("a")::isReady);
+        scenario.pass(600_000);
+
+        scenario.site(crashed).crash();
+        scenario.run(scenario.job("job-1"));
+    }
+
     enum Outage {
         CUT,
         KILL,
