@@ -47,9 +47,17 @@ class DiagnosisTest {
 
     @ParameterizedTest
     @CsvSource({
-        "exposed keys, keys", "old file, federation", "one-way link, peers", "catching up, peers", "slow clock, clocks",
-        "other java, versions", "other release, versions", "no machine, engine", "dead engine, engine",
-                "full disk, store"
+        "exposed keys, keys",
+        "old file, federation",
+        "one-way link, peers",
+        "catching up, peers",
+        "slow clock, clocks",
+        "other java, versions",
+        "other release, versions",
+        "no machine, engine",
+        "dead engine, engine",
+        "full disk, store",
+        "doubt, peers"
     })
     void eachFaultIsFoundOnceAndUnderItsSubject(String fault, String subject) {
         assertThat(diagnose()).isEmpty();
@@ -59,6 +67,7 @@ class DiagnosisTest {
             case "one-way link" ->
                 view.addPeers(PeerView.newBuilder().setName("b").setSilent(true));
             case "catching up" -> view.setCaughtUp(false);
+            case "doubt" -> view.addDoubtsBuilder().setExplanation("abstains on job/night-7");
             case "slow clock" -> aheadMillis = -60_000;
             case "other java" -> view.setJavaVersion("25.0.1");
             case "other release" -> examination.setRelease("0.0.1");

@@ -71,6 +71,7 @@ final class FakeSite {
     volatile UnaryOperator<SurveyReply> survey = UnaryOperator.identity();
     volatile Optional<Status> surveyFailure = Optional.empty();
     volatile JobView view = JobView.getDefaultInstance();
+    volatile String doubt = "";
     volatile String javaVersion = "17.0.1";
 
     private final FakeFederation federation;
@@ -143,7 +144,7 @@ final class FakeSite {
 
         @Override
         public void lookup(LookupRequest request, StreamObserver<LookupReply> out) {
-            LookupReply.Builder reply = LookupReply.newBuilder();
+            LookupReply.Builder reply = LookupReply.newBuilder().setDoubt(doubt);
             lookup.apply(request.getName()).ifPresent(reply::setDecision);
             stream(List.of(reply.build()), out);
         }

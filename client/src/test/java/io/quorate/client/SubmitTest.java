@@ -13,6 +13,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -44,6 +45,21 @@ class SubmitTest extends WithFakeSites {
                 "(sites c, d: does not answer)",
                 () -> client.submit(request("second"), Duration.ofSeconds(6)));
         assertThat(federation.client().submit(request("job"), AMPLE).repeated()).isTrue();
+    }
+
+    @Test
+    void aSiteThatAbstainsOnTheIdIsQuotedWhenNoDecisionComes() {
+        federation
+                .sites
+                .values()
+                .forEach(site ->
+                        site.lookup = name -> name.equals("job/second") ? Optional.empty() : site.honestLookup(name));
+        federation.site("b").doubt = "abstains on job/second";
+        Client client = federation.client(FakeFederation.HASTY);
+        assertFails(
+                QuorateException.Kind.NO_ANSWER,
+                "site b: abstains on job/second",
+                () -> client.submit(request("second"), Duration.ofSeconds(6)));
     }
 
     @Test

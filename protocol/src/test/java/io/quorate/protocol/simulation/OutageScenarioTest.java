@@ -8,6 +8,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.quorate.protocol.model.Names;
 import io.quorate.protocol.wire.Attempt;
+import io.quorate.protocol.wire.JobBinding;
+import io.quorate.protocol.wire.PeerMessage;
+import io.quorate.protocol.wire.Proposal;
+import io.quorate.protocol.wire.Request;
+import io.quorate.protocol.wire.Signed;
 import java.util.List;
 import java.util.TreeMap;
 import java.util.stream.Stream;
@@ -33,6 +38,40 @@ class OutageScenarioTest {
 
         scenario.site(crashed).crash();
         scenario.run(scenario.job("job-1"));
+    }
+
+    /** The liar holds a client's real request, which no other site has seen, for code that no other site has. */
+    @Test
+    void aDoubtThatRemainsIsShownAndEndsWithTheDecision() {
+        FakeJob job = scenario.job("job-1");
+        Liar liar = scenario.site("d").turnByzantine();
+        liar.lastWord = message -> message.getRegister().hasStanding() || message.hasCustody()
+                ? PeerMessage.getDefaultInstance()
+                : message;
+        scenario.world.define(job);
+        scenario.site("d").upload(job.specification().getCodeDigest());
+        Signed request = scenario.world
+                .keys()
+                .sign(
+                        Keys.CLIENT,
+                        Request.newBuilder().setSubmitJob(job.request()).build());
+        scenario.site("d")
+                .offer(Proposal.newBuilder()
+                        .setName("job/job-1")
+                        .setJob(JobBinding.newBuilder().setRequest(request))
+                        .build());
+        scenario.pass(1_000);
+        Node wiped = scenario.site("a");
+        wiped.crash();
+        wiped.replaceJournal(new TreeMap<>());
+        wiped.start();
+        scenario.await(wiped::isCaughtUp);
+
+        assertThat(wiped.core().view().getDoubtCount()).isOne();
+        assertThat(wiped.core().view().getDoubts(0).getExplanation()).contains("abstains on job/job-1");
+        liar.lastWord = message -> message;
+        scenario.run(job);
+        assertThat(wiped.core().view().getDoubtsList()).isEmpty();
     }
 
     enum Outage {
