@@ -16,6 +16,8 @@ on which every vote rests; [catch-up](catch-up.md), where our first rule was uns
 | [votes-on-the-wire](votes-on-the-wire.md) | How do 94,000 votes cross 80 ms links without a round trip each? |
 | [register](register.md) | Which consensus binds an ID to one job and one result? |
 | [catch-up](catch-up.md) | When may a site with an empty or old disk vote again? |
+| [proof-of-open-names](proof-of-open-names.md) | How does a site with a new disk tell an open name from one that a liar made up? |
+| [guessing-an-error](guessing-an-error.md) | Can a liar be kept from guessing a peer's wrong result, and at what price? |
 | [trust](trust.md) | Is a lost vote held against the machine, or against the site? |
 | [what-a-client-believes](what-a-client-believes.md) | On how many sites' word does each answer rest? |
 

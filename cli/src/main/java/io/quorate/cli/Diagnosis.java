@@ -140,7 +140,7 @@ final class Diagnosis {
                     "peers",
                     "site " + site + " " + view.getDoubts(0).getExplanation(),
                     "bring every site up, and repeat the request for each name that `quorate sites` lists. Until then those"
-                            + " names may not outlast the loss of another site; other names are not affected");
+                            + " names, and no others, are blocked while one more site is down");
         }
         // A site that nobody reaches has its own finding.
         view.getPeersList().stream()

@@ -60,7 +60,7 @@ public final class Digests {
         return new Hasher("quorate job").add(jobId).add(specificationDigest).finish();
     }
 
-    /** A vote. Only a site that has the result can make or check one, so there is nothing to copy. */
+    /** A vote. Making or checking one takes the result, so it cannot be copied. A guess at the result can be checked. */
     public static ByteString seal(String site, ByteString jobKey, int task, TaskResult result) {
         Hasher hasher = new Hasher("quorate seal")
                 .add(site)

@@ -117,7 +117,8 @@ class DoubtTest {
         network.hold(packet -> packet.message().hasStanding());
         List.of(c, d).forEach(node -> node.offer("job/real", "v"));
         a.judge = value -> new Verdict.Invalid("revoked");
-        restartDAndWipeA();
+        a.wipe();
+        network.run(3_000);
 
         assertThat(a.register().doubtedNames()).containsExactly("job/real");
     }
