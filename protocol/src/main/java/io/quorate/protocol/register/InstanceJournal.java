@@ -51,7 +51,10 @@ final class InstanceJournal {
         Function<ByteString, Value> valueOf = digest -> intact(Optional.ofNullable(values.get(digest)));
         Function<Polka, Locks.Backed> backed = polka -> new Locks.Backed(polka, valueOf.apply(polka.digest()));
 
-        consensus.enter(new Round(state.getRound(), state.getRoundProofList()));
+        // A key in the proof may have been retired since. The site must not then rely on it in place of its value.
+        boolean proofHolds =
+                Round.open(site.notary(), name, state.getRoundProofList()).isWitnessed();
+        consensus.enter(new Round(state.getRound(), proofHolds ? state.getRoundProofList() : List.of()));
         consensus.supportNothingBefore(state.getFirstSupportedRound());
         if (!state.getCandidateSha256().isEmpty()) {
             consensus.values.restoreCandidate(valueOf.apply(state.getCandidateSha256()));
