@@ -1,6 +1,7 @@
 package io.quorate.acceptance;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.SoftAssertions.assertSoftly;
 import static org.junit.jupiter.api.parallel.ExecutionMode.CONCURRENT;
 
 import com.google.gson.JsonObject;
@@ -8,6 +9,8 @@ import io.quorate.acceptance.hadoop.Catalogue;
 import io.quorate.acceptance.hadoop.CopyLines;
 import io.quorate.acceptance.hadoop.Habits;
 import io.quorate.acceptance.hadoop.Shop;
+import io.quorate.acceptance.hadoop.SideFiles;
+import io.quorate.acceptance.hadoop.Tuned;
 import io.quorate.acceptance.hadoop.TwoInputs;
 import io.quorate.acceptance.harness.Checkout;
 import io.quorate.acceptance.harness.Finished;
@@ -22,6 +25,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.spi.ToolProvider;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import java.util.zip.DeflaterOutputStream;
 import org.junit.jupiter.api.BeforeAll;
@@ -225,6 +229,7 @@ class HadoopIT {
         "total, TotalOrderPartitioner",
         "hdfs, hdfs://elsewhere/table",
         "old, the old API",
+        "secret, a secret key",
         "side, MultipleOutputs"
     })
     void whatIsNotSupportedIsRefusedByName(String job, String name) {
@@ -264,6 +269,80 @@ class HadoopIT {
     void aTaskThatReadsTheSitesDiskFailsTheJobWhateverTheDriverExitsWith() {
         assertThat(hadoop("peek", "shop", lab.file("peek"), "peek").expect(1).err())
                 .contains("a task cannot use", "/etc/hostname");
+    }
+
+    @Test
+    @Execution(CONCURRENT)
+    void aTrialFindsEveryFileThatTasksDoNotHaveWhateverTheyCatch() {
+        assertUnservedFilesFail("try --hadoop", "tried-files", List.copyOf(SideFiles.UNSERVED.keySet()));
+    }
+
+    @Test
+    @Execution(CONCURRENT)
+    void aTaskThatGoesOnWithoutAFileCommitsNothing() {
+        assertUnservedFilesFail(
+                "hadoop --timeout 4m unserved",
+                "unserved-files",
+                List.of("exists", "glob", "io-relative", "create", "work-output", "common-pool"));
+    }
+
+    private static void assertUnservedFilesFail(String command, String folder, List<String> names) {
+        List<String> lines =
+                sideFiles(command, folder, names).expect(1).out().lines().toList();
+        assertThat(lines).hasSameSizeAs(names);
+        assertSoftly(softly -> IntStream.range(0, names.size())
+                .forEach(job -> softly.assertThat(lines.get(job))
+                        .startsWith(names.get(job) + " failed")
+                        .contains(SideFiles.UNSERVED.get(names.get(job)).shown(), "docs/hadoop.md")));
+    }
+
+    @Test
+    @Execution(CONCURRENT)
+    void cachedFilesAndPrivateFilesGiveWhatTheyDoOnHadoop() throws IOException, InterruptedException {
+        List<String> names = List.copyOf(SideFiles.SERVED.keySet());
+        Path here = lab.write("served-expected", SideFiles.FILES);
+        List<String> arguments = new ArrayList<>(List.of(here.toString()));
+        arguments.addAll(names);
+        String expected = onLocalRunner(SideFiles.class, arguments);
+        assertThat(expected).doesNotContain("failed");
+        assertThat(sideFiles("hadoop --timeout 4m served", "served", names)
+                        .expect(0)
+                        .out())
+                .isEqualTo(expected);
+    }
+
+    private static Finished sideFiles(String command, String folder, List<String> names) {
+        Path here = lab.write(folder, SideFiles.FILES);
+        return lab.startIn(here, command + " %s %s %s " + String.join(" ", names), JAR, SideFiles.class.getName(), here)
+                .await();
+    }
+
+    @Test
+    @Execution(CONCURRENT)
+    void aSettingThatWouldBeIgnoredIsRefusedBeforeAnythingIsBound() {
+        Path input = lab.write("ignored", SideFiles.FILES).resolve("input");
+        Finished run = lab.run(
+                "hadoop --json ignored %s %s refused %s %s",
+                JAR, Tuned.class.getName(), input, lab.file("ignored-out"));
+        assertThat(jobsOf(run.expect(2))).isEmpty();
+        Tuned.REFUSED.keySet().forEach(name -> assertThat(run.err()).containsPattern(name + ": .* is not supported"));
+    }
+
+    @Test
+    @Execution(CONCURRENT)
+    void tuningIsAcceptedAndTheSettingsOfHadoopsReadersAreHonoured() throws IOException, InterruptedException {
+        Path input = lab.write(
+                "tuned", Map.of("a", "one;two\n;much too long;three", "deep/b", "four", "deep/c.tmp", "five"));
+        String expected = onLocalRunner(
+                Tuned.class,
+                List.of("accepted", input.toString(), lab.file("tuned-expected").toString()));
+        Finished run = lab.run(
+                "hadoop --timeout 4m tuned %s %s accepted %s %s",
+                JAR, Tuned.class.getName(), input, lab.file("tuned-out"));
+        assertThat(run.expect(0).out())
+                .contains("four")
+                .doesNotContain("five", "long")
+                .isEqualTo(expected);
     }
 
     @Test

@@ -179,12 +179,21 @@ public final class Trial {
 
     private final class Runs {
         private final Path scratch;
+        private final NavigableMap<String, Path> shipped = new TreeMap<>(files);
         private final Sample sample = new Sample(input);
         private final List<Split> splits =
                 sample.splits(splitBytes.orElse(Math.max(1, sampleBytes / SPLITS_PER_SAMPLE)), sampleBytes);
 
         Runs(Path scratch) throws IOException {
             this.scratch = scratch;
+            // As at a site, the job's data files are not where the submitter has them. Jars only join the class path.
+            for (Map.Entry<String, Path> file : shipped.entrySet()) {
+                if (!file.getKey().endsWith(".jar")) {
+                    Path folder = Files.createTempDirectory(scratch, "shipped");
+                    file.setValue(Files.copy(
+                            file.getValue(), folder.resolve(file.getValue().getFileName())));
+                }
+            }
         }
 
         Verdict compare() throws IOException, InvalidJobException {
@@ -238,7 +247,7 @@ public final class Trial {
         }
 
         private Ending once(Variation variation) throws IOException, InvalidJobException {
-            Program program = new Program(classPath, files);
+            Program program = new Program(classPath, shipped);
             if (variation == Variation.CLOCK) {
                 program = program.rewrittenBy(new Rewriter(ShiftedClock::new), scratch);
             } else if (variation == Variation.SETS) {

@@ -36,6 +36,7 @@ public final class Misfits extends Mapper<LongWritable, Text, Text, Text> {
                 MultipleOutputs.addNamedOutput(job, "side", TextOutputFormat.class, Text.class, Text.class);
             case "total" -> job.setPartitionerClass(TotalOrderPartitioner.class);
             case "hdfs" -> job.addCacheFile(URI.create("hdfs://elsewhere/table"));
+            case "secret" -> job.getCredentials().addSecretKey(new Text("salt"), new byte[1]);
             case "side" -> job.setMapperClass(SideOutput.class);
             case "old" -> {
                 JobConf old = new JobConf();

@@ -25,6 +25,7 @@ import org.apache.hadoop.mapreduce.TaskCompletionEvent;
 import org.apache.hadoop.mapreduce.TaskReport;
 import org.apache.hadoop.mapreduce.lib.input.TextInputFormat;
 import org.apache.hadoop.mapreduce.lib.output.NullOutputFormat;
+import org.apache.hadoop.security.Credentials;
 import org.apache.hadoop.security.authorize.AccessControlList;
 
 /**
@@ -63,6 +64,8 @@ final class Connection implements InvocationHandler {
                 ? new JobConf(given)
                 : null;
         if (job != null) {
+            // A copy of a configuration shares its credentials, and Hadoop adds to those while the job is translated.
+            job.setCredentials(new Credentials(job.getCredentials()));
             HIDDEN.forEach(live::unset);
             live.set(MRJobConfig.INPUT_FORMAT_CLASS_ATTR, NoSplits.class.getName());
             live.set(MRJobConfig.OUTPUT_FORMAT_CLASS_ATTR, NullOutputFormat.class.getName());

@@ -19,7 +19,8 @@ final class Settings {
     private static final Pattern INCIDENTAL = Pattern.compile(String.join(
             "|",
             // Narrowly, since a job's own setting that is dropped would silently take its default.
-            "fs\\.(defaultFS|[^.]+\\..*)",
+            "fs\\.(defaultFS|[^.]+\\.impl.*)",
+            "fs\\.(AbstractFileSystem|s3[an]?|azure|abfs|adl|gs|oss|cosn|obs|swift|s?ftp|viewfs|permissions|trash)\\..*",
             "(mapred\\.queue|hadoop\\.(security|http))\\..*",
             "hadoop\\.tmp\\.dir|tmpfiles|tmpjars",
             "mapreduce\\.(client|local|jobtracker|cluster|framework|input\\.multipleinputs)\\..*",

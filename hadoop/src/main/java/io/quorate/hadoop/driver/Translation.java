@@ -62,6 +62,8 @@ final class Translation {
         String outputFormat = outputFormat();
         Optional<Step.Output> output = outputFormat.equals(NO_OUTPUT) ? Optional.empty() : Optional.of(output());
         refuseFeatures();
+        SortedMap<String, String> settings = Settings.of(job);
+        IgnoredSettings.refuse(settings);
         Inputs inputs = new Inputs(session, job);
         for (String mapper : inputs.sources().stream()
                 .map(Description.Source::mapper)
@@ -70,7 +72,6 @@ final class Translation {
             refuseSideOutputs(classNamed(job, mapper));
         }
         program.libraries().forEach(jar -> files.put(jar.getFileName().toString(), jar));
-        SortedMap<String, String> settings = Settings.of(job);
         settings.put(MRJobConfig.OUTPUT_FORMAT_CLASS_ATTR, outputFormat);
         Description description = new Description(settings, inputs.sources(), shipCachedFiles(), shipJars());
         files.put(Description.FILE, Files.write(program.scratch().resolve("job-" + number), description.toBytes()));
@@ -150,6 +151,11 @@ final class Translation {
         refuseSideOutputs(job.getClass(MRJobConfig.REDUCE_CLASS_ATTR, Object.class));
         if (job.get(MRJobConfig.CACHE_ARCHIVES) != null || job.get("tmparchives") != null) {
             throw new Unsupported("a cached archive (Job.addCacheArchive, -archives)");
+        }
+        // Hadoop's own keys stay behind in a configuration that has been submitted before.
+        if (job.getCredentials().getAllSecretKeys().stream()
+                .anyMatch(name -> !name.toString().startsWith("MapReduce"))) {
+            throw new Unsupported("a secret key in the job's credentials");
         }
         if (TotalOrderPartitioner.class.isAssignableFrom(
                 job.getClass(MRJobConfig.PARTITIONER_CLASS_ATTR, Object.class))) {

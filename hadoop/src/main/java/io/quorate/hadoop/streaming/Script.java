@@ -52,6 +52,7 @@ final class Script implements AutoCloseable {
     private final LineEnds outputEnds;
     private final Lines output;
     private final ErrorOutput errors;
+    private final WorkingFolder folder;
     private final ProcessGroup processes;
     private final List<Thread> threads;
     private final BlockingQueue<Bytes> input = new ArrayBlockingQueue<>(2);
@@ -76,7 +77,7 @@ final class Script implements AutoCloseable {
         this.output = new Lines(sink);
         this.errors = new ErrorOutput(context);
         try {
-            WorkingFolder folder = new WorkingFolder(context, settings, role);
+            folder = new WorkingFolder(context, settings, role);
             processes = new ProcessGroup(
                     command,
                     folder.environment(variables),
@@ -135,6 +136,13 @@ final class Script implements AutoCloseable {
         if (status > SIGNALS) {
             throw failure(
                     ProcessFailure.Kind.KILLED, "ended with " + status + ", as after signal " + (status - SIGNALS));
+        }
+        try {
+            folder.unservedAccess().ifPresent(what -> {
+                throw failure(ProcessFailure.Kind.EXITED, what);
+            });
+        } catch (IOException e) {
+            throw context.machineTrouble(e);
         }
         if (status != 0) {
             throw failure(ProcessFailure.Kind.EXITED, "exited with " + status);

@@ -3,10 +3,14 @@ package io.quorate.hadoop.streaming;
 import io.quorate.api.Bytes;
 import io.quorate.api.Parameters;
 import io.quorate.hadoop.pairs.MapOnly;
+import io.quorate.hadoop.settings.FrameworkSettings;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.regex.Pattern;
 
 /** A streaming job's parameters, checked. Most have Hadoop's names, the older spellings included. Immutable. */
 final class Settings {
@@ -20,24 +24,26 @@ final class Settings {
     /** Room for a warning about every thousandth line of a large split. */
     private static final long DEFAULT_STDERR_LIMIT_BYTES = 16 << 20;
 
-    /** Ignoring one of these would give other output than the job expects. */
-    private static final Set<String> UNSUPPORTED = Set.of(
-            "stream.map.input",
-            "stream.map.output",
-            "stream.reduce.input",
-            "stream.reduce.output",
-            "stream.recordreader.class",
-            "stream.addenvironment",
-            "stream.stderr.reporter.prefix",
-            "textinputformat.record.delimiter",
-            "mapreduce.input.linerecordreader.line.maxlength",
-            "mapreduce.input.lineinputformat.linespermap");
+    /** The names that Hadoop reads. A parameter with any other name is the job's own, and only its commands read it. */
+    private static final Pattern HADOOPS =
+            Pattern.compile("(mapred|stream|textinputformat)\\..*|map\\.sort\\.class|io\\.compression\\.codecs"
+                    + "|mapreduce\\.(job|task|map|reduce|admin|input|output|outputcommitter|partition)\\..*");
 
-    private static final Set<String> ONLY_FALSE =
-            Set.of("mapreduce.output.fileoutputformat.compress", "mapred.output.compress");
+    /** The names that Hadoop reads and this class does not, each with the values that ask for what Quorate does. */
+    private static final Map<String, String> SERVED_VALUES = Map.of(
+            "stream\\.(map|reduce)\\.(input|output)", "text",
+            "stream\\.(map\\.input\\.ignoreKey|non\\.zero\\.exit\\.is\\.failure)", "(?i)true",
+            "mapred\\.output\\.compress|mapreduce\\.output\\.fileoutputformat\\.compress", "(?i)false",
+            ".*\\.input\\.dir\\.recursive", "(?i)true",
+            ".*(partitioner|comparator|groupfn|format|key|value)\\.class",
+                    "org\\.apache\\.hadoop\\..*\\.(KeyFieldBased|Text)\\w*",
+            // A mapper gets no key, so no separator either.
+            "stream\\.map\\.input\\.field\\.separator", ".*",
+            // The codec means nothing without compression, and the others only tune.
+            ".*\\.compress(ion)?\\.(codec|type)|.*\\.split\\.(size|minsize|maxsize).*|.*\\.list-status\\..*", ".*");
 
-    private static final Set<String> ONLY_TRUE =
-            Set.of("stream.map.input.ignoreKey", "stream.non.zero.exit.is.failure");
+    /** The names that the constructor has asked for. */
+    private final Set<String> honoured = new HashSet<>();
 
     final Parameters parameters;
     final String mapper;
@@ -59,8 +65,8 @@ final class Settings {
 
     Settings(Parameters parameters) {
         this.parameters = parameters;
-        parameters.asMap().forEach(Settings::refuseIfUnsupported);
         mapper = parameters.require(StreamingJob.MAPPER);
+        honoured.add(StreamingJob.MAPPER);
         combiner = find(StreamingJob.COMBINER);
         reducer = find(StreamingJob.REDUCER);
         reduces = number(0, "mapreduce.job.reduces", "mapred.reduce.tasks").map(Math::toIntExact);
@@ -73,9 +79,11 @@ final class Settings {
         outputSeparator = separator("mapreduce.output.textoutputformat.separator", "mapred.textoutputformat.separator");
 
         Bytes inKey = separator("mapreduce.map.output.key.field.separator", "map.output.key.field.separator");
+        Optional<String> partitionOptions =
+                find("mapreduce.partition.keypartitioner.options", "mapred.text.key.partitioner.options");
         partitionFields = number(1, "num.key.fields.for.partition")
                 .map(fields -> "-k1," + fields)
-                .or(() -> find("mapreduce.partition.keypartitioner.options", "mapred.text.key.partitioner.options"))
+                .or(() -> partitionOptions)
                 .map(options -> KeyFields.parse(options, inKey));
         sortFields = find("mapreduce.partition.keycomparator.options", "mapred.text.key.comparator.options")
                 .map(options -> KeyFields.parse(options, inKey));
@@ -85,6 +93,7 @@ final class Settings {
         allowUnreadInput = flag(UNREAD_INPUT, false);
         timeoutMillis = number(0, TIMEOUT, "mapred.task.timeout").orElse(DEFAULT_TIMEOUT_MILLIS);
         stderrLimitBytes = number(0, STDERR_LIMIT).orElse(DEFAULT_STDERR_LIMIT_BYTES);
+        parameters.asMap().forEach(this::refuseIfIgnored);
         if (mapper.isBlank()
                 || reducer.filter(String::isBlank)
                         .or(() -> combiner.filter(String::isBlank))
@@ -97,27 +106,29 @@ final class Settings {
         return reducer.equals(Optional.of("NONE")) || reduces.equals(Optional.of(0));
     }
 
-    private static void refuseIfUnsupported(String name, String value) {
-        boolean foreignClass = name.matches("mapred(uce)?\\..*(partitioner|comparator|groupfn|format)\\.class")
-                && !value.matches("org\\.apache\\.hadoop\\..*\\.(KeyFieldBased|Text)\\w+");
+    /** Every site would ignore a setting alike, so one of Hadoop's is refused unless it is known to do no harm. */
+    private void refuseIfIgnored(String name, String value) {
         boolean classAsCommand =
                 name.endsWith(".streamprocessor") && value.matches("aggregate|org\\.apache\\.hadoop\\.\\S+");
-        if (foreignClass
-                || classAsCommand
-                || (ONLY_TRUE.contains(name) && !value.equalsIgnoreCase("true"))
-                || (UNSUPPORTED.contains(name) && !value.equals("text"))
-                || (ONLY_FALSE.contains(name) && !value.equalsIgnoreCase("false"))) {
+        boolean ignored = HADOOPS.matcher(name).matches()
+                && !honoured.contains(name)
+                && !FrameworkSettings.isHarmless(name, value)
+                && SERVED_VALUES.entrySet().stream()
+                        .noneMatch(rule -> name.matches(rule.getKey()) && value.matches(rule.getValue()));
+        if (classAsCommand || ignored) {
             throw new IllegalArgumentException(name + "=" + value + " is not supported; see docs/streaming.md");
         }
     }
 
     private Optional<String> find(String... names) {
+        honoured.addAll(List.of(names));
         return Arrays.stream(names)
                 .flatMap(name -> parameters.find(name).stream())
                 .findFirst();
     }
 
     private Optional<Long> number(long least, String... names) {
+        honoured.addAll(List.of(names));
         return Arrays.stream(names)
                 .filter(name -> find(name).isPresent())
                 .findFirst()

@@ -1,17 +1,46 @@
 package io.quorate.hadoop.streaming;
 
 import io.quorate.api.AdapterContext;
+import java.io.BufferedReader;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.List;
+import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TimeZone;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /** Where one run of a command lives. It has copies of the shipped files, so nothing that it writes reaches another. */
 final class WorkingFolder {
+    /** Hadoop keeps the files that a command writes into the folders that these variables name. */
+    private static final List<String> OUTPUT_VARIABLES = List.of(
+            "mapreduce_task_output_dir",
+            "mapred_work_output_dir",
+            "mapreduce_output_fileoutputformat_outputdir",
+            "mapred_output_dir");
+
+    /** Hadoop sets each of these variables in its older spelling too. */
+    private static final Map<String, String> OLDER_NAMES = Map.of(
+            "mapreduce_job_id", "mapred_job_id",
+            "mapreduce_job_reduces", "mapred_reduce_tasks",
+            "mapreduce_task_id", "mapred_tip_id",
+            "mapreduce_task_attempt_id", "mapred_task_id",
+            "mapreduce_task_ismap", "mapred_task_is_map",
+            "mapreduce_task_partition", "mapred_task_partition");
+
+    /** Stands in for {@code hadoop} and {@code hdfs}, and leaves a note, since the command may ignore its failure. */
+    private static final String HADOOP_COMMAND = """
+            #!/bin/sh
+            echo "${0##*/} $*" >> "${0%/*}/calls"
+            exit 1
+            """;
+
     private final AdapterContext context;
     private final Settings settings;
     private final Path root;
@@ -22,6 +51,13 @@ final class WorkingFolder {
         this.root = Files.createTempDirectory(context.folder(), role);
         Files.createDirectory(path());
         Files.createDirectory(root.resolve("tmp"));
+        Files.createDirectory(root.resolve("output"));
+        Path commands = Files.createDirectory(root.resolve("bin"));
+        for (String name : List.of("hadoop", "hdfs")) {
+            Files.setPosixFilePermissions(
+                    Files.writeString(commands.resolve(name), HADOOP_COMMAND),
+                    PosixFilePermissions.fromString("rwx------"));
+        }
         for (String name : settings.files) {
             Path copy = Files.copy(context.pathOfFile(name), path().resolve(name));
             Files.setPosixFilePermissions(copy, PosixFilePermissions.fromString("rwx------"));
@@ -36,10 +72,29 @@ final class WorkingFolder {
         return root.resolve("launch");
     }
 
+    /** Once the command has ended: what it did that would have had an effect in Hadoop and had none here, if anything. */
+    Optional<String> unservedAccess() throws IOException {
+        Path calls = root.resolve("bin/calls");
+        if (Files.exists(calls)) {
+            try (BufferedReader lines = Files.newBufferedReader(calls, StandardCharsets.ISO_8859_1)) {
+                return Optional.of("ran `" + lines.readLine() + "`, but tasks have no Hadoop file system. Ship a file"
+                        + " that it reads with --file, and write results to stdout");
+            }
+        }
+        try (Stream<Path> written = Files.list(root.resolve("output"))) {
+            return written.sorted()
+                    .findFirst()
+                    .map(file -> "wrote " + file.getFileName() + " into the output folder, where it would be lost."
+                            + " Write results to stdout, and scratch files into $TMPDIR");
+        }
+    }
+
     /** Of the site's own environment only PATH is passed on. The job's parameters may replace anything. */
     SortedMap<String, String> environment(Map<String, String> ofTask) {
         SortedMap<String, String> variables = new TreeMap<>(ofTask);
-        variables.put("PATH", ".:" + ProcessGroup.sitePath());
+        variables.put("PATH", ".:" + root.resolve("bin") + ":" + ProcessGroup.sitePath());
+        OUTPUT_VARIABLES.forEach(
+                name -> variables.put(name, root.resolve("output").toString()));
         variables.put("HOME", path().toString());
         variables.put("TMPDIR", root.resolve("tmp").toString());
         variables.put("LC_ALL", "C.UTF-8");
@@ -49,6 +104,13 @@ final class WorkingFolder {
         variables.put("PERL_HASH_SEED", "0");
         variables.put("mapreduce_task_partition", Integer.toString(context.index()));
         variables.put("mapreduce_job_reduces", Integer.toString(settings.isMapOnly() ? 0 : context.partitions()));
+        // Every attempt is the first, of the same job, as in a Hadoop job in Java.
+        String kind = Boolean.parseBoolean(ofTask.get("mapreduce_task_ismap")) ? "m" : "r";
+        String task = String.format(Locale.ROOT, "quorate_0001_%s_%06d", kind, context.index());
+        variables.put("mapreduce_job_id", "job_quorate_0001");
+        variables.put("mapreduce_task_id", "task_" + task);
+        variables.put("mapreduce_task_attempt_id", "attempt_" + task + "_0");
+        OLDER_NAMES.forEach((name, older) -> variables.put(older, variables.get(name)));
         settings.parameters
                 .asMap()
                 .forEach((name, value) ->

@@ -1,6 +1,5 @@
 package io.quorate.hadoop.task;
 
-import io.quorate.api.AdapterContext;
 import java.io.IOException;
 import java.net.URI;
 import java.net.URISyntaxException;
@@ -10,51 +9,46 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.mapreduce.MRJobConfig;
 
-/** One task's links to the distributed cache, in what stands for its working directory. */
-public final class CachedFiles {
-    private final Map<String, Path> byName = new HashMap<>();
+/** Links the files of the distributed cache into one task's working folder, and lists them in its configuration. */
+final class CachedFiles {
+    private CachedFiles() {}
 
-    CachedFiles(List<Description.CachedFile> files, AdapterContext context, Path folder, Configuration configuration) {
+    static void link(HadoopTask task, Path root) throws IOException {
+        List<Description.CachedFile> files = task.setup.description.cached();
+        Map<String, Path> links = new HashMap<>();
         List<String> uris = new ArrayList<>();
         List<String> paths = new ArrayList<>();
-        try {
-            for (Description.CachedFile file : files) {
-                Path shipped = context.pathOfFile(Description.nameOfCached(uris.size()))
-                        .toAbsolutePath();
-                Path own = folder.resolve(".cached-" + uris.size()).resolve(file.shownPath());
-                String name = own.getFileName().toString();
-                Files.createDirectories(own.getParent());
-                Files.createSymbolicLink(own, shipped);
-                Path link = folder.resolve(file.link());
-                // A file that was added twice is listed twice, and has one link.
-                if (!Files.isSymbolicLink(link)) {
-                    byName.put(file.link(), Files.createSymbolicLink(link, shipped));
-                }
-                byName.putIfAbsent(name, own);
-                uris.add(new URI("file", null, own.toString(), file.link().equals(name) ? null : file.link())
-                        .toString());
-                paths.add(own.toString());
-            }
-        } catch (IOException e) {
-            throw context.machineTrouble(e);
-        } catch (URISyntaxException e) {
-            throw new IllegalStateException("an absolute path is always a URI", e);
+        for (Description.CachedFile file : files) {
+            Path shipped = task.context
+                    .pathOfFile(Description.nameOfCached(uris.size()))
+                    .toAbsolutePath();
+            Path own = root.resolve("cached-" + uris.size()).resolve(file.shownPath());
+            String name = own.getFileName().toString();
+            Files.createDirectories(own.getParent());
+            task.files.allowReading(Files.createSymbolicLink(own, shipped));
+            // A file also opens by its own name, unless that is the name of another's link.
+            links.put(file.link(), shipped);
+            links.putIfAbsent(name, shipped);
+            uris.add(uri(own, file.link().equals(name) ? null : file.link()));
+            paths.add(own.toString());
+        }
+        for (Map.Entry<String, Path> link : links.entrySet()) {
+            task.files.allowReading(
+                    Files.createSymbolicLink(task.files.workingFolder.resolve(link.getKey()), link.getValue()));
         }
         if (!files.isEmpty()) {
-            configuration.set(MRJobConfig.CACHE_FILES, String.join(",", uris));
-            configuration.set(MRJobConfig.CACHE_LOCALFILES, String.join(",", paths));
+            task.configuration.set(MRJobConfig.CACHE_FILES, String.join(",", uris));
+            task.configuration.set(MRJobConfig.CACHE_LOCALFILES, String.join(",", paths));
         }
     }
 
-    /** The user's classes call this. It returns where the cached file of this name is, or any other name as it is. */
-    public static String locate(String name) {
-        if (name == null) {
-            return null;
+    private static String uri(Path file, String fragment) {
+        try {
+            return new URI("file", null, file.toString(), fragment).toString();
+        } catch (URISyntaxException e) {
+            throw new IllegalStateException("an absolute path is always a URI", e);
         }
-        Path cached = HadoopTask.current().cachedFiles.byName.get(name.startsWith("./") ? name.substring(2) : name);
-        return cached == null ? name : cached.toString();
     }
 }

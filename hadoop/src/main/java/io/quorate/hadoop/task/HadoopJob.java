@@ -19,9 +19,15 @@ public final class HadoopJob implements Job {
         boolean mapOnly = Boolean.parseBoolean(parameters.require(MAP_ONLY));
         Partitioner partitioner = mapOnly ? MapOnly.PARTITIONER : HadoopJob::partitionOf;
         // Not method references, which would load Hadoop when the submitter only asks for the plan.
-        return Plan.map(() -> new MapTask())
+        return Plan.map(() -> {
+                    HadoopPatches.install();
+                    return new MapTask();
+                })
                 .rawInput()
-                .reduce(Round.of(() -> new ReduceTask())
+                .reduce(Round.of(() -> {
+                            HadoopPatches.install();
+                            return new ReduceTask();
+                        })
                         .inPartitions(partitions)
                         .partitionedBy(partitioner))
                 .writtenAs((bytes, unused, part) -> bytes.writeTo(part));

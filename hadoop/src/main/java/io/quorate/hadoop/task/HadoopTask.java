@@ -2,35 +2,41 @@ package io.quorate.hadoop.task;
 
 import io.quorate.api.AdapterContext;
 import io.quorate.api.RawSplit;
-import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.stream.IntStream;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ForkJoinWorkerThread;
 import org.apache.hadoop.mapred.JobConf;
 import org.apache.hadoop.mapreduce.Counter;
 import org.apache.hadoop.mapreduce.CounterGroup;
 import org.apache.hadoop.mapreduce.Counters;
 import org.apache.hadoop.mapreduce.MRConfig;
 import org.apache.hadoop.mapreduce.MRJobConfig;
+import org.apache.hadoop.mapreduce.OutputCommitter;
 import org.apache.hadoop.mapreduce.StatusReporter;
 import org.apache.hadoop.mapreduce.TaskAttemptID;
 import org.apache.hadoop.mapreduce.TaskType;
+import org.apache.hadoop.mapreduce.lib.output.FileOutputCommitter;
+import org.apache.hadoop.mapreduce.task.TaskAttemptContextImpl;
 import org.apache.hadoop.util.ReflectionUtils;
 
 /**
  * What Hadoop would give a task in a JVM of its own: classes, configuration, working directory and counters. Chained
  * mappers run on threads of their own, so whatever touches the kernel holds this object's lock, and checks that it is open.
  */
-final class HadoopTask extends StatusReporter implements AutoCloseable {
+final class HadoopTask extends StatusReporter {
     private static final InheritableThreadLocal<HadoopTask> CURRENT = new InheritableThreadLocal<>();
+    private static final StackWalker STACK = StackWalker.getInstance(
+            Set.of(StackWalker.Option.RETAIN_CLASS_REFERENCE, StackWalker.Option.SHOW_HIDDEN_FRAMES));
 
     final AdapterContext context;
     final JobSetup setup;
     final JobConf configuration;
     final TaskAttemptID id;
-    final Path folder;
-    final CachedFiles cachedFiles;
+    final TaskFiles files;
 
     private final TaskClassLoader loader;
     private final ClassLoader loaderBefore = Thread.currentThread().getContextClassLoader();
@@ -39,14 +45,26 @@ final class HadoopTask extends StatusReporter implements AutoCloseable {
     private RawSplit split;
     private boolean closed;
 
-    HadoopTask(AdapterContext context, TaskType type) throws IOException {
+    /** The part of a task that runs the job's code. */
+    interface Body {
+        void run(HadoopTask task) throws Exception;
+    }
+
+    private HadoopTask(AdapterContext context, TaskType type) throws IOException {
         this.context = context;
         setup = JobSetup.of(context);
         configuration = setup.newConfiguration();
         // Every attempt is the first, of the same job: a task may put these into its output.
         id = new TaskAttemptID("quorate", 1, type, context.index(), 0);
+        List<Path> classPath = new ArrayList<>();
         try {
-            folder = Files.createTempDirectory(context.folder(), "work");
+            Path root = Files.createTempDirectory(context.folder(), "task").toRealPath();
+            files = new TaskFiles(root);
+            CachedFiles.link(this, root);
+            for (int index = 0; index < setup.description.jars(); index++) {
+                classPath.add(context.pathOfFile(Description.nameOfJar(index)));
+                files.allowReading(classPath.get(index));
+            }
         } catch (IOException e) {
             throw context.machineTrouble(e);
         }
@@ -55,26 +73,52 @@ final class HadoopTask extends StatusReporter implements AutoCloseable {
         configuration.set(MRJobConfig.TASK_ATTEMPT_ID, id.toString());
         configuration.setBoolean(MRJobConfig.TASK_ISMAP, type == TaskType.MAP);
         configuration.setInt(MRJobConfig.TASK_PARTITION, context.index());
-        configuration.set(MRConfig.LOCAL_DIR, folder.resolve(".local").toString());
-        Description description = setup.description;
-        cachedFiles = new CachedFiles(description.cached(), context, folder, configuration);
-        loader = new TaskClassLoader(
-                IntStream.range(0, description.jars())
-                        .mapToObj(Description::nameOfJar)
-                        .map(context::pathOfFile)
-                        .toList(),
-                !description.cached().isEmpty());
+        configuration.set(MRConfig.LOCAL_DIR, files.localFolder.toString());
+        // As on a cluster, a cached file is a resource too.
+        classPath.add(files.workingFolder);
+        loader = new TaskClassLoader(classPath, this);
         configuration.setClassLoader(loader);
         Thread.currentThread().setContextClassLoader(loader);
         CURRENT.set(this);
     }
 
+    /** Runs the job's code, and fails if that has used a file that tasks do not have, whatever it made of the refusal. */
+    static void run(AdapterContext context, TaskType type, Body body) throws Exception {
+        HadoopTask task = new HadoopTask(context, type);
+        try {
+            body.run(task);
+            task.finish();
+        } catch (Exception | LinkageError failure) {
+            task.files.explain(failure);
+            throw failure;
+        } finally {
+            task.close();
+        }
+    }
+
+    /** The JVM's common pool lends its threads to all tasks, so there only the code on the stack tells whose turn it is. */
     static HadoopTask current() {
         HadoopTask task = CURRENT.get();
-        if (task == null) {
-            throw new IllegalStateException("only a task's own threads can use files");
+        if (task != null && !(Thread.currentThread() instanceof ForkJoinWorkerThread)) {
+            return task;
         }
-        return task;
+        return STACK.walk(
+                frames -> frames.map(frame -> frame.getDeclaringClass().getClassLoader())
+                        .filter(TaskClassLoader.class::isInstance)
+                        .map(loader -> ((TaskClassLoader) loader).task)
+                        .findFirst()
+                        .orElseThrow(() -> new IllegalStateException("only a task's own code can use files")));
+    }
+
+    /** The job's code asks its committer for the folder in which to write files beside the part. */
+    OutputCommitter committer() throws IOException {
+        return new FileOutputCommitter(null, new TaskAttemptContextImpl(configuration, id)) {
+            @Override
+            public org.apache.hadoop.fs.Path getWorkPath() {
+                throw files.refuse("a task cannot use the output folder (FileOutputFormat.getWorkOutputPath), since a"
+                        + " result holds only its parts. " + TaskFiles.WRITE_ADVICE);
+            }
+        };
     }
 
     void show(org.apache.hadoop.fs.Path path, RawSplit newSplit) {
@@ -82,9 +126,9 @@ final class HadoopTask extends StatusReporter implements AutoCloseable {
         split = newSplit;
     }
 
-    RawSplit splitAt(org.apache.hadoop.fs.Path path) throws FileNotFoundException {
+    RawSplit splitAt(org.apache.hadoop.fs.Path path) {
         if (split == null || !path.toUri().getPath().equals(splitPath.toUri().getPath())) {
-            throw new FileNotFoundException(path + ": a task can read only its own split's file, and cached files");
+            throw files.refuseUse(path);
         }
         return split;
     }
@@ -95,13 +139,18 @@ final class HadoopTask extends StatusReporter implements AutoCloseable {
 
     /** Call with the lock held. */
     void requireOpen() {
+        files.throwIfRefused();
         if (closed) {
             throw new IllegalStateException("this thread's task has ended");
         }
     }
 
-    /** Call when the task has succeeded. */
-    void reportCounters() {
+    private void finish() {
+        try {
+            files.finish();
+        } catch (IOException e) {
+            throw context.machineTrouble(e);
+        }
         for (CounterGroup group : counters) {
             for (Counter counter : group) {
                 context.counter(group.getName() + "::" + counter.getName()).add(counter.getValue());
@@ -136,8 +185,7 @@ final class HadoopTask extends StatusReporter implements AutoCloseable {
         progress();
     }
 
-    @Override
-    public void close() throws IOException {
+    private void close() throws IOException {
         synchronized (this) {
             closed = true;
         }

@@ -8,7 +8,6 @@ import java.io.InputStream;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
-import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.io.MD5Hash;
 import org.apache.hadoop.mapred.JobConf;
 import org.apache.hadoop.mapreduce.util.ConfigUtil;
@@ -28,7 +27,6 @@ final class JobSetup {
         fingerprint = MD5Hash.digest(bytes);
         sources = description.sources().stream().collect(Collectors.groupingBy(Description.Source::path));
         ConfigUtil.loadResources();
-        Configuration.addDefaultResource("quorate-task.xml");
         configuration = new JobConf();
         description.settings().forEach(configuration::set);
         // Or the name of the site's account would show.

@@ -38,14 +38,13 @@ final class MapTask implements SplitMapper {
         MapOnly records = new MapOnly(context, true);
         for (Description.Source source : JobSetup.of(context).sourcesAt(split.path())) {
             if (source.splittable() || split.offsetBytes() == 0) {
-                try (HadoopTask task = new HadoopTask(context, TaskType.MAP)) {
+                HadoopTask.run(context, TaskType.MAP, task -> {
                     SplitReading reading = new SplitReading(task.configuration, pathOf(source));
                     Optional<RawSplit> content = reading.open(split);
                     if (content.isPresent()) {
                         run(task, new Input(source, content.get(), reading), records);
                     }
-                    task.reportCounters();
-                }
+                });
             }
         }
     }
@@ -129,15 +128,17 @@ final class MapTask implements SplitMapper {
                 format.createRecordReader(stretch, new TaskAttemptContextImpl(configuration, task.id, task))) {
             CountedWriter writer = new CountedWriter(task, TaskCounter.MAP_OUTPUT_RECORDS, sink);
             Mapper<Object, Object, Object, Object>.Context context = new WrappedMapper<>()
-                    .getMapContext(new MapContextImpl<>(configuration, task.id, reader, writer, null, task, stretch) {
-                        @Override
-                        public boolean nextKeyValue() throws IOException, InterruptedException {
-                            task.context.progress();
-                            boolean found = super.nextKeyValue();
-                            read.increment(found ? 1 : 0);
-                            return found;
-                        }
-                    });
+                    .getMapContext(
+                            new MapContextImpl<>(
+                                    configuration, task.id, reader, writer, task.committer(), task, stretch) {
+                                @Override
+                                public boolean nextKeyValue() throws IOException, InterruptedException {
+                                    task.context.progress();
+                                    boolean found = super.nextKeyValue();
+                                    read.increment(found ? 1 : 0);
+                                    return found;
+                                }
+                            });
             reader.initialize(stretch, context);
             input.reading().afterInitialising(reader, split);
             mapper.run(context);

@@ -36,7 +36,7 @@ public abstract class ReadOnlyFileSystem extends FileSystem {
     }
 
     @Override
-    public final void setWorkingDirectory(Path directory) {
+    public void setWorkingDirectory(Path directory) {
         throw new UnsupportedOperationException("paths of datasets are absolute");
     }
 
@@ -70,11 +70,12 @@ public abstract class ReadOnlyFileSystem extends FileSystem {
 
     /** Drivers clear their output's place out of habit, and tidy up after a chain. */
     @Override
-    public final boolean delete(Path path, boolean recursive) {
+    public boolean delete(Path path, boolean recursive) {
         return false;
     }
 
-    private static IOException unchangeable(Path path) {
+    /** Throw what this returns when asked to write. */
+    protected IOException unchangeable(Path path) {
         return new IOException("cannot write " + path + ": a dataset never changes");
     }
 }

@@ -5,7 +5,6 @@ import io.quorate.api.Keys;
 import io.quorate.api.PartitionReducer;
 import io.quorate.hadoop.pairs.Pairs;
 import io.quorate.hadoop.pairs.Sorter;
-import java.io.IOException;
 import org.apache.hadoop.mapreduce.MRJobConfig;
 import org.apache.hadoop.mapreduce.Reducer;
 import org.apache.hadoop.mapreduce.TaskCounter;
@@ -14,8 +13,8 @@ import org.apache.hadoop.mapreduce.TaskType;
 /** Runs a Hadoop reducer on a partition, or, if the job has none, puts its maps' records into a part. */
 final class ReduceTask implements PartitionReducer {
     @Override
-    public void reducePartition(Keys keys, AdapterContext context) throws IOException, InterruptedException {
-        try (HadoopTask task = new HadoopTask(context, TaskType.REDUCE)) {
+    public void reducePartition(Keys keys, AdapterContext context) throws Exception {
+        HadoopTask.run(context, TaskType.REDUCE, task -> {
             Pairs pairs = Pairs.of(keys);
             PartFormat format = PartFormat.of(task);
             format.startPart();
@@ -38,7 +37,6 @@ final class ReduceTask implements PartitionReducer {
                                 TaskCounter.REDUCE_OUTPUT_RECORDS,
                                 (key, value) -> format.append(format.encode(key, value))));
             }
-            task.reportCounters();
-        }
+        });
     }
 }

@@ -83,7 +83,7 @@ final class Shuffle {
                 keysRead,
                 valuesRead,
                 output,
-                null,
+                task.committer(),
                 task,
                 grouping,
                 task.configuration.getMapOutputKeyClass(),

@@ -8,7 +8,7 @@ import org.apache.hadoop.fs.FileStatus;
 import org.apache.hadoop.fs.Path;
 
 /** Shows a map the one file that it reads, so that Hadoop's own record readers and codecs work on checked bytes. */
-public final class SplitFileSystem extends ReadOnlyFileSystem {
+final class SplitFileSystem extends ReadOnlyFileSystem {
     private final HadoopTask task = HadoopTask.current();
 
     @Override
@@ -24,6 +24,21 @@ public final class SplitFileSystem extends ReadOnlyFileSystem {
     @Override
     public FileStatus[] listStatus(Path path) throws IOException {
         return new FileStatus[] {getFileStatus(path)};
+    }
+
+    @Override
+    public boolean delete(Path path, boolean recursive) {
+        throw task.files.refuseUse(path);
+    }
+
+    @Override
+    public void setWorkingDirectory(Path directory) {
+        throw task.files.refuseUse(directory);
+    }
+
+    @Override
+    protected IOException unchangeable(Path path) {
+        return new IOException(task.files.refuseUse(path));
     }
 
     private final class Reader extends FSInputStream {

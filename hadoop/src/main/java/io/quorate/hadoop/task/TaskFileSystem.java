@@ -1,19 +1,17 @@
 package io.quorate.hadoop.task;
 
-import java.io.File;
 import java.io.IOException;
 import org.apache.hadoop.fs.FSDataInputStream;
+import org.apache.hadoop.fs.FSDataOutputStream;
 import org.apache.hadoop.fs.FileStatus;
 import org.apache.hadoop.fs.LocalFileSystem;
 import org.apache.hadoop.fs.Path;
 import org.apache.hadoop.fs.RawLocalFileSystem;
+import org.apache.hadoop.fs.permission.FsPermission;
+import org.apache.hadoop.util.Progressable;
 
-/** The local file system as a task sees it: its own folder. Any other file would be the site's, and no part of the job. */
-public final class TaskFileSystem extends LocalFileSystem {
-    public TaskFileSystem() {
-        super(new OwnFolder());
-    }
-
+/** The default file system of a task: the local files that {@link TaskFiles} allows, and the file of its split. */
+final class TaskFileSystem extends LocalFileSystem {
     /** On a cluster the input is on the default file system, and record readers ask that for their file. */
     @Override
     public FSDataInputStream open(Path path, int bufferSize) throws IOException {
@@ -25,24 +23,22 @@ public final class TaskFileSystem extends LocalFileSystem {
         return isInput(path) ? path.getFileSystem(getConf()).getFileStatus(path) : super.getFileStatus(path);
     }
 
-    private static boolean isInput(Path path) {
-        return ReadOnlyFileSystem.SCHEME.equals(path.toUri().getScheme());
+    /** Hadoop makes the folder first, and a refusal should name the file. */
+    @Override
+    public FSDataOutputStream create(
+            Path path,
+            FsPermission permission,
+            boolean overwrite,
+            int bufferSize,
+            short replication,
+            long blockSize,
+            Progressable progress)
+            throws IOException {
+        HadoopCalls.use("create", (RawLocalFileSystem) getRaw(), path);
+        return super.create(path, permission, overwrite, bufferSize, replication, blockSize, progress);
     }
 
-    private static final class OwnFolder extends RawLocalFileSystem {
-        @Override
-        protected Path getInitialWorkingDirectory() {
-            return new Path(HadoopTask.current().folder.toUri());
-        }
-
-        @Override
-        public File pathToFile(Path path) {
-            File file = super.pathToFile(path);
-            if (!file.toPath().normalize().startsWith(HadoopTask.current().folder)) {
-                throw new UnsupportedOperationException("a task cannot use " + path
-                        + ": give it files with Job.addCacheFile or -files, and write only through its context");
-            }
-            return file;
-        }
+    private static boolean isInput(Path path) {
+        return ReadOnlyFileSystem.SCHEME.equals(path.toUri().getScheme());
     }
 }

@@ -241,6 +241,19 @@ class StreamingTest {
         "stream.num.map.output.key.fields, 0",
         "stream.map.input.ignoreKey, false",
         "stream.addenvironment, A=b",
+        "mapreduce.map.env, A=b",
+        "mapreduce.reduce.env.A, b",
+        "mapred.child.env, A=b",
+        "mapred.child.java.opts, -Xmx1g -Duser.timezone=Asia/Tokyo",
+        "mapreduce.map.failures.maxpercent, 5",
+        "mapred.max.map.failures.percent, 5",
+        "mapreduce.map.skip.maxrecords, 1",
+        "mapred.linerecordreader.maxlength, 80",
+        "mapreduce.input.fileinputformat.input.dir.recursive, false",
+        "mapreduce.input.pathFilter.class, com.example.Mine",
+        "mapreduce.job.cache.archives, tables.zip",
+        "mapreduce.job.combine.class, com.example.Mine",
+        "stream.map.input.writer.class, com.example.Mine",
         "mapred.output.value.groupfn.class, com.example.Mine",
         "mapreduce.input.linerecordreader.line.maxlength, 80",
         "stream.reduce.streamprocessor, aggregate",
@@ -251,6 +264,49 @@ class StreamingTest {
                         () -> new StreamingJob().plan(new Parameters(Map.of(StreamingJob.MAPPER, "cat", name, value))))
                 .isInstanceOf(IllegalArgumentException.class)
                 .hasMessageContaining(name);
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "mapreduce.map.memory.mb, 4096",
+        "mapred.job.reduce.memory.mb, 4096",
+        "mapred.child.java.opts, -Xmx1g -XX:+UseG1GC",
+        "mapred.map.tasks, 10",
+        "mapred.map.tasks.speculative.execution, false",
+        "mapred.job.name, nightly",
+        "mapred.job.queue.name, batch",
+        "mapred.compress.map.output, true",
+        "mapred.min.split.size, 1000",
+        "mapreduce.map.output.compress.codec, org.apache.hadoop.io.compress.SnappyCodec",
+        "mapreduce.job.reduce.slowstart.completedmaps, 0.9",
+        "mapreduce.map.failures.maxpercent, 0",
+        "mapreduce.input.fileinputformat.input.dir.recursive, true",
+        "stream.map.input.field.separator, :",
+        "mapreduce.mine, 1"
+    })
+    void aSettingThatOnlyTunesIsAccepted(String name, String value) throws Exception {
+        assertThat(run.input("a", "x\n").with(name, value).result("cat", "NONE"))
+                .isEqualTo("x\n");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '#', textBlock = """
+            cat; (echo x > $mapreduce_task_output_dir/side) 2>/dev/null; true # wrote side into the output folder
+            cat; (echo x > $mapred_output_dir/side) 2>/dev/null; true         # wrote side into the output folder
+            cat; hadoop fs -cat /rates 2>/dev/null; true                      # hadoop fs -cat /rates
+            cat; if hdfs dfs -test -e /rates; then echo found; fi             # hdfs dfs -test -e /rates
+            """)
+    void aScriptThatGoesOnWithoutHadoopsFilesFails(String script, String headline) throws Exception {
+        run.input("a", "x\n");
+        assertFails(script, "cat", ProcessFailure.Kind.EXITED, headline, "stderr");
+        assertFails("cat", script, ProcessFailure.Kind.EXITED, headline, "stderr");
+    }
+
+    @Test
+    void aScriptSeesItsTasksIdentityInBothSpellings() throws Exception {
+        assertThat(run.input("a", "x\n")
+                        .result("cat", "cat >/dev/null; echo $mapreduce_task_id $mapred_task_partition"))
+                .isEqualTo("task_quorate_0001_r_000000 0\n");
     }
 
     private void assertFails(String mapper, String reducer, ProcessFailure.Kind kind, String headline, String tail) {

@@ -1,0 +1,361 @@
+package io.quorate.acceptance.hadoop;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.File;
+import java.io.FileInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.io.PrintWriter;
+import java.io.RandomAccessFile;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Paths;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ForkJoinPool;
+import java.util.concurrent.FutureTask;
+import java.util.stream.Stream;
+import org.apache.hadoop.conf.Configuration;
+import org.apache.hadoop.fs.FileContext;
+import org.apache.hadoop.fs.FileSystem;
+import org.apache.hadoop.fs.LocalFileSystem;
+import org.apache.hadoop.fs.Path;
+import org.apache.hadoop.fs.RawLocalFileSystem;
+import org.apache.hadoop.io.LongWritable;
+import org.apache.hadoop.io.MapFile;
+import org.apache.hadoop.io.SequenceFile;
+import org.apache.hadoop.io.Text;
+import org.apache.hadoop.io.WritableComparator;
+import org.apache.hadoop.mapreduce.Job;
+import org.apache.hadoop.mapreduce.Mapper;
+import org.apache.hadoop.mapreduce.Partitioner;
+import org.apache.hadoop.mapreduce.Reducer;
+import org.apache.hadoop.mapreduce.lib.input.FileInputFormat;
+import org.apache.hadoop.mapreduce.lib.input.FileSplit;
+import org.apache.hadoop.mapreduce.lib.output.FileOutputFormat;
+import org.apache.hadoop.mapreduce.lib.output.MultipleOutputs;
+import org.apache.hadoop.util.GenericOptionsParser;
+
+/**
+ * {@code SideFiles FOLDER CASE...}: runs a job for each way of reaching a file, and prints a line with its output or
+ * its failure. The folder holds {@link #FILES}. Every task catches whatever its attempt throws, and goes on.
+ */
+@SuppressWarnings("SameNameButDifferent") // Hadoop calls both a mapper's and a reducer's context Context.
+public final class SideFiles extends Mapper<LongWritable, Text, Text, Text> {
+    public static final Map<String, String> FILES = Map.of(
+            "input/a", "x\ny\n",
+            "input/_rates", "2",
+            "rates", "2",
+            "table", "cached",
+            "more.xml", "<configuration><property><name>rate</name><value>2</value></property></configuration>");
+
+    /** What a task does, and what the job's failure must then show. */
+    public record Case(String shown, Access access) {}
+
+    interface Access {
+        Object run(Probe probe) throws Exception;
+    }
+
+    public static final Map<String, Case> UNSERVED = new LinkedHashMap<>();
+    public static final Map<String, Access> SERVED = new LinkedHashMap<>();
+
+    static {
+        throughHadoop();
+        throughTheJdk();
+        served();
+        for (String place : List.of("initialiser", "partitioner", "comparator", "combiner", "reducer")) {
+            unserved(place, "/" + place, task -> "");
+        }
+    }
+
+    private static void throughHadoop() {
+        unserved("exists", "/rates", task -> task.files().exists(task.rates()));
+        unserved("relative", "./rates", task -> task.files().exists(new Path("rates")));
+        unserved("open", "./rates", task -> read(task.files().open(new Path("rates"))));
+        unserved("glob", "./input", task -> task.files().globStatus(new Path("input/_r*")));
+        unserved("glob-here", "cannot list .", task -> task.files().globStatus(new Path("rat*")));
+        unserved(
+                "sibling",
+                "input/_rates",
+                task -> task.files().exists(new Path(task.split().getParent(), "_rates")));
+        unserved(
+                "delete-input",
+                "input/a",
+                task -> task.split().getFileSystem(task.settings()).delete(task.split(), false));
+        unserved(
+                "beside-cached",
+                "table.index",
+                task -> task.files().exists(task.cached().suffix(".index")));
+        unserved(
+                "no-defaults",
+                "/rates",
+                task -> FileSystem.newInstanceLocal(new Configuration(false)).exists(task.rates()));
+        unserved("own-class", "/rates", task -> {
+            task.settings().setClass("fs.file.impl", LocalFileSystem.class, FileSystem.class);
+            return task.files().exists(task.rates());
+        });
+        unserved("raw", "/rates", task -> {
+            try (RawLocalFileSystem raw = new RawLocalFileSystem()) {
+                return raw.exists(task.rates());
+            }
+        });
+        unserved("hdfs", "hdfs://n/rates", task -> task.files().exists(new Path("hdfs://n/rates")));
+        unserved("s3a", "s3a://b/rates", task -> new Path("s3a://b/rates").getFileSystem(new Configuration()));
+        unserved("unknown", "odd:/rates", task -> FileSystem.get(URI.create("odd:/rates"), new Configuration(false)));
+        unserved("dataset", "quorate:/rates", task -> task.files().exists(new Path("quorate:/rates")));
+        unserved(
+                "context",
+                "/rates",
+                task -> FileContext.getLocalFSFileContext().util().exists(task.rates()));
+        unserved(
+                "context-odd",
+                "odd:/rates",
+                task -> FileContext.getFileContext().open(new Path("odd:/rates")));
+        unserved("map-file", "./index", task -> new MapFile.Reader(new Path("index"), task.settings()));
+        unserved("resource", "/more.xml", task -> task.rateIn(task.rates().getParent() + "/more.xml"));
+        unserved("create", "left ./side", task -> task.files().createNewFile(new Path("side")));
+        unserved("mkdirs", "/rates.d", task -> task.files().mkdirs(task.rates().suffix(".d")));
+        unserved("rename", "/rates", task -> task.files().rename(new Path("link"), task.rates()));
+        unserved(
+                "sequence-file",
+                "/rates.seq",
+                task -> task.sequence(task.rates().suffix(".seq")));
+        unserved("work-output", "getWorkOutputPath", task -> FileOutputFormat.getWorkOutputPath(task.context()));
+        unserved("output-path", "outputdir", task -> FileOutputFormat.getOutputPath(task.context()));
+        unserved("input-paths", "inputdir", task -> FileInputFormat.getInputPaths(task.context()).length);
+        unserved("job-name", "job.name", task -> task.context().getJobName());
+        unserved("multiple-outputs", "outputdir", Probe::multipleOutputs);
+    }
+
+    private static void throughTheJdk() {
+        unserved("io-relative", "./rates", task -> new File("rates").exists());
+        unserved(
+                "io-absolute",
+                "/rates",
+                task -> read(new FileInputStream(task.rates().toString())));
+        unserved("io-list", "cannot list .", task -> Arrays.toString(new File(".").list()));
+        unserved("io-write", "left ./side", task -> new PrintWriter("side", UTF_8).checkError());
+        unserved("nio", "./rates", task -> Files.readString(Paths.get("rates")));
+        unserved("reference", "./rates", task -> Stream.of(Paths.get("rates")).anyMatch(Files::exists));
+        unserved(
+                "url",
+                "/rates",
+                task -> read(URI.create("file:" + task.rates()).toURL().openStream()));
+        unserved("shared-tmp", "rates", task -> new File(System.getProperty("java.io.tmpdir"), "rates").exists());
+        unserved("write-cached", "cannot write to ./link", task -> Files.writeString(Paths.get("link"), "x"));
+        unserved(
+                "process",
+                "start a process",
+                task -> new ProcessBuilder("cat", "rates").start().waitFor());
+        unserved("thread", "/rates", task -> {
+            FutureTask<Boolean> work = new FutureTask<>(() -> task.files().exists(task.rates()));
+            new Thread(work).start();
+            return work.get();
+        });
+        unserved(
+                "common-pool", "/rates", task -> inCommonPool(() -> task.files().exists(task.rates())));
+    }
+
+    private static void served() {
+        SERVED.put(
+                "cached",
+                task -> List.of(
+                        read(new FileInputStream("link")),
+                        read(task.files().open(new Path("link"))),
+                        read(task.files().open(task.cached())),
+                        read(FileContext.getLocalFSFileContext().open(new Path("link"))),
+                        read(new File("link").toURI().toURL().openStream()),
+                        Files.readString(Paths.get(System.getProperty("user.dir"), "link")),
+                        Files.readString(Paths.get(new File("./link").getCanonicalPath())),
+                        Stream.of("link").map(File::new).allMatch(File::exists),
+                        inCommonPool(() -> Files.readString(Paths.get("link"))),
+                        task.rateIn("settings"),
+                        new File(task.split().toString()).getName(),
+                        new File("link").getPath()));
+        SERVED.put("private", task -> {
+            File left = File.createTempFile("scratch", null);
+            try (RandomAccessFile file = new RandomAccessFile(left.getPath(), "rw")) {
+                file.writeLong(7);
+            }
+            java.nio.file.Path folder = Files.createTempDirectory("scratch");
+            File here = new File("scratch");
+            boolean before = here.exists();
+            try (OutputStream out = task.files().create(new Path("scratch"))) {
+                out.write('a');
+            }
+            return List.of(
+                    left.length(),
+                    task.sequence(new Path(folder.resolve("pairs").toUri())),
+                    before,
+                    here.length(),
+                    here.delete(),
+                    here.exists(),
+                    read(SideFiles.class.getResource("Tuned.class").openStream())
+                            .isEmpty());
+        });
+    }
+
+    private static void unserved(String name, String shown, Access access) {
+        UNSERVED.put(name, new Case(shown, access));
+    }
+
+    private static Object inCommonPool(Callable<Object> work) throws Exception {
+        FutureTask<Object> future = new FutureTask<>(work);
+        ForkJoinPool.commonPool().execute(future);
+        return future.get();
+    }
+
+    private static String read(InputStream stream) throws IOException {
+        try (stream) {
+            return new String(stream.readAllBytes(), UTF_8);
+        }
+    }
+
+    public static void main(String[] words) throws Exception {
+        Configuration configuration = new Configuration();
+        String[] arguments = new GenericOptionsParser(configuration, words).getRemainingArgs();
+        String folder = arguments[0];
+        for (String name : List.of(arguments).subList(1, arguments.length)) {
+            Job job = Job.getInstance(configuration);
+            job.getConfiguration().set("rates", folder + "/rates");
+            job.addCacheFile(URI.create(folder + "/table#link"));
+            job.addCacheFile(URI.create(folder + "/more.xml#settings"));
+            job.getConfiguration().set("case", name);
+            job.setMapperClass(SideFiles.class);
+            job.setOutputKeyClass(Text.class);
+            switch (name) {
+                case "initialiser" -> job.setMapperClass(InInitialiser.class);
+                case "partitioner" -> {
+                    job.setPartitionerClass(InPartitioner.class);
+                    job.setNumReduceTasks(2);
+                }
+                case "comparator" -> job.setSortComparatorClass(InComparator.class);
+                case "combiner" -> job.setCombinerClass(InCleanup.class);
+                case "reducer" -> job.setReducerClass(InCleanup.class);
+                default -> {}
+            }
+            FileInputFormat.addInputPath(job, new Path(folder, "input"));
+            FileOutputFormat.setOutputPath(job, new Path(folder, "out-" + name));
+            String outcome = job.waitForCompletion(false)
+                    ? Files.readString(Paths.get(folder, "out-" + name, "part-r-00000"))
+                    : "failed: " + job.getStatus().getFailureInfo();
+            System.out.println(name + " " + outcome.replace('\n', ' '));
+        }
+    }
+
+    @Override
+    protected void setup(Context context) throws IOException, InterruptedException {
+        String name = context.getConfiguration().get("case");
+        Access access =
+                SERVED.containsKey(name) ? SERVED.get(name) : UNSERVED.get(name).access();
+        Object found;
+        try {
+            found = access.run(new Probe(context));
+        } catch (Throwable e) {
+            found = "failed quietly: " + e.getClass();
+        }
+        context.write(new Text("found"), new Text(String.valueOf(found)));
+        context.write(new Text("went"), new Text("on"));
+    }
+
+    @Override
+    protected void map(LongWritable offset, Text line, Context context) {}
+
+    record Probe(Mapper<LongWritable, Text, Text, Text>.Context context) {
+        Configuration settings() {
+            return context.getConfiguration();
+        }
+
+        FileSystem files() throws IOException {
+            return FileSystem.get(settings());
+        }
+
+        Path rates() {
+            return new Path(settings().get("rates"));
+        }
+
+        Path split() {
+            return ((FileSplit) context.getInputSplit()).getPath();
+        }
+
+        Path cached() throws IOException {
+            return new Path(context.getCacheFiles()[0].getPath());
+        }
+
+        String rateIn(String file) {
+            Configuration more = new Configuration(false);
+            more.addResource(new Path(file));
+            return more.get("rate", "1");
+        }
+
+        String sequence(Path file) throws IOException {
+            try (SequenceFile.Writer writer = SequenceFile.createWriter(
+                    settings(),
+                    SequenceFile.Writer.file(file),
+                    SequenceFile.Writer.keyClass(Text.class),
+                    SequenceFile.Writer.valueClass(Text.class))) {
+                writer.append(new Text("key"), new Text("value"));
+            }
+            try (SequenceFile.Reader reader = new SequenceFile.Reader(settings(), SequenceFile.Reader.file(file))) {
+                Text key = new Text();
+                return reader.next(key) + " " + key;
+            }
+        }
+
+        /** Submit looks for this only in the mapper's own class. */
+        String multipleOutputs() throws IOException, InterruptedException {
+            MultipleOutputs<Text, Text> outputs = new MultipleOutputs<>(context);
+            outputs.write(new Text("key"), new Text("value"), "side");
+            outputs.close();
+            return "written";
+        }
+    }
+
+    private static int rate(String file) {
+        try {
+            return FileSystem.get(new Configuration()).exists(new Path(file)) ? 1 : 0;
+        } catch (Throwable e) {
+            return 0;
+        }
+    }
+
+    public static final class InInitialiser extends Mapper<LongWritable, Text, Text, Text> {
+        private static final int RATE = rate("/initialiser");
+
+        @Override
+        protected void map(LongWritable offset, Text line, Context context) {
+            context.getCounter("rates", "sum").increment(RATE);
+        }
+    }
+
+    public static final class InPartitioner extends Partitioner<Text, Text> {
+        @Override
+        public int getPartition(Text key, Text value, int partitions) {
+            return rate("/partitioner");
+        }
+    }
+
+    public static final class InComparator extends WritableComparator {
+        public InComparator() {
+            super(Text.class, true);
+        }
+
+        @Override
+        public int compare(byte[] left, int leftStart, int leftLength, byte[] right, int rightStart, int rightLength) {
+            rate("/comparator");
+            return super.compare(left, leftStart, leftLength, right, rightStart, rightLength);
+        }
+    }
+
+    public static final class InCleanup extends Reducer<Text, Text, Text, Text> {
+        @Override
+        protected void cleanup(Context context) {
+            rate("/" + context.getConfiguration().get("case"));
+        }
+    }
+}

@@ -1,0 +1,107 @@
+package io.quorate.hadoop.task;
+
+import java.io.File;
+import java.io.IOException;
+import java.net.MalformedURLException;
+import java.net.URL;
+import java.net.URLClassLoader;
+import java.net.URLDecoder;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.FileSystems;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.FileAttribute;
+import java.util.Arrays;
+
+/**
+ * What a job's classes call, once {@link FileCallRewriter} has rewritten them, on their way to the JDK's files. Each
+ * {@code use} returns its argument as it would be in the task's working folder, or throws if {@link TaskFiles} refuses it.
+ */
+public final class FileCalls {
+    private FileCalls() {}
+
+    public static String use(String name, String operation) {
+        return name == null ? null : files().check(Path.of(name), operation).toString();
+    }
+
+    public static File use(File file, String operation) {
+        if (file == null) {
+            return operation.equals("createTempFile") ? files().temporaryFolder.toFile() : null;
+        }
+        files().check(file.toPath(), operation);
+        return resolve(file, operation);
+    }
+
+    public static Path use(Path path, String operation) {
+        return isOnDisk(path) ? files().check(path, operation) : path;
+    }
+
+    /** A resource of the class path is a {@code jar:} URL. */
+    public static URL use(URL url, String operation) throws MalformedURLException {
+        if (url == null || url.getProtocol().equals("jrt")) {
+            return url;
+        }
+        URL outer = url.getProtocol().equals("jar") ? new URL(url.getPath().split("!/", 2)[0]) : url;
+        if (!outer.getProtocol().equals("file")) {
+            throw files().refuseUse(url);
+        }
+        if (FileCalls.class.getClassLoader() instanceof URLClassLoader hadoop
+                && Arrays.asList(hadoop.getURLs()).contains(outer)) {
+            return url;
+        }
+        Path path = Path.of(URLDecoder.decode(outer.getPath().replace("+", "%2B"), StandardCharsets.UTF_8));
+        Path checked = files().check(path, operation);
+        return path.isAbsolute() ? url : new URL(url.toString().replace(outer.toString(), "" + checked.toUri()));
+    }
+
+    /** For the methods that make a path absolute without touching the file. */
+    public static File resolve(File file, String operation) {
+        return file.isAbsolute() ? file : new File(files().workingFolder.toFile(), file.getPath());
+    }
+
+    public static Path resolve(Path path, String operation) {
+        return isOnDisk(path) ? files().workingFolder.resolve(path) : path;
+    }
+
+    /** Another process could use any file, unseen. */
+    @SuppressWarnings("DoNotCallSuggester") // Only rewritten classes call it.
+    public static void refuseProcess() {
+        throw files().refuse("a task cannot start a process, whose files Quorate cannot check. Run the program as a"
+                + " streaming job, with submit --mapper");
+    }
+
+    // These take the place of the JDK's methods of the same names, which would use the folders of the whole JVM.
+
+    public static String getProperty(String name) {
+        return getProperty(name, null);
+    }
+
+    public static String getProperty(String name, String otherwise) {
+        return switch (name) {
+            case "java.io.tmpdir" -> files().temporaryFolder.toString();
+            case "user.dir" -> files().workingFolder.toString();
+            default -> System.getProperty(name, otherwise);
+        };
+    }
+
+    public static File createTempFile(String prefix, String suffix) throws IOException {
+        return File.createTempFile(prefix, suffix, files().temporaryFolder.toFile());
+    }
+
+    public static Path createTempFile(String prefix, String suffix, FileAttribute<?>[] attributes) throws IOException {
+        return Files.createTempFile(files().temporaryFolder, prefix, suffix, attributes);
+    }
+
+    public static Path createTempDirectory(String prefix, FileAttribute<?>[] attributes) throws IOException {
+        return Files.createTempDirectory(files().temporaryFolder, prefix, attributes);
+    }
+
+    /** A path may also lie inside a zip file, which was checked when it was opened. */
+    private static boolean isOnDisk(Path path) {
+        return path != null && path.getFileSystem().equals(FileSystems.getDefault());
+    }
+
+    private static TaskFiles files() {
+        return HadoopTask.current().files;
+    }
+}
