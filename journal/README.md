@@ -37,6 +37,7 @@ on which every vote rests; [catch-up](catch-up.md), where our first rule was uns
 | File | The question |
 |---|---|
 | [checking-input](checking-input.md) | How is every input byte checked, at little cost? |
+| [input-against-a-writer](input-against-a-writer.md) | How is input checked when one party can write to every store? |
 | [stored-output-and-budget](stored-output-and-budget.md) | How does output keep f+1 copies within 1% of traffic? |
 | [hdfs-and-power-cuts](hdfs-and-power-cuts.md) | Why did the first power cut make acknowledged output unreadable? |
 | [deliveries-and-chained-jobs](deliveries-and-chained-jobs.md) | How are files hashed through the day, and how does output become input? |

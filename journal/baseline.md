@@ -1,9 +1,9 @@
 # The baseline
 
-The main job first ran from submit to a verified result at commit `46fc7f4`, which is tagged `baseline`. Later versions
+The main job first ran from submit to a verified result at commit `46fc7f4`, the baseline. Later versions
 are measured against it, alternately and on the same data:
 
-    git worktree add ../baseline baseline && (cd ../baseline && mvn -q -Dquick -DskipTests package)
+    git worktree add ../baseline 46fc7f4 && (cd ../baseline && mvn -q -Dquick -DskipTests package)
     bench/run versions --size 8G --workers 0 --against ../baseline
 
 The latest comparison is in [performance.md](../docs/performance.md#against-the-baseline). The first follows.

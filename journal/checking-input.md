@@ -1,5 +1,7 @@
 # Checking input as it is read
 
+The CRC of this entry was forged, and has been replaced: see [input-against-a-writer.md](input-against-a-writer.md).
+
 ## The problem
 
 Input lies at a site for hours between its hashing and its use. If it rots there, the site loses votes that
