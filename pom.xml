@@ -24,6 +24,7 @@
     <module>trial</module>
     <module>hadoop</module>
     <module>protocol</module>
+    <module>powercut</module>
     <module>store</module>
     <module>transport</module>
     <module>engine</module>
@@ -126,6 +127,12 @@
         <groupId>io.quorate</groupId>
         <artifactId>quorate-lab</artifactId>
         <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.quorate</groupId>
+        <artifactId>quorate-powercut</artifactId>
+        <version>${project.version}</version>
+        <scope>test</scope>
       </dependency>
       <dependency>
         <groupId>io.grpc</groupId>

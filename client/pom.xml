@@ -30,6 +30,10 @@
       <artifactId>grpc-inprocess</artifactId>
       <scope>test</scope>
     </dependency>
+    <dependency>
+      <groupId>io.quorate</groupId>
+      <artifactId>quorate-powercut</artifactId>
+    </dependency>
   </dependencies>
 
   <profiles>

@@ -49,6 +49,10 @@
       <version>2.0.20</version>
       <scope>runtime</scope>
     </dependency>
+    <dependency>
+      <groupId>io.quorate</groupId>
+      <artifactId>quorate-powercut</artifactId>
+    </dependency>
   </dependencies>
 
   <build>

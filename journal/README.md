@@ -41,6 +41,7 @@ on which every vote rests; [catch-up](catch-up.md), where our first rule was uns
 | [stored-output-and-budget](stored-output-and-budget.md) | How does output keep f+1 copies within 1% of traffic? |
 | [hdfs-and-power-cuts](hdfs-and-power-cuts.md) | Why did the first power cut make acknowledged output unreadable? |
 | [deliveries-and-chained-jobs](deliveries-and-chained-jobs.md) | How are files hashed through the day, and how does output become input? |
+| [while-adopt-waits](while-adopt-waits.md) | May `adopt` bind what the sites come to agree on while it waits? |
 | [queue-and-housekeeping](queue-and-housekeeping.md) | How do sites queue jobs without a common order, and what may they delete? |
 | [ended-jobs-on-disk](ended-jobs-on-disk.md) | How can a pure core forget old jobs and still answer for them? It is handed a lookup in its own journal. |
 
@@ -98,6 +99,7 @@ on which every vote rests; [catch-up](catch-up.md), where our first rule was uns
 | [simulation](simulation.md) | What did a million simulated federations find? |
 | [lab-links](lab-links.md) | How do four providers and their links fit on one host? |
 | [outside-check](outside-check.md) | Do the promises hold for a client that knows nothing of the code? |
+| [testing-power-cuts](testing-power-cuts.md) | Would a test notice if a sync were removed? |
 | [fuzzing](fuzzing.md) | What do hostile bytes do to the parsers? |
 | [protocol-review](protocol-review.md) | What could one liar do on purpose? |
 | [engine-review](engine-review.md) | Did the speed work bring a bug that every site shares? |

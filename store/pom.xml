@@ -31,5 +31,9 @@
       <artifactId>hadoop-client-runtime</artifactId>
       <scope>runtime</scope>
     </dependency>
+    <dependency>
+      <groupId>io.quorate</groupId>
+      <artifactId>quorate-powercut</artifactId>
+    </dependency>
   </dependencies>
 </project>

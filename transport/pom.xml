@@ -41,6 +41,10 @@
       <groupId>org.tomlj</groupId>
       <artifactId>tomlj</artifactId>
     </dependency>
+    <dependency>
+      <groupId>io.quorate</groupId>
+      <artifactId>quorate-powercut</artifactId>
+    </dependency>
   </dependencies>
 
   <build>

@@ -125,7 +125,7 @@ final class Diagnosis {
                 .ifPresent(dataset -> add(
                         "store",
                         "site " + site + " does not hold dataset " + dataset.getName() + ": " + dataset.getProblem(),
-                        "repeat the `dataset put` or `dataset adopt`; `quorate sites` lists all that is missing"));
+                        "do as that says; `quorate sites` lists all that is missing"));
     }
 
     private void peers(String site, SiteView view, Predicate<String> answered) {

@@ -135,7 +135,9 @@ public final class Main {
     Client connect() {
         FederationFile federation = Client.readFederation(home);
         warmUp.await();
-        return Client.open(federation, home);
+        Client client = Client.open(federation, home);
+        client.onWait(terminal()::note);
+        return client;
     }
 
     Path home() {

@@ -29,21 +29,32 @@ final class Canvass<T> implements AutoCloseable {
     /** A busy host makes every site's answer late, so the grace grows with the wait so far, up to this. */
     private static final Duration LONGEST_GRACE = Duration.ofSeconds(2);
 
+    /** However long a site took over its last answer, it is polled again after this. */
+    private static final Duration LONGEST_POLL_PAUSE = Duration.ofSeconds(30);
+
+    private static final String NO_CONNECTION = "cannot be connected to";
+    private static final String BROKEN_CONNECTION = "the connection failed: ";
+
     private final Context.CancellableContext calls = Context.ROOT.withCancellation();
     private final CountDownLatch closed = new CountDownLatch(1);
     private final long startNanos = System.nanoTime();
     private final Patience patience;
+    private final boolean polls;
     private Replies<T> replies;
+    private Replies<T> firstReplies;
     private RuntimeException ownFailure;
 
-    private Canvass(List<String> asked, Patience patience) {
+    private Canvass(List<String> asked, boolean polls, Patience patience) {
+        this.polls = polls;
         this.patience = patience;
         this.replies = Replies.awaitedFrom(asked);
+        this.firstReplies = replies;
     }
 
     /** The errand reports a site's trouble or refusal as gRPC does. Any other exception reaches the caller. */
-    static <T> Canvass<T> start(List<Site> sites, Function<Site, T> errand, Executor threads, Patience patience) {
-        Canvass<T> canvass = new Canvass<>(sites.stream().map(Site::name).toList(), patience);
+    static <T> Canvass<T> start(
+            List<Site> sites, Function<Site, T> errand, boolean polls, Executor threads, Patience patience) {
+        Canvass<T> canvass = new Canvass<>(sites.stream().map(Site::name).toList(), polls, patience);
         sites.forEach(site -> threads.execute(canvass.calls.wrap(() -> canvass.pursue(site, errand))));
         return canvass;
     }
@@ -52,11 +63,19 @@ final class Canvass<T> implements AutoCloseable {
         return replies;
     }
 
+    /** Each site's first answer or refusal. Only a canvass that polls replaces those in {@link #replies}. */
+    synchronized Replies<T> firstReplies() {
+        return firstReplies;
+    }
+
     /** Returns when the replies are enough, when no more can come, or at the deadline. */
     @CanIgnoreReturnValue
     synchronized Replies<T> await(Predicate<Replies<T>> enough, Deadline deadline) {
         try {
-            while (ownFailure == null && !enough.test(replies) && !replies.isFinal() && !deadline.isExpired()) {
+            while (ownFailure == null
+                    && !enough.test(replies)
+                    && (polls || !replies.isFinal())
+                    && !deadline.isExpired()) {
                 TimeUnit.NANOSECONDS.timedWait(this, deadline.timeRemaining(TimeUnit.NANOSECONDS));
             }
         } catch (InterruptedException e) {
@@ -100,8 +119,14 @@ final class Canvass<T> implements AutoCloseable {
             while (true) {
                 // Counted from the call's start: a long poll is renewed at once, yet a liar cannot make us spin.
                 Deadline next = Deadline.after(pauseMillis, TimeUnit.MILLISECONDS);
-                if (attempt(site, errand)
-                        || closed.await(next.timeRemaining(TimeUnit.NANOSECONDS), TimeUnit.NANOSECONDS)) {
+                Duration before = elapsed();
+                if (attempt(site, errand)) {
+                    if (!polls) {
+                        return;
+                    }
+                    next = nextPoll(elapsed().minus(before));
+                }
+                if (closed.await(next.timeRemaining(TimeUnit.NANOSECONDS), TimeUnit.NANOSECONDS)) {
                     return;
                 }
                 site.channel().resetConnectBackoff();
@@ -114,21 +139,30 @@ final class Canvass<T> implements AutoCloseable {
         }
     }
 
-    /** Whether the site has had its last word. */
+    /** A site that is slow to answer, such as one that lists a million files, is asked less often. */
+    private Deadline nextPoll(Duration lastCall) {
+        return Patience.after(
+                Comparators.max(patience.poll(), Comparators.min(lastCall.multipliedBy(4), LONGEST_POLL_PAUSE)));
+    }
+
+    /** Whether the site has answered or refused. */
     private boolean attempt(Site site, Function<Site, T> errand) {
         try {
             T answer = errand.apply(site);
-            update(so -> so.withAnswer(site.name(), answer));
+            update(site, so -> so.withAnswer(site.name(), answer));
             return true;
         } catch (StatusRuntimeException e) {
             boolean refused = isRefusal(e.getStatus());
             String words = describe(e.getStatus());
-            update(so -> refused ? so.withRefusal(site.name(), words) : so.withTrouble(site.name(), words));
+            update(site, so -> refused ? so.withRefusal(site.name(), words) : so.withTrouble(site.name(), words));
             return refused;
         }
     }
 
-    private synchronized void update(UnaryOperator<Replies<T>> change) {
+    private synchronized void update(Site site, UnaryOperator<Replies<T>> change) {
+        if (!firstReplies.isSettled(site.name())) {
+            firstReplies = change.apply(firstReplies);
+        }
         replies = change.apply(replies);
         notifyAll();
     }
@@ -138,11 +172,16 @@ final class Canvass<T> implements AutoCloseable {
         notifyAll();
     }
 
-    private static boolean isRefusal(Status status) {
+    static boolean isRefusal(Status status) {
         return switch (status.getCode()) {
             case INVALID_ARGUMENT, NOT_FOUND, PERMISSION_DENIED, UNAUTHENTICATED, UNIMPLEMENTED -> true;
             default -> false;
         };
+    }
+
+    /** Whether these words of {@link #describe} say only that the site was not reached. */
+    static boolean meansUnreachable(String words) {
+        return words.equals(Replies.SILENT) || words.equals(NO_CONNECTION) || words.startsWith(BROKEN_CONNECTION);
     }
 
     static String describe(Status status) {
@@ -152,8 +191,8 @@ final class Canvass<T> implements AutoCloseable {
         if (status.getCause() != null) {
             Throwable cause = Throwables.getRootCause(status.getCause());
             return cause instanceof ConnectException
-                    ? "cannot be connected to"
-                    : Untrusted.line("the connection failed: " + Objects.toString(cause.getMessage(), "it was closed"));
+                    ? NO_CONNECTION
+                    : Untrusted.line(BROKEN_CONNECTION + Objects.toString(cause.getMessage(), "it was closed"));
         }
         return Untrusted.line(
                 Objects.toString(status.getDescription(), status.getCode().name()));

@@ -90,6 +90,14 @@ public final class Client implements AutoCloseable {
         }
     }
 
+    /**
+     * From now on, a call that takes more than a few seconds gives the listener a line for each site that it waits for,
+     * and another when the reason changes. The listener is called on other threads.
+     */
+    public void onWait(Consumer<String> listener) {
+        sites.setWaitListener(listener);
+    }
+
     public Notary notary() {
         return sites.notary();
     }
@@ -100,7 +108,10 @@ public final class Client implements AutoCloseable {
         return datasets.put(datasetName(name), folder, Patience.after(timeout));
     }
 
-    /** Binds the files that were delivered under this path, relative to each site's store. */
+    /**
+     * Binds the files that were delivered under this path, relative to each site's store. While it waits for a site, it
+     * notices files that reach the others late.
+     */
     @CanIgnoreReturnValue
     public Holding adopt(String name, String root, Duration timeout) {
         return datasets.adopt(datasetName(name), root, Patience.after(timeout));

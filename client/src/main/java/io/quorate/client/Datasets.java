@@ -3,6 +3,7 @@ package io.quorate.client;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.ByteString;
 import io.grpc.Deadline;
+import io.quorate.protocol.evidence.DatasetAdvice;
 import io.quorate.protocol.evidence.RequestRules;
 import io.quorate.protocol.evidence.Requests;
 import io.quorate.protocol.model.Digests;
@@ -71,7 +72,7 @@ final class Datasets {
         lastManifest = new Known(local.manifestDigest(), local.manifest());
         Optional<Dataset> bound = Sites.join(earlier).map(Dataset::of);
         if (bound.isPresent()) {
-            requireSame(bound.get(), local.manifestDigest());
+            requireSame(bound.get(), local.manifestDigest(), local.root());
             if (!bound.get().root().equals(local.root())) {
                 return adopt(name, bound.get().root(), deadline);
             }
@@ -80,7 +81,7 @@ final class Datasets {
         Delivery delivery = new Delivery(local, jobId, surveys);
         // The only point of putting a bound dataset is to refill the others, so that is waited for.
         LongSupplier refilled = bound.isPresent() ? delivery::sentBytes : () -> 0;
-        Surveys.Agreement agreement = surveys.collect(delivery::to, refilled, "dataset " + name, deadline);
+        Surveys.Agreement agreement = surveys.collectUploaded(delivery::to, refilled, "dataset " + name, deadline);
         if (!agreement.manifestDigest().equals(local.manifestDigest())) {
             throw QuorateException.refused(
                     "the sites see other files than those in " + local.folder() + "; did they change? Repeat this");
@@ -95,12 +96,7 @@ final class Datasets {
                 sites,
                 root,
                 earlier(name, deadline).isPresent() ? Surveys.Reading.EVERY_FILE : Surveys.Reading.NEW_FILES);
-        return bind(
-                name,
-                root,
-                Optional.empty(),
-                surveys.collect(surveys::ask, () -> 0, "dataset " + name, deadline),
-                deadline);
+        return bind(name, root, Optional.empty(), surveys.collectDelivered("dataset " + name, deadline), deadline);
     }
 
     Hashing hash(String path, Deadline deadline) {
@@ -241,17 +237,20 @@ final class Datasets {
                 Patience.after(sites.patience().answer().multipliedBy(2)).minimum(deadline);
         Dataset dataset = Dataset.of(register.offer(proposal, sites.federation().sites(), "dataset " + name, soon)
                 .value());
-        requireSame(dataset, agreement.manifestDigest());
+        requireSame(dataset, agreement.manifestDigest(), root);
         return new Holding(dataset, List.copyOf(agreement.statements().keySet()), agreement.others());
     }
 
-    private static void requireSame(Dataset bound, ByteString manifestDigest) {
+    private static void requireSame(Dataset bound, ByteString manifestDigest, String root) {
         if (!bound.manifestDigest().equals(Digests.hex(manifestDigest))) {
+            String remedy = root.equals(RequestRules.uploadRoot(manifestDigest))
+                    ? "Choose another name"
+                    : "To use the files that are there now, " + DatasetAdvice.toAdoptCorrected(bound.name(), root);
             throw new QuorateException(
                     QuorateException.Kind.CONFLICT,
                     "dataset " + bound.name() + " is bound to other files (" + bound.files() + " of "
                             + bound.totalBytes() + " bytes in all); `quorate dataset show " + bound.name()
-                            + "` describes them. Choose another name");
+                            + "` describes them. " + remedy);
         }
     }
 }

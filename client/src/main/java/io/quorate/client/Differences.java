@@ -5,9 +5,11 @@ import com.google.common.collect.Sets;
 import com.google.protobuf.ByteString;
 import io.quorate.protocol.wire.Manifest;
 import io.quorate.protocol.wire.ManifestFile;
+import java.time.Duration;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -26,7 +28,7 @@ record Differences(Manifest right, Manifest copy) {
     private static final int NAMED_OF_EACH_KIND = 10;
 
     /** For each site whose copy is not the most common one, the files that make it differ, by its own word. */
-    static SortedMap<String, String> among(Sites sites, Replies<Surveys.Survey> replies) {
+    static SortedMap<String, String> among(Sites sites, Replies<Surveys.Survey> replies, Duration patience) {
         SortedMap<String, ByteString> digests = Surveys.digestsIn(replies);
         ByteString common = Collections.max(
                 digests.values(), Comparator.comparingInt(digest -> Collections.frequency(digests.values(), digest)));
@@ -35,12 +37,15 @@ record Differences(Manifest right, Manifest copy) {
         }
         List<String> majority =
                 List.copyOf(Maps.filterValues(digests, common::equals).keySet());
-        long files = replies.answers().get(majority.get(0)).reply().getFiles();
+        // The largest claim, so that a liar cannot make the true manifests look too long to read.
+        long files = replies.answers().values().stream()
+                .mapToLong(survey -> survey.reply().getFiles())
+                .max()
+                .orElseThrow();
         Replies<Optional<Manifest>> manifests;
         try (Canvass<Optional<Manifest>> canvass =
                 sites.canvass(digests.keySet(), site -> ManifestAtSite.read(site, digests.get(site.name()), files))) {
-            manifests = canvass.await(
-                    Replies::allHeard, Patience.after(sites.patience().answer()));
+            manifests = canvass.await(Replies::allHeard, Patience.after(patience));
         }
         Function<String, Optional<Manifest>> manifestOf =
                 site -> manifests.answers().getOrDefault(site, Optional.empty());
@@ -52,7 +57,7 @@ record Differences(Manifest right, Manifest copy) {
                     site,
                     right.flatMap(theirs ->
                                     manifestOf.apply(site).map(copy -> new Differences(theirs, copy).describe()))
-                            .orElse("which ones differ could not be found out"));
+                            .orElse("differs in files that could not be found out"));
         }
         return differences;
     }
@@ -65,6 +70,14 @@ record Differences(Manifest right, Manifest copy) {
             positions.set(index, !held.contains(right.getFiles(index)));
         }
         return positions;
+    }
+
+    /** Whether the copy has each of the right manifest's files, and none of them shorter. */
+    boolean lostNothing() {
+        Map<String, Long> lengths = new HashMap<>();
+        copy.getFilesList().forEach(file -> lengths.put(file.getPath(), file.getLengthBytes()));
+        return right.getFilesList().stream()
+                .allMatch(file -> lengths.getOrDefault(file.getPath(), -1L) >= file.getLengthBytes());
     }
 
     /** For example: {@code lacks bank-07; has other bytes in bank-21; has in addition bank-07.tmp}. */

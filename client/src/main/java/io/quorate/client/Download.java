@@ -40,6 +40,7 @@ final class Download implements AutoCloseable {
     private final Semaphore ended = new Semaphore(0);
     private final Deadline lastTurn;
     private Deadline lastStart;
+    private volatile SortedMap<String, String> waitsFor = new TreeMap<>();
 
     /**
      * @param passedOver hears of each site that was asked and did not deliver
@@ -60,6 +61,12 @@ final class Download implements AutoCloseable {
 
     /** Puts the verified file at the target. The first {@code atOnce} sites race from the start. */
     void run(List<String> order, int atOnce, String subject) throws IOException {
+        try (WaitReporter unused = WaitReporter.start(sites, subject, () -> waitsFor)) {
+            fetch(order, atOnce, subject);
+        }
+    }
+
+    private void fetch(List<String> order, int atOnce, String subject) throws IOException {
         Duration slack = sites.patience().grace().multipliedBy(3);
         for (String site : order.subList(0, atOnce)) {
             start(site);
@@ -72,7 +79,13 @@ final class Download implements AutoCloseable {
                     .or(() -> order.stream()
                             .filter(site -> !lastStart.isExpired() && mayRetry(site))
                             .findFirst());
-            if (next.isPresent() && running.values().stream().noneMatch(each -> each.isBrisk(slack))) {
+            boolean stalled = running.values().stream().noneMatch(each -> each.isBrisk(slack));
+            if (stalled && next.isEmpty()) {
+                SortedMap<String, String> reasons = new TreeMap<>(complaints);
+                running.keySet().forEach(site -> reasons.putIfAbsent(site, "sends little or nothing"));
+                waitsFor = reasons;
+            }
+            if (next.isPresent() && stalled) {
                 start(next.get());
             } else if (running.isEmpty() && (lastStart.isExpired() || wrong.size() == order.size())) {
                 throw failure(subject, order.size());

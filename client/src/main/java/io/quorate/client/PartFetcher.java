@@ -1,5 +1,6 @@
 package io.quorate.client;
 
+import io.quorate.transport.DurableFiles;
 import io.quorate.transport.wire.DownloadRequest;
 import io.quorate.transport.wire.PartOfJob;
 import java.io.IOException;
@@ -62,6 +63,8 @@ final class PartFetcher {
             Files.write(target, new byte[0]);
         }
         if (Files.isRegularFile(target) && Content.of(target).equals(content)) {
+            // Whoever put it there may not have synced it.
+            DurableFiles.sync(target);
             return;
         }
         Files.deleteIfExists(target);

@@ -18,6 +18,11 @@ record Patience(Duration answer, Duration report, Duration grace, Duration strag
     static final Patience DEFAULT =
             new Patience(Duration.ofSeconds(15), Duration.ofSeconds(4), Duration.ofMillis(300), Duration.ofSeconds(20));
 
+    /** Between two looks at a wait that goes on. About 2 s, which a healthy call on a distant link does not take. */
+    Duration poll() {
+        return grace.multipliedBy(7);
+    }
+
     static Deadline after(Duration time) {
         return Deadline.after(TimeUnit.NANOSECONDS.convert(time), TimeUnit.NANOSECONDS);
     }

@@ -33,6 +33,9 @@ final class Register {
     /** Decisions never change, so remembering one is always right. An outcome takes up to 2 MiB. */
     private static final int REMEMBERED_NAMES = 128;
 
+    private static final String UNDECIDED = "is up, but has no decision yet";
+    private static final String SLOW = "is up, but has not answered yet";
+
     /** A decision whose signatures were checked, and the value that it binds. */
     record Proof(Decision decision, Proposal value) {}
 
@@ -86,7 +89,8 @@ final class Register {
                 through.contains(site.name()) ? site.ask(POLL).offer(offer) : request(site, value.getName(), POLL),
                 value.getName());
         int witnesses = sites.federation().witnesses();
-        try (Canvass<Proof> canvass = sites.canvass(errand)) {
+        try (Canvass<Proof> canvass = sites.canvass(errand);
+                WaitReporter unused = WaitReporter.start(sites, subject, canvass, UNDECIDED)) {
             Predicate<Replies<Proof>> proven = so -> !so.answers().isEmpty();
             canvass.await(
                     proven.or(so -> so.refusals().size() >= witnesses
@@ -131,7 +135,8 @@ final class Register {
     /** The same, with each value's proof. */
     SortedMap<String, Proof> proofs(String prefix, Deadline deadline) {
         SortedMap<String, Proof> proven = new ConcurrentSkipListMap<>();
-        try (Canvass<Integer> canvass = sites.canvass(site -> listAt(site, prefix, proven, deadline))) {
+        try (Canvass<Integer> canvass = sites.canvass(site -> listAt(site, prefix, proven, deadline));
+                WaitReporter unused = WaitReporter.start(sites, "the list", canvass, SLOW)) {
             requireAllButFaulty(canvass.gather(sites.allButFaulty(), deadline), "the list");
             return new TreeMap<>(proven);
         }
@@ -169,7 +174,9 @@ final class Register {
     }
 
     private Replies<Optional<Proof>> gather(String name, Duration wait, Deadline deadline) {
-        try (Canvass<Optional<Proof>> canvass = sites.canvass(site -> ask(site, name, wait))) {
+        try (Canvass<Optional<Proof>> canvass = sites.canvass(site -> ask(site, name, wait));
+                WaitReporter unused =
+                        WaitReporter.start(sites, "the lookup of " + name.replace('/', ' '), canvass, SLOW)) {
             return canvass.gather(sites.allButFaulty(), Optional::isPresent, deadline);
         }
     }
@@ -206,10 +213,8 @@ final class Register {
 
     private Proof decided(LookupReply reply, String name) {
         return open(reply, name)
-                .orElseThrow(() -> Site.trouble(
-                        reply.getDoubt().isEmpty()
-                                ? "is up, but has no decision yet"
-                                : Untrusted.line(reply.getDoubt())));
+                .orElseThrow(
+                        () -> Site.trouble(reply.getDoubt().isEmpty() ? UNDECIDED : Untrusted.line(reply.getDoubt())));
     }
 
     private static Optional<Proof> proofIn(Replies<Optional<Proof>> replies) {

@@ -24,15 +24,15 @@ record Replies<T>(
     }
 
     Replies<T> withAnswer(String site, T answer) {
-        return new Replies<>(asked, with(answers, site, answer), refusals, without(troubles, site));
+        return new Replies<>(asked, with(answers, site, answer), without(refusals, site), without(troubles, site));
     }
 
     Replies<T> withRefusal(String site, String words) {
-        return new Replies<>(asked, answers, with(refusals, site, words), without(troubles, site));
+        return new Replies<>(asked, without(answers, site), with(refusals, site, words), without(troubles, site));
     }
 
     Replies<T> withTrouble(String site, String words) {
-        return new Replies<>(asked, answers, refusals, with(troubles, site, words));
+        return new Replies<>(asked, without(answers, site), without(refusals, site), with(troubles, site, words));
     }
 
     boolean isFinal() {
@@ -62,6 +62,11 @@ record Replies<T>(
 
     /** Why too few sites answered. It is a refusal only if f+1 sites refuse, since then a correct one does. */
     QuorateException shortfall(String subject, int needed, Federation federation) {
+        return shortfall(subject, needed, federation, missing());
+    }
+
+    /** The same, for a caller that knows more of what is wrong with each site. */
+    QuorateException shortfall(String subject, int needed, Federation federation, SortedMap<String, String> reasons) {
         if (refusals.size() >= federation.witnesses()) {
             return QuorateException.refused(
                     subject + " is refused: " + Claims.inWords(refusals, federation.witnesses()));
@@ -71,7 +76,7 @@ record Replies<T>(
                 ? "A site ends the handshake if its federation's file does not list this client; `quorate doctor` tells more"
                 : "Mend that, or wait; it is safe to repeat this";
         return QuorateException.noAnswer("no proven answer on " + subject + ": it takes " + needed + " of the "
-                + federation.size() + " sites (" + Claims.attributed(missing())
+                + federation.size() + " sites (" + Claims.attributed(reasons)
                 + "). " + remedy);
     }
 

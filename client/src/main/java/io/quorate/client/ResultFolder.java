@@ -1,5 +1,8 @@
 package io.quorate.client;
 
+import static io.quorate.transport.DurableFiles.sync;
+import static io.quorate.transport.DurableFiles.syncWithParents;
+
 import com.google.protobuf.ByteString;
 import io.quorate.protocol.evidence.Limits;
 import io.quorate.protocol.evidence.Receipts;
@@ -8,11 +11,9 @@ import io.quorate.protocol.model.Notary;
 import io.quorate.protocol.wire.Part;
 import io.quorate.protocol.wire.Receipt;
 import java.io.IOException;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
-import java.nio.file.StandardOpenOption;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
@@ -107,7 +108,7 @@ public final class ResultFolder {
         Files.move(temporary, folder.resolve(RECEIPT), StandardCopyOption.ATOMIC_MOVE);
         sync(folder);
         Files.write(folder.resolve(SUCCESS), new byte[0]);
-        sync(folder);
+        syncWithParents(folder);
     }
 
     private static Outcome readReceipt(Notary notary, Path folder) throws IOException {
@@ -143,12 +144,6 @@ public final class ResultFolder {
     private static Set<String> names(Path folder) throws IOException {
         try (Stream<Path> entries = Files.list(folder)) {
             return entries.map(entry -> entry.getFileName().toString()).collect(Collectors.toCollection(TreeSet::new));
-        }
-    }
-
-    private static void sync(Path path) throws IOException {
-        try (FileChannel channel = FileChannel.open(path, StandardOpenOption.READ)) {
-            channel.force(true);
         }
     }
 

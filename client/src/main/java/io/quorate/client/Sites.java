@@ -6,6 +6,7 @@ import io.grpc.ManagedChannel;
 import io.quorate.protocol.model.Federation;
 import io.quorate.protocol.model.Notary;
 import java.util.Collection;
+import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -14,6 +15,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 
@@ -26,6 +28,8 @@ final class Sites implements AutoCloseable {
             .setNameFormat("quorate-client")
             .setDaemon(true)
             .build());
+
+    private volatile Consumer<String> waitListener = line -> {};
 
     Sites(Notary notary, Patience patience, Function<String, ManagedChannel> connect) {
         this.notary = notary;
@@ -43,6 +47,14 @@ final class Sites implements AutoCloseable {
 
     Patience patience() {
         return patience;
+    }
+
+    Consumer<String> waitListener() {
+        return waitListener;
+    }
+
+    void setWaitListener(Consumer<String> listener) {
+        waitListener = listener;
     }
 
     /** n-f: the most sites that can be waited for. */
@@ -64,7 +76,12 @@ final class Sites implements AutoCloseable {
     }
 
     <T> Canvass<T> canvass(Collection<String> names, Function<Site, T> errand) {
-        return Canvass.start(names.stream().map(this::get).toList(), errand, threads, patience);
+        return Canvass.start(names.stream().map(this::get).toList(), errand, false, threads, patience);
+    }
+
+    /** Sends the errand to every site, and again after each answer or refusal, until the canvass is closed. */
+    <T> Canvass<T> poll(Function<Site, T> errand) {
+        return Canvass.start(List.copyOf(sites.values()), errand, true, threads, patience);
     }
 
     /** Lets questions that do not depend on each other share one round trip. */

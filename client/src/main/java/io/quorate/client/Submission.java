@@ -167,7 +167,9 @@ final class Submission {
                 .setJob(JobBinding.newBuilder().setRequest(signed))
                 .build();
         int quorum = sites.federation().quorum();
-        try (Canvass<Boolean> uploads = sites.canvass(site -> uploadMissingBlobs(site, missing))) {
+        try (Canvass<Boolean> uploads = sites.canvass(site -> uploadMissingBlobs(site, missing));
+                WaitReporter unused =
+                        WaitReporter.start(sites, "the code of job " + request.id, uploads, "still receiving it")) {
             Replies<Boolean> uploaded = uploads.await(so -> so.answers().size() >= quorum, deadline);
             if (uploaded.answers().size() < quorum) {
                 throw uploaded.shortfall("job " + request.id, quorum, sites.federation());

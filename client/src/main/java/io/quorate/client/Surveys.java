@@ -29,8 +29,12 @@ import java.util.stream.Stream;
 
 /** Collects the sites' statements on the files under one root, until 2f+1 of them agree. */
 final class Surveys {
-    /** One site's signed word on a manifest, and its unsigned word on that manifest's size. */
-    record Survey(ByteString manifestDigest, SurveyReply reply) {}
+    /**
+     * One site's signed word on a manifest, and its unsigned word on that manifest's size.
+     *
+     * @param steady the site was asked again later, and had the same files
+     */
+    record Survey(ByteString manifestDigest, SurveyReply reply, boolean steady) {}
 
     /** The manifest that 2f+1 sites signed. */
     record Agreement(
@@ -49,12 +53,17 @@ final class Surveys {
     /** A hundredth of a link of 200 Mbit/s. A site that takes in less is not waited for. */
     private static final long BRISK_BYTES_PER_SECOND = 256 << 10;
 
+    private static final String HASHING = "still hashing";
+
     private final Sites sites;
     private final Reading reading;
     private final String root;
     private final int needed;
     private final Map<String, Deadline> forgiven = new ConcurrentHashMap<>();
     private final Set<String> hopeless = ConcurrentHashMap.newKeySet();
+    private final Map<String, Survey> lastSurveys = new ConcurrentHashMap<>();
+    /** The sites that were up when enough others had answered. */
+    private Set<String> upAtTheEnd = Set.of();
 
     Surveys(Sites sites, String root, Reading reading) {
         this.reading = reading;
@@ -65,17 +74,35 @@ final class Surveys {
 
     /** Has the site hash its files. */
     Survey ask(Site site) {
+        return open(site, site.files().survey(request(reading).build()));
+    }
+
+    /** After its first answer, a site hashes only the files that have changed, and nothing if none has. */
+    private Survey askAgain(Site site) {
+        Survey last = lastSurveys.get(site.name());
+        if (last == null) {
+            return ask(site);
+        }
         SurveyReply reply = site.files()
-                .survey(SurveyRequest.newBuilder()
-                        .setRoot(root)
-                        .setOnlyNewFiles(reading == Reading.NEW_FILES)
+                .survey(request(Reading.NEW_FILES)
+                        .setKnownListingDigest(last.reply().getListingDigest())
                         .build());
+        Survey now = reply.getUnchanged() ? last : open(site, reply);
+        return new Survey(
+                now.manifestDigest(), now.reply(), now.manifestDigest().equals(last.manifestDigest()));
+    }
+
+    private SurveyRequest.Builder request(Reading how) {
+        return SurveyRequest.newBuilder().setRoot(root).setOnlyNewFiles(how == Reading.NEW_FILES);
+    }
+
+    private Survey open(Site site, SurveyReply reply) {
         return sites.notary()
                 .openFromSite(reply.getStatement(), HoldingStatement.getDefaultInstance())
                 .filter(statement -> reply.getStatement().getSigner().equals(site.name())
                         && statement.getRoot().equals(root)
                         && statement.getManifestDigest().size() == Digests.BYTES)
-                .map(statement -> new Survey(statement.getManifestDigest(), reply))
+                .map(statement -> new Survey(statement.getManifestDigest(), reply, false))
                 .orElseThrow(() -> Status.INVALID_ARGUMENT
                         .withDescription("sent a false statement")
                         .asRuntimeException());
@@ -84,7 +111,8 @@ final class Surveys {
     /** Has every site that is alive hash its files. They need not agree. */
     Hashing hashEverywhere(Deadline deadline) {
         Replies<Survey> replies;
-        try (Canvass<Survey> canvass = sites.canvass(site -> noteFailures(site, this::ask))) {
+        try (Canvass<Survey> canvass = sites.canvass(site -> noteFailures(site, this::ask));
+                WaitReporter unused = WaitReporter.start(sites, "the hashing of " + root, canvass, HASHING)) {
             Predicate<Replies<Survey>> enough =
                     so -> so.asked().stream().filter(so::isSettled).count() >= needed;
             boolean over = false;
@@ -96,7 +124,7 @@ final class Surveys {
         if (replies.answers().isEmpty()) {
             throw replies.shortfall("the folder " + root, 1, sites.federation());
         }
-        SortedMap<String, String> differences = Differences.among(sites, replies);
+        SortedMap<String, String> differences = differencesAmong(replies);
         SortedMap<String, Hashing.Copy> copies = new TreeMap<>();
         replies.answers()
                 .forEach((site, survey) -> copies.put(
@@ -106,24 +134,47 @@ final class Surveys {
                                 survey.reply().getTotalBytes(),
                                 survey.reply().getReadBytes(),
                                 Optional.ofNullable(differences.get(site)))));
-        return new Hashing(copies, replies.missing());
+        return new Hashing(copies, WaitReporter.reasons(replies, upAtTheEnd, HASHING));
     }
 
     /**
-     * Runs the errand, which ends in {@link #ask}, at every site. It may take hours, while enough sites are at work.
+     * Runs the upload, which ends in {@link #ask}, at every site. It may take hours, while enough sites are at work.
      *
      * @param sentBytes while this grows briskly, the last sites are waited for even though enough others agree
      */
-    Agreement collect(Function<Site, Survey> errand, LongSupplier sentBytes, String subject, Deadline deadline) {
-        try (Canvass<Survey> canvass = sites.canvass(site -> noteFailures(site, errand))) {
+    Agreement collectUploaded(
+            Function<Site, Survey> upload, LongSupplier sentBytes, String subject, Deadline deadline) {
+        try (Canvass<Survey> canvass = sites.canvass(site -> noteFailures(site, upload))) {
+            return collect(canvass, "still receiving or hashing the files", sentBytes, subject, deadline);
+        }
+    }
+
+    /** While it waits for a site, it asks the others again, so that a file which reaches one of them late counts. */
+    Agreement collectDelivered(String subject, Deadline deadline) {
+        try (Canvass<Survey> canvass = sites.poll(site -> noteFailures(site, this::askAgain))) {
+            return collect(canvass, HASHING, () -> 0, subject, deadline);
+        }
+    }
+
+    private Agreement collect(
+            Canvass<Survey> canvass, String busy, LongSupplier sentBytes, String subject, Deadline deadline) {
+        LateAgreement late = new LateAgreement(sites, canvass);
+        Obstacles obstacles = new Obstacles(sites, canvass, late, busy);
+        Predicate<Replies<Survey>> agreedAtFirst =
+                unused -> agreedIn(canvass.firstReplies()).isPresent();
+        Predicate<Replies<Survey>> undecided = so ->
+                agreedIn(late.counted(so)).isEmpty() && (canStillAgree(canvass.firstReplies()) || canStillAgree(so));
+        try (WaitReporter unused = WaitReporter.start(sites, subject, obstacles::find)) {
             boolean over = false;
             while (!over) {
-                over = watch(canvass, so -> agreedIn(so).isPresent(), this::canStillAgree, sentBytes, deadline)
-                        || deadline.isExpired();
+                over = watch(canvass, agreedAtFirst, undecided, sentBytes, deadline)
+                        || deadline.isExpired()
+                        || obstacles.onlyARepeatHelps();
             }
-            Replies<Survey> replies = canvass.replies();
-            return agreement(replies, agreedIn(replies).orElseThrow(() -> failure(replies, subject)));
         }
+        Replies<Survey> latest = canvass.replies();
+        Replies<Survey> replies = agreedAtFirst.test(latest) ? canvass.firstReplies() : late.counted(latest);
+        return agreement(replies, busy, agreedIn(replies).orElseThrow(() -> failure(latest, obstacles, subject)));
     }
 
     /** Waits for a while, and sees which sites are alive meanwhile. True if there is no more to wait for. */
@@ -148,6 +199,7 @@ final class Surveys {
                 return true;
             }
             pings.await(Replies::allHeard, canvass.grace().minimum(deadline));
+            upAtTheEnd = pings.replies().answers().keySet();
             awaitStragglers(canvass, so -> atWork.get().allMatch(so::isHeard), sentBytes, deadline);
             return true;
         }
@@ -167,12 +219,17 @@ final class Surveys {
     /** A restart passes. A site that still fails long after its first failure has a full disk, or the like. */
     private Survey noteFailures(Site site, Function<Site, Survey> errand) {
         try {
-            return errand.apply(site);
+            Survey survey = errand.apply(site);
+            lastSurveys.put(site.name(), survey);
+            forgiven.remove(site.name());
+            hopeless.remove(site.name());
+            return survey;
         } catch (StatusRuntimeException e) {
-            if (forgiven.computeIfAbsent(
-                            site.name(),
-                            unused -> Patience.after(sites.patience().answer()))
-                    .isExpired()) {
+            if (!Canvass.isRefusal(e.getStatus())
+                    && forgiven.computeIfAbsent(
+                                    site.name(),
+                                    unused -> Patience.after(sites.patience().answer()))
+                            .isExpired()) {
                 hopeless.add(site.name());
             }
             throw e;
@@ -195,10 +252,10 @@ final class Surveys {
         return Maps.transformValues(replies.answers(), Survey::manifestDigest);
     }
 
-    private Agreement agreement(Replies<Survey> replies, ByteString digest) {
+    private Agreement agreement(Replies<Survey> replies, String busy, ByteString digest) {
         SortedMap<String, Signed> statements = new TreeMap<>();
         SortedMap<String, List<Long>> sizes = new TreeMap<>();
-        SortedMap<String, String> others = replies.missing();
+        SortedMap<String, String> others = WaitReporter.reasons(replies, upAtTheEnd, busy);
         replies.answers().forEach((site, survey) -> {
             if (survey.manifestDigest().equals(digest)) {
                 statements.put(site, survey.reply().getStatement());
@@ -206,7 +263,7 @@ final class Surveys {
                         site, List.of(survey.reply().getFiles(), survey.reply().getTotalBytes()));
             }
         });
-        Differences.among(sites, replies)
+        differencesAmong(replies)
                 .forEach((site, difference) -> others.put(
                         site, "holds other files: " + describe(replies.answers().get(site)) + ": " + difference));
         List<Long> size = Claims.sharedBy(sizes, sites.federation().witnesses())
@@ -214,14 +271,22 @@ final class Surveys {
         return new Agreement(digest, size.get(0), size.get(1), statements, others);
     }
 
-    private QuorateException failure(Replies<Survey> replies, String subject) {
+    private SortedMap<String, String> differencesAmong(Replies<Survey> replies) {
+        return Differences.among(sites, replies, sites.patience().answer());
+    }
+
+    private QuorateException failure(Replies<Survey> replies, Obstacles obstacles, String subject) {
+        if (obstacles.onlyARepeatHelps()) {
+            return QuorateException.refused(subject + " is refused: the files under " + root
+                    + " changed while this waited (" + Claims.attributed(obstacles.find())
+                    + "). Once the delivery is complete, repeat this");
+        }
         if (canStillAgree(replies) || replies.answers().isEmpty()) {
-            return replies.shortfall(subject, needed, sites.federation());
+            return replies.shortfall(subject, needed, sites.federation(), obstacles.find());
         }
         SortedMap<String, String> found = replies.missing();
         replies.answers().forEach((site, survey) -> found.put(site, describe(survey)));
-        Differences.among(sites, replies)
-                .forEach((site, difference) -> found.put(site, found.get(site) + ": " + difference));
+        differencesAmong(replies).forEach((site, difference) -> found.put(site, found.get(site) + ": " + difference));
         return QuorateException.refused(subject + " is refused: " + needed + " sites must hold the same files under "
                 + root + " (" + Claims.attributed(found) + "). Deliver the same files to each, then repeat this");
     }

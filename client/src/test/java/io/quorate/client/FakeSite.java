@@ -43,6 +43,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -58,10 +59,14 @@ final class FakeSite {
     final Map<String, Manifest> roots = new ConcurrentHashMap<>();
     final List<String> received = new CopyOnWriteArrayList<>();
     final AtomicInteger uploads = new AtomicInteger();
+    final AtomicInteger hashings = new AtomicInteger();
     final AtomicInteger offers = new AtomicInteger();
 
     /** It takes calls and never answers. */
     volatile boolean dark;
+
+    /** It answers all but surveys, which wait until this completes. */
+    volatile CompletableFuture<Boolean> hashed = CompletableFuture.completedFuture(true);
 
     volatile Optional<Status> refusal = Optional.empty();
     volatile Function<String, Optional<Decision>> lookup = this::honestLookup;
@@ -247,6 +252,10 @@ final class FakeSite {
 
         @Override
         public void survey(SurveyRequest request, StreamObserver<SurveyReply> out) {
+            var unused = hashed.thenRun(() -> answer(request, out));
+        }
+
+        private void answer(SurveyRequest request, StreamObserver<SurveyReply> out) {
             Manifest manifest = roots.get(request.getRoot());
             if (manifest == null || surveyFailure.isPresent()) {
                 out.onError(surveyFailure
@@ -254,13 +263,23 @@ final class FakeSite {
                         .asException());
                 return;
             }
-            blobs.put(Digests.sha256(manifest.toByteString()), manifest.toByteString());
+            ByteString listing = Digests.sha256(manifest.toByteString());
+            if (listing.equals(request.getKnownListingDigest())) {
+                stream(
+                        List.of(survey.apply(
+                                SurveyReply.newBuilder().setUnchanged(true).build())),
+                        out);
+                return;
+            }
+            hashings.incrementAndGet();
+            blobs.put(listing, manifest.toByteString());
             HoldingStatement statement = HoldingStatement.newBuilder()
                     .setRoot(request.getRoot())
                     .setManifestDigest(Digests.sha256(manifest.toByteString()))
                     .build();
             SurveyReply reply = SurveyReply.newBuilder()
                     .setStatement(federation.signer(name).sign(statement))
+                    .setListingDigest(listing)
                     .setFiles(manifest.getFilesCount())
                     .setTotalBytes(manifest.getFilesList().stream()
                             .mapToLong(ManifestFile::getLengthBytes)

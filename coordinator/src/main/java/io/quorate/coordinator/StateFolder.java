@@ -6,6 +6,7 @@ import static java.nio.file.StandardOpenOption.WRITE;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import io.quorate.transport.ConfigurationException;
+import io.quorate.transport.DurableFiles;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -23,7 +24,7 @@ final class StateFolder implements AutoCloseable {
 
     /** The operating system drops the lock with the process, however that ends. */
     static StateFolder lock(Path folder) throws IOException {
-        Files.createDirectories(folder);
+        DurableFiles.syncWithParents(Files.createDirectories(folder));
         FileChannel lock = FileChannel.open(folder.resolve("coordinator.lock"), CREATE, WRITE);
         if (lock.tryLock() == null) {
             lock.close();

@@ -36,6 +36,7 @@ final class LocalVolume implements Volume {
 
     private final Path base;
     private final Optional<Fence> fence;
+    private volatile boolean baseIsSynced;
 
     LocalVolume(Path base) {
         this(base.toAbsolutePath().normalize(), Optional.empty());
@@ -96,9 +97,29 @@ final class LocalVolume implements Volume {
     /** All of them, since another process may have made one a moment ago and not synced it yet. */
     private void syncFoldersAbove(Path file) throws IOException {
         for (Path folder = file.getParent(); folder != null && folder.startsWith(base); folder = folder.getParent()) {
-            try (FileChannel channel = FileChannel.open(folder, READ)) {
-                channel.force(true);
-            }
+            syncFolder(folder);
+        }
+        if (!baseIsSynced) {
+            syncFoldersAboveBase();
+            baseIsSynced = true;
+        }
+    }
+
+    /** The store's own folder may be new too. It was not made in one that is on another disk, or is closed to us. */
+    private void syncFoldersAboveBase() throws IOException {
+        Object disk = Files.getAttribute(base, "unix:dev");
+        Path above = base.toRealPath().getParent();
+        while (above != null
+                && Files.isReadable(above)
+                && Files.getAttribute(above, "unix:dev").equals(disk)) {
+            syncFolder(above);
+            above = above.getParent();
+        }
+    }
+
+    private static void syncFolder(Path folder) throws IOException {
+        try (FileChannel channel = FileChannel.open(folder, READ)) {
+            channel.force(true);
         }
     }
 

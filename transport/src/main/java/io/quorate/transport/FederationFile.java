@@ -133,6 +133,7 @@ public final class FederationFile {
                     WRITE,
                     SYNC);
             Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
+            DurableFiles.syncWithParents(file.toAbsolutePath().getParent());
         } catch (IOException e) {
             throw new ConfigurationException("cannot write " + file + ": " + e, e);
         }

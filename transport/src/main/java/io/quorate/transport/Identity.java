@@ -2,7 +2,6 @@ package io.quorate.transport;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardOpenOption.CREATE_NEW;
-import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.SYNC;
 import static java.nio.file.StandardOpenOption.WRITE;
 
@@ -125,9 +124,7 @@ public final class Identity {
                 FileChannel.open(folder.resolve(FILE), Set.of(CREATE_NEW, WRITE, SYNC), ownerOnly))) {
             out.write(text.getBytes(UTF_8));
         }
-        try (FileChannel entries = FileChannel.open(folder, READ)) {
-            entries.force(true);
-        }
+        DurableFiles.syncWithParents(folder);
     }
 
     private static PrivateKey parseTlsKey(String text) {

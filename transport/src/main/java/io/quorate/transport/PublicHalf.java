@@ -30,7 +30,9 @@ public record PublicHalf(Member member, Optional<HostAndPort> address) {
         String text = "# The public half of a Quorate identity. Anyone may see it.\nname = \"" + member.name() + "\"\n"
                 + address.map(each -> "address = \"" + each + "\"\n").orElse("") + member.toToml();
         try {
-            return Files.writeString(file, text);
+            DurableFiles.sync(Files.writeString(file, text));
+            DurableFiles.sync(folder);
+            return file;
         } catch (IOException e) {
             throw new ConfigurationException("cannot write " + file + ": " + e, e);
         }

@@ -44,6 +44,11 @@ public final class Command {
         return process;
     }
 
+    /** What it has printed to stderr so far. */
+    public String err() {
+        return Lab.read(err);
+    }
+
     public Finished await() {
         try {
             boolean ended = process.waitFor(LIMIT.toSeconds(), TimeUnit.SECONDS);

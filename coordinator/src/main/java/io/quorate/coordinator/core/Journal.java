@@ -191,12 +191,13 @@ public final class Journal implements AutoCloseable {
         try (ResultSet row = statement.executeQuery("PRAGMA user_version")) {
             format = row.next() ? row.getInt(1) : 0;
         }
-        if (format == 0) {
-            statement.execute("PRAGMA user_version = " + FORMAT);
-        } else if (format != FORMAT) {
+        if (format != 0 && format != FORMAT) {
             throw new IOException(file + " has format " + format + ", and release " + Versions.release() + " reads "
                     + FORMAT + "; start the site with the release that wrote it");
         }
+        // Written at every start, so that SQLite syncs its log. A coordinator that was killed between writing a commit
+        // and syncing it leaves one that this process can read, and would act on, yet that a power cut would undo.
+        statement.execute("PRAGMA user_version = " + FORMAT);
     }
 
     static IOException unreadable(Path file, String reason) {

@@ -2,12 +2,15 @@ package io.quorate.coordinator.store;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.google.protobuf.ByteString;
 import io.grpc.Status;
 import io.quorate.protocol.evidence.RequestRules;
+import io.quorate.protocol.model.Hasher;
 import io.quorate.protocol.model.Signer;
 import io.quorate.protocol.wire.HoldingStatement;
 import io.quorate.protocol.wire.SurveyFiles;
 import io.quorate.protocol.wire.Surveyed;
+import io.quorate.store.HashMemory;
 import io.quorate.store.StorePaths;
 import io.quorate.store.StoredFile;
 import io.quorate.transport.wire.SurveyReply;
@@ -41,23 +44,37 @@ final class Surveys {
                 RequestRules.isSaneRoot(request.getRoot()),
                 "'%s' is not a path inside the store; give one relative to it, such as incoming/night-1",
                 request.getRoot());
-        return surveyOf(SurveyFiles.newBuilder()
-                        .setRoot(StorePaths.checkRoot(request.getRoot()))
-                        .setOnlyNewFiles(request.getOnlyNewFiles())
-                        .build())
-                .thenApply(this::replyTo);
+        String root = StorePaths.checkRoot(request.getRoot());
+        long listedMillis = System.currentTimeMillis();
+        List<StoredFile> listing = worker.store().inputs().listDelivered(root);
+        if (listing.isEmpty()) {
+            throw Statuses.notFound("this site's store has no files under " + root);
+        }
+        ByteString listingDigest = digestOf(listing, listedMillis);
+        if (listingDigest.equals(request.getKnownListingDigest())) {
+            return CompletableFuture.completedFuture(
+                    SurveyReply.newBuilder().setUnchanged(true).build());
+        }
+        SurveyFiles files = SurveyFiles.newBuilder()
+                .setRoot(root)
+                .setOnlyNewFiles(request.getOnlyNewFiles())
+                .build();
+        return surveyOf(files, listing).thenApply(surveyed -> replyTo(surveyed, listingDigest));
+    }
+
+    /** A file that was just written may change again and keep its stamp, so the digest changes once more as it ages. */
+    private static ByteString digestOf(List<StoredFile> listing, long listedMillis) {
+        Hasher hasher = new Hasher("quorate listing");
+        listing.forEach(file -> hasher.add(file + " " + HashMemory.isSettled(file, listedMillis)));
+        return hasher.finish();
     }
 
     /**
      * A call shares the survey that is running only if the folder still lists as it did when that one began. Otherwise
      * an {@code adopt} at the close could be answered by a survey that never saw the last files.
      */
-    private CompletableFuture<Surveyed> surveyOf(SurveyFiles request) throws IOException {
+    private CompletableFuture<Surveyed> surveyOf(SurveyFiles request, List<StoredFile> listing) {
         String root = request.getRoot();
-        List<StoredFile> listing = worker.store().inputs().listDelivered(root);
-        if (listing.isEmpty()) {
-            throw Statuses.notFound("this site's store has no files under " + root);
-        }
         worker.uploads().touch(StorePaths.hashed(root));
         worker.uploads().enter(root);
         Survey survey;
@@ -89,7 +106,7 @@ final class Surveys {
                         syncing);
     }
 
-    private SurveyReply replyTo(Surveyed surveyed) {
+    private SurveyReply replyTo(Surveyed surveyed, ByteString listingDigest) {
         if (!surveyed.getError().isEmpty()) {
             throw Status.DATA_LOSS
                     .withDescription("could not hash " + surveyed.getRoot() + ": " + surveyed.getError())
@@ -101,6 +118,7 @@ final class Surveys {
                         .setRoot(surveyed.getRoot())
                         .setManifestDigest(surveyed.getManifestDigest())
                         .build()))
+                .setListingDigest(listingDigest)
                 .setFiles(surveyed.getFiles())
                 .setTotalBytes(surveyed.getTotalBytes())
                 .setReadBytes(surveyed.getTotalBytes() - surveyed.getRememberedBytes())

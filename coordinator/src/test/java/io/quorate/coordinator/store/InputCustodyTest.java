@@ -114,7 +114,8 @@ class InputCustodyTest {
         report(0);
         federation.run(2_000);
 
-        assertThat(a.custody().cannotServe("job")).get().asString().contains("f1", "budget", "dataset adopt");
+        assertThat(a.custody().cannotServe("job")).get().asString().contains("f1", "budget");
+        assertThat(a.custody().inputRemedy("job")).get().asString().contains("dataset adopt");
         assertThat(federation.sentBytes()).isLessThan(CHUNK_BYTES);
         assertThat(federation.site("d").custody().holds("a", "night")).isFalse();
 

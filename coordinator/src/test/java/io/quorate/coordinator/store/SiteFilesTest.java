@@ -48,6 +48,7 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -258,6 +259,24 @@ class SiteFilesTest implements SiteFiles.Host {
         assertThat(second).isNotNull();
         second.complete(Surveyed.newBuilder().setManifestDigest(KEY).setFiles(2).build());
         assertThat(answers.take()).isEqualTo(2);
+    }
+
+    @Test
+    void aFolderIsNotHashedAgainForAClientThatKnowsItsListing() throws Exception {
+        Path file = Files.createDirectories(folder.resolve("inbox")).resolve("bank");
+        Files.setLastModifiedTime(Files.writeString(file, "old"), FileTime.fromMillis(0));
+        SurveyRequest.Builder request = SurveyRequest.newBuilder().setRoot("inbox");
+        Future<SurveyReply> first = FileServiceGrpc.newFutureStub(channel).survey(request.build());
+        surveys.take().complete(Surveyed.newBuilder().setManifestDigest(KEY).build());
+        request.setKnownListingDigest(first.get().getListingDigest());
+
+        assertThat(blocking().survey(request.build()).getUnchanged()).isTrue();
+        assertThat(surveys).isEmpty();
+
+        Files.setLastModifiedTime(Files.writeString(file, "longer"), FileTime.fromMillis(0));
+        Future<SurveyReply> second = FileServiceGrpc.newFutureStub(channel).survey(request.build());
+        surveys.take().complete(Surveyed.newBuilder().setManifestDigest(KEY).build());
+        assertThat(second.get().hasStatement()).isTrue();
     }
 
     @Test

@@ -216,7 +216,15 @@ public final class Custody {
 
     /** Why this site must step aside. It ends if the site is refilled. */
     public Optional<String> cannotServe(String jobId) {
-        return job(jobId).flatMap(job -> inputs.of(job).problem());
+        return job(jobId).flatMap(job -> inputs.of(job).loss());
+    }
+
+    /** What a person can do while the site {@link #cannotServe} the job. */
+    public Optional<String> inputRemedy(String jobId) {
+        return job(jobId)
+                .map(inputs::of)
+                .filter(input -> input.loss().isPresent())
+                .map(HeldInput::remedy);
     }
 
     /** Leads to {@link Host#inputRepaired}, or to a reason in {@link #cannotServe}. */

@@ -31,6 +31,10 @@ final class Dataset {
         signers = Set.copyOf(holders);
     }
 
+    BindDataset binding() {
+        return binding;
+    }
+
     String name() {
         return binding.getName();
     }

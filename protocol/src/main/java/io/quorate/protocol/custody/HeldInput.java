@@ -3,6 +3,7 @@ package io.quorate.protocol.custody;
 import static io.quorate.protocol.model.Manifests.CHUNK_BYTES;
 
 import io.quorate.protocol.core.Backoff;
+import io.quorate.protocol.evidence.DatasetAdvice;
 import io.quorate.protocol.model.Names;
 import io.quorate.protocol.wire.Announcement;
 import io.quorate.protocol.wire.CheckInput;
@@ -81,16 +82,16 @@ final class HeldInput {
 
     /** Empty while the copy is sound, or may yet be repaired. */
     Optional<String> problem() {
-        return loss.isEmpty() ? Optional.empty() : Optional.of(loss + "; " + remedy());
+        return loss().map(words -> words + "; " + remedy());
     }
 
-    private String remedy() {
-        if (dataset.isRemoved()) {
-            return "the dataset was removed";
-        }
-        return dataset.isUploaded()
-                ? "run `dataset put` again to refill it"
-                : "deliver the files again, then run `dataset adopt` again";
+    /** The same without the remedy, for peers, which take only a short text from each other. */
+    Optional<String> loss() {
+        return Optional.of(loss).filter(words -> !words.isEmpty());
+    }
+
+    String remedy() {
+        return dataset.isRemoved() ? "the dataset was removed" : DatasetAdvice.toRestore(dataset.binding());
     }
 
     /** The engine has just hashed every file, and all match. */

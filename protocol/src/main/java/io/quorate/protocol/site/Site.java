@@ -341,6 +341,11 @@ public final class Site implements SiteCore {
         }
 
         @Override
+        public Optional<String> inputRemedy(String jobId) {
+            return custody.inputRemedy(jobId);
+        }
+
+        @Override
         public long inputBytes(String jobId) {
             return Requests.datasetOf(basisOf(Names.JOB + jobId).getDataset()).getTotalBytes();
         }

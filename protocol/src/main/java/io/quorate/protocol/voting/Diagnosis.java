@@ -21,6 +21,7 @@ final class Diagnosis {
     private final Presence presence;
     private final Lineup lineup;
     private final Backstop backstop;
+    private final Jobs.Host host;
     private OptionalInt randomTask = OptionalInt.empty();
 
     Diagnosis(
@@ -30,7 +31,9 @@ final class Diagnosis {
             Tally tally,
             Presence presence,
             Lineup lineup,
-            Backstop backstop) {
+            Backstop backstop,
+            Jobs.Host host) {
+        this.host = host;
         this.federation = context.federation();
         this.job = job;
         this.clock = clock;
@@ -71,8 +74,13 @@ final class Diagnosis {
                             .formatted(federation.quorum(), federation.size(), Texts.list(silent)));
         }
         if (lineup.present(job.order()).size() < federation.witnesses()) {
-            return Optional.of("fewer than %d sites can compute: %s. The job goes on by itself when enough are mended"
-                    .formatted(federation.witnesses(), lineup.describeAbsences(job.order())));
+            // The remedy is this site's own text, and comes first, so that no peer's words can replace it or crowd it
+            // out.
+            String remedy = host.inputRemedy(job.id())
+                    .map(words -> " (" + words + "; `quorate cancel " + job.id() + "` ends this job)")
+                    .orElse("");
+            return Optional.of("fewer than %d sites can compute%s: %s. The job goes on by itself when enough are mended"
+                    .formatted(federation.witnesses(), remedy, lineup.describeAbsences(job.order())));
         }
         if (nondeterministicTask().isPresent()) {
             return Optional.of(

@@ -87,7 +87,7 @@ final class Job {
         HeadStart headStart =
                 new HeadStart(context.timing(), clock, layout, site.host().inputBytes(job.id()));
         standby = new Standby(context, job, tally, lineup, backstop, forecast, headStart);
-        diagnosis = new Diagnosis(context, job, clock, tally, site.presence(), lineup, backstop);
+        diagnosis = new Diagnosis(context, job, clock, tally, site.presence(), lineup, backstop, site.host());
         disputes = new Disputes(context, job, tally, lineup, voter, recovery, standby, findings);
         claims = new Claims(context, job, record, clock, announcer, recovery, lineup, site.host());
         chart = new Chart(self, job, clock, tally, lineup, findings);

@@ -50,6 +50,9 @@ public final class Jobs {
         /** Why this site's copy of the job's input will not do. */
         Optional<String> cannotServe(String jobId);
 
+        /** What a person can do about that. */
+        Optional<String> inputRemedy(String jobId);
+
         long inputBytes(String jobId);
 
         void inputDamaged(String jobId, DamagedInput damage);

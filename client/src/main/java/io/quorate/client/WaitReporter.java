@@ -1,0 +1,104 @@
+package io.quorate.client;
+
+import com.google.common.collect.Maps;
+import com.google.common.collect.Sets;
+import io.quorate.protocol.wire.SiteView;
+import io.quorate.transport.wire.Nothing;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+
+/**
+ * Tells the user which sites a call waits for and why: after a few seconds, and then whenever a reason changes.
+ * It runs on its own thread until it is closed, so a site that is slow to explain itself delays no result.
+ */
+final class WaitReporter implements AutoCloseable {
+    private final CountDownLatch closed = new CountDownLatch(1);
+    private final String subject;
+    private final Consumer<String> listener;
+    private SortedMap<String, String> reported = new TreeMap<>();
+
+    private WaitReporter(String subject, Consumer<String> listener) {
+        this.subject = subject;
+        this.listener = listener;
+    }
+
+    /** @param reasons by site; called on another thread, at most once in each {@link Patience#poll} */
+    static WaitReporter start(Sites sites, String subject, Supplier<SortedMap<String, String>> reasons) {
+        WaitReporter reporter = new WaitReporter(subject, sites.waitListener());
+        sites.threads().execute(() -> reporter.run(sites.patience().poll().toMillis(), reasons));
+        return reporter;
+    }
+
+    /** For a call that waits for the sites that have not answered it yet. */
+    static WaitReporter start(Sites sites, String subject, Canvass<?> canvass, String busy) {
+        return start(sites, subject, () -> reasons(sites, canvass, busy));
+    }
+
+    /**
+     * Why each site has not answered. A site at work is as silent as a dark one, so a plain question tells them apart.
+     *
+     * @param busy the words for a site that is up and has reported no trouble
+     */
+    static SortedMap<String, String> reasons(Sites sites, Canvass<?> canvass, String busy) {
+        Set<String> asked = canvass.replies().missing().keySet();
+        try (Canvass<SiteView> pings =
+                sites.canvass(asked, site -> site.ask().describeSite(Nothing.getDefaultInstance()))) {
+            Set<String> up = pings.await(
+                            Replies::allHeard, Patience.after(sites.patience().poll()))
+                    .answers()
+                    .keySet();
+            return reasons(canvass.replies(), up, busy);
+        }
+    }
+
+    /** The same, for a caller that knows which sites are up. */
+    static SortedMap<String, String> reasons(Replies<?> replies, Set<String> up, String busy) {
+        SortedMap<String, String> reasons = replies.missing();
+        reasons.replaceAll((site, words) -> up.contains(site) && Canvass.meansUnreachable(words) ? busy : words);
+        return reasons;
+    }
+
+    @Override
+    public synchronized void close() {
+        closed.countDown();
+    }
+
+    private void run(long pauseMillis, Supplier<SortedMap<String, String>> reasons) {
+        try {
+            while (!closed.await(pauseMillis, TimeUnit.MILLISECONDS)) {
+                report(reasons.get());
+            }
+        } catch (InterruptedException clientClosed) {
+            close();
+        } catch (RuntimeException e) {
+            // Closing the client breaks the questions that are under way.
+            if (closed.getCount() > 0) {
+                throw e;
+            }
+        }
+    }
+
+    private synchronized void report(SortedMap<String, String> reasons) {
+        if (closed.getCount() == 0 || reasons.isEmpty()) {
+            return;
+        }
+        Set<String> done = Sets.difference(reported.keySet(), reasons.keySet());
+        if (!done.isEmpty()) {
+            listener.accept(subject + " no longer waits for " + Claims.name(done));
+        }
+        Claims.group(Maps.filterEntries(reasons, each -> isNew(each.getKey(), each.getValue())))
+                .forEach((why, sites) -> listener.accept(subject + " waits for " + Claims.name(sites) + ": " + why));
+        reported = reasons;
+    }
+
+    /** A broken link fails in other words from one try to the next, which is no news. */
+    private boolean isNew(String site, String reason) {
+        String before = reported.getOrDefault(site, "");
+        return !reason.equals(before) && !(Canvass.meansUnreachable(reason) && Canvass.meansUnreachable(before));
+    }
+}

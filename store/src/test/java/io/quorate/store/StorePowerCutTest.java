@@ -1,0 +1,154 @@
+package io.quorate.store;
+
+import static io.quorate.powercut.PowerCuts.acknowledge;
+import static io.quorate.protocol.model.Manifests.CHUNK_BYTES;
+import static io.quorate.store.Fixtures.randomBytes;
+import static io.quorate.store.Fixtures.sha256;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import io.quorate.powercut.PowerCuts;
+import io.quorate.protocol.wire.ManifestFile;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.apache.hadoop.fs.RawLocalFileSystem;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Whatever a store has called saved is there after a power cut at any moment. */
+class StorePowerCutTest {
+    private static final String STORE = "new/store";
+    private static final byte[] BLOB = randomBytes(100, 1);
+    private static final byte[] PART = randomBytes(100, 2);
+    private static final byte[] INPUT = randomBytes(CHUNK_BYTES + 1, 3);
+    private static final byte[] LOST = randomBytes(100, 4);
+    private static final ByteString MANIFEST = sha256(randomBytes(100, 5));
+    private static final String UPLOADED = StorePaths.uploadRoot(MANIFEST);
+
+    @TempDir
+    Path scratch;
+
+    @Test
+    void aLocalStoreKeepsWhatItWrote() throws Exception {
+        PowerCuts.check(scratch, PowerCuts.Names.WHEN_THEIR_FOLDER_IS_SYNCED, this::examine, Writer.class, "local");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"hadoop", "hadoop without rename"})
+    void aHadoopStoreKeepsWhatItWrote(String kind) throws Exception {
+        PowerCuts.check(scratch, PowerCuts.Names.AT_ONCE, this::examine, Writer.class, kind);
+    }
+
+    @Test
+    void aLocalStoreKeepsWhatOthersWroteAndItVouchedFor() throws Exception {
+        PowerCuts.check(scratch, PowerCuts.Names.WHEN_THEIR_FOLDER_IS_SYNCED, this::examine, Voucher.class);
+    }
+
+    private void examine(Path disk, List<String> acknowledged) throws IOException {
+        Path folder = disk.resolve(STORE);
+        try (Store store = Store.open(folder.toString(), Map.of(), Fixtures.KEY)) {
+            for (String promise : acknowledged) {
+                switch (promise) {
+                    case "blob" ->
+                        assertThat(store.blobs().isIntact(sha256(BLOB))).isTrue();
+                    case "part" ->
+                        assertThat(store.outputs()
+                                        .isIntact(store.outputs().list("job").get(0)))
+                                .isTrue();
+                    case "upload" ->
+                        assertThat(folder.resolve(UPLOADED + "/bank")).hasBinaryContent(INPUT);
+                    case "delivery" ->
+                        assertThat(folder.resolve("inbox/day/bank")).hasBinaryContent(INPUT);
+                    case "index" ->
+                        assertThat(folder.resolve(StorePaths.index(fileOf(INPUT).getDigest())))
+                                .isNotEmptyFile();
+                    default -> {
+                        try (InputFile repaired = store.inputs().open("lost", fileOf(LOST))) {
+                            assertThat(repaired.isIntact(0)).isTrue();
+                        }
+                    }
+                }
+            }
+        }
+    }
+
+    private static ManifestFile fileOf(byte[] bytes) {
+        ChunkSums sums = new ChunkSums();
+        for (int at = 0; at < bytes.length; at += CHUNK_BYTES) {
+            sums.addChunk(Fixtures.KEY, bytes, at, Math.min(CHUNK_BYTES, bytes.length - at));
+        }
+        return ManifestFile.newBuilder()
+                .setPath("bank")
+                .setLengthBytes(bytes.length)
+                .setDigest(sums.fileDigest())
+                .build();
+    }
+
+    private static void putBlobAndInput(Store store) throws IOException {
+        store.blobs().put(ByteString.copyFrom(BLOB));
+        acknowledge("blob");
+        try (Upload upload = store.inputs().upload(MANIFEST, fileOf(INPUT))) {
+            upload.write(INPUT);
+            upload.finish();
+        }
+        acknowledge("upload");
+    }
+
+    /** Saves one of each kind of file. */
+    static final class Writer {
+        public static void main(String[] arguments) throws IOException {
+            Path folder = Path.of(arguments[0], STORE);
+            Store store = switch (arguments[1]) {
+                case "local" -> Store.open(folder.toString(), Map.of(), Fixtures.KEY);
+                case "hadoop" ->
+                    Store.open("raw://" + folder, Map.of("fs.raw.impl", RawFileSystem.class.getName()), Fixtures.KEY);
+                default -> NoRenameFileSystem.storeAt(folder);
+            };
+            putBlobAndInput(store);
+            store.inputs().index("bank", INPUT.length, List.of(store.inputs().hash(UPLOADED, "bank", 0, INPUT.length)));
+            acknowledge("index");
+            try (Outputs.PartWriter part = store.outputs().createForTask("job", 0)) {
+                part.write(PART);
+                part.finish(sha256(PART));
+            }
+            acknowledge("part");
+            try (InputFile lost = store.inputs().open("lost", fileOf(LOST))) {
+                lost.repair(0, ByteString.copyFrom(LOST));
+            }
+            acknowledge("repair");
+        }
+    }
+
+    /** Finds files that a bank, or a process that was then killed, wrote and did not sync. */
+    static final class Voucher {
+        public static void main(String[] arguments) throws IOException {
+            Path folder = Path.of(arguments[0], STORE);
+            writeUnsynced(folder.resolve(StorePaths.blob(sha256(BLOB))), BLOB);
+            writeUnsynced(folder.resolve(UPLOADED + "/bank"), INPUT);
+            writeUnsynced(folder.resolve("inbox/day/bank"), INPUT);
+            Store store = Store.open(folder.toString(), Map.of(), Fixtures.KEY);
+            putBlobAndInput(store);
+            store.inputs().hash("inbox/day", "bank", 0, INPUT.length);
+            acknowledge("delivery");
+        }
+
+        private static void writeUnsynced(Path file, byte[] bytes) throws IOException {
+            Files.createDirectories(file.getParent());
+            Files.write(file, bytes);
+        }
+    }
+
+    /** The local disk behind Hadoop's interface. As on HDFS, closing a file does not sync it, and hsync does. */
+    public static final class RawFileSystem extends RawLocalFileSystem {
+        @Override
+        public URI getUri() {
+            return URI.create("raw:///");
+        }
+    }
+}
