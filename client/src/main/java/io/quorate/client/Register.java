@@ -1,10 +1,10 @@
 package io.quorate.client;
 
 import com.google.common.collect.Maps;
+import com.google.protobuf.ByteString;
 import io.grpc.Deadline;
 import io.grpc.Status;
 import io.quorate.protocol.evidence.Decisions;
-import io.quorate.protocol.model.Unpadded;
 import io.quorate.protocol.wire.Decision;
 import io.quorate.protocol.wire.Proposal;
 import io.quorate.transport.wire.ListRequest;
@@ -21,6 +21,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -135,7 +136,8 @@ final class Register {
     /** The same, with each value's proof. */
     SortedMap<String, Proof> proofs(String prefix, Deadline deadline) {
         SortedMap<String, Proof> proven = new ConcurrentSkipListMap<>();
-        try (Canvass<Integer> canvass = sites.canvass(site -> listAt(site, prefix, proven, deadline));
+        Map<ByteString, Proposal> byBytes = new ConcurrentHashMap<>();
+        try (Canvass<Integer> canvass = sites.canvass(site -> listAt(site, prefix, proven, byBytes, deadline));
                 WaitReporter unused = WaitReporter.start(sites, "the list", canvass, SLOW)) {
             requireAllButFaulty(canvass.gather(sites.allButFaulty(), deadline), "the list");
             return new TreeMap<>(proven);
@@ -143,15 +145,15 @@ final class Register {
     }
 
     /** Each entry must prove a name that the site has not yet shown, so no stream is endless. */
-    private int listAt(Site site, String prefix, Map<String, Proof> proven, Deadline deadline) {
+    private int listAt(
+            Site site, String prefix, Map<String, Proof> proven, Map<ByteString, Proposal> byBytes, Deadline deadline) {
         Set<String> shown = new HashSet<>();
         ListRequest request = ListRequest.newBuilder().setNamePrefix(prefix).build();
         Iterator<Decision> stream = site.ask().withDeadline(deadline).list(request);
         while (stream.hasNext()) {
             Decision decision = stream.next();
-            Optional<Proposal> value = Unpadded.parse(decision.getProposal(), Proposal.getDefaultInstance())
-                    .filter(claimed -> proven.containsKey(claimed.getName())
-                            && claimed.equals(proven.get(claimed.getName()).value()))
+            // A value is parsed only once it is proven, since a false one can take forty times its size.
+            Optional<Proposal> value = Optional.ofNullable(byBytes.get(decision.getProposal()))
                     .or(() -> Decisions.open(sites.notary(), decision))
                     .filter(opened -> opened.getName().startsWith(prefix) && shown.add(opened.getName()));
             if (value.isEmpty()) {
@@ -159,6 +161,7 @@ final class Register {
                         .withDescription("sent a false list")
                         .asRuntimeException();
             }
+            byBytes.putIfAbsent(decision.getProposal(), value.get());
             proven.putIfAbsent(value.get().getName(), new Proof(decision, value.get()));
         }
         return shown.size();

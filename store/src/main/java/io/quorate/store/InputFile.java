@@ -99,6 +99,24 @@ public final class InputFile implements Closeable {
     }
 
     /**
+     * The SHA-256s of some chunks, joined, for a receiver that checks them itself. Empty if the index lacks one of them.
+     * The cost depends on {@code count} alone, so a peer's request never has the whole file or its index read.
+     */
+    public Optional<ByteString> indexedDigests(long firstChunk, int count) throws IOException {
+        if (index.isEmpty()) {
+            return chunkDigests();
+        }
+        ByteString.Output digests = ByteString.newOutput(count * Digests.BYTES);
+        for (long chunk = firstChunk; chunk < firstChunk + count; chunk++) {
+            if (!index.get().read(chunk, sum)) {
+                return Optional.empty();
+            }
+            digests.write(sum, 0, Digests.BYTES);
+        }
+        return Optional.of(digests.toByteString());
+    }
+
+    /**
      * Saves a chunk that came from elsewhere, beside the file: that may be another's hard link, or
      * on a file system that cannot overwrite.
      *

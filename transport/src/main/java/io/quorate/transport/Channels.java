@@ -31,6 +31,7 @@ public final class Channels {
                         site.address().getHost(), site.address().getPort(), credentials)
                 .flowControlWindow(Transport.WINDOW_BYTES)
                 .maxInboundMessageSize(Transport.MAX_MESSAGE_BYTES)
+                .intercept(new ReplyGuard())
                 // Callers know what is safe to repeat; gRPC would keep a copy of every stream in case.
                 .disableRetry();
     }

@@ -7,7 +7,7 @@ import javax.net.ssl.KeyManager;
 /** What both ends of every connection must agree on. */
 public final class Transport {
     /** The largest values, such as a receipt with thousands of parts, take a few MB. */
-    public static final int MAX_MESSAGE_BYTES = 16 << 20;
+    public static final int MAX_MESSAGE_BYTES = 8 << 20;
 
     // Twice what a 200 Mbit/s link with an 80 ms round trip holds. Fixing the window also turns off
     // gRPC's probing for one, whose pings would outweigh the heartbeats on an idle link.

@@ -9,6 +9,7 @@ import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Timer;
 import io.quorate.protocol.core.Effects;
 import io.quorate.protocol.site.Event;
+import io.quorate.protocol.site.MessageLimits;
 import io.quorate.protocol.site.SiteCore;
 import io.quorate.protocol.wire.Decision;
 import io.quorate.protocol.wire.Proposal;
@@ -89,7 +90,7 @@ public final class CoreLoop {
     public CompletableFuture<Void> post(Event event) {
         Runnable work = () -> core.handle(event, nowMillis());
         if (event instanceof Event.FromPeer peer) {
-            return inbox.add("peer " + peer.from(), peer.message().getSerializedSize(), work);
+            return inbox.add("peer " + peer.from(), MessageLimits.heapBytes(peer.message()), work);
         }
         if (event instanceof Event.FromStore store) {
             return inbox.add("store", store.event().getSerializedSize(), work);

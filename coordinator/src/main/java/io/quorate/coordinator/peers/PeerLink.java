@@ -1,11 +1,14 @@
 package io.quorate.coordinator.peers;
 
+import com.google.common.base.Ascii;
+import com.google.common.base.CharMatcher;
 import com.google.common.base.Throwables;
 import io.grpc.CallOptions;
 import io.grpc.ClientCall;
 import io.grpc.ManagedChannel;
 import io.grpc.Metadata;
 import io.grpc.Status;
+import io.quorate.protocol.site.MessageLimits;
 import io.quorate.protocol.wire.PeerMessage;
 import io.quorate.transport.Transport;
 import io.quorate.transport.wire.Nothing;
@@ -29,8 +32,12 @@ import org.slf4j.LoggerFactory;
 final class PeerLink {
     private static final Logger LOG = LoggerFactory.getLogger(PeerLink.class);
 
-    // Two of the largest messages; a 200 Mbit/s link empties it in 1.3 s.
-    static final long QUEUE_BYTES = 2L * Transport.MAX_MESSAGE_BYTES;
+    // Of heap. A 200 Mbit/s link empties it in 1.3 s.
+    static final long QUEUE_BYTES = 32 << 20;
+
+    // A peer that keeps dropping its link must not fill the log.
+    private static final long LOG_GAP_MILLIS = 10_000;
+    private static final int MAX_LOGGED_CHARACTERS = 300;
 
     // Two pulses missed. A false alarm costs one handshake.
     private static final long QUIET_MILLIS = 2 * PeerService.PULSE_MILLIS + 200;
@@ -43,7 +50,8 @@ final class PeerLink {
     // A message outlives a redial, but a healed link is not greeted with an outage's heartbeats.
     private static final long STALE_MILLIS = 4_000;
 
-    private record Waiting(PeerMessage message, long sinceMillis) {}
+    /** A peer that does not read can draw millions of tiny replies, whose objects take far more than their bytes. */
+    private record Waiting(PeerMessage message, long heapBytes, long sinceMillis) {}
 
     private final String peer;
     private final Supplier<ManagedChannel> channels;
@@ -57,6 +65,7 @@ final class PeerLink {
     private long queuedBytes;
     private long lastDialMillis = nowMillis() - LATEST_REDIAL_MILLIS;
     private long redialMillis = SOONEST_REDIAL_MILLIS;
+    private long loggedDownMillis = nowMillis() - LOG_GAP_MILLIS;
     private boolean loggedUp;
     private boolean loggedDown;
     private boolean closed;
@@ -70,14 +79,15 @@ final class PeerLink {
     /** Never blocks. */
     synchronized void send(PeerMessage message) {
         int bytes = message.getSerializedSize();
+        long heapBytes = MessageLimits.heapBytes(message);
         if (bytes > Transport.MAX_MESSAGE_BYTES) {
             LOG.error("dropped a {} message of {} bytes, which {} would refuse", message.getKindCase(), bytes, peer);
             traffic.dropped(peer, message);
-        } else if (queuedBytes + bytes > QUEUE_BYTES) {
+        } else if (queuedBytes + heapBytes > QUEUE_BYTES) {
             traffic.dropped(peer, message);
         } else {
-            queue.add(new Waiting(message, nowMillis()));
-            queuedBytes += bytes;
+            queue.add(new Waiting(message, heapBytes, nowMillis()));
+            queuedBytes += heapBytes;
             flush();
         }
     }
@@ -194,14 +204,18 @@ final class PeerLink {
     }
 
     private PeerMessage dequeue() {
-        PeerMessage message = queue.remove().message();
-        queuedBytes -= message.getSerializedSize();
-        return message;
+        Waiting first = queue.remove();
+        queuedBytes -= first.heapBytes();
+        return first.message();
     }
 
     private void logTrouble(String trouble) {
-        if (!loggedDown) {
-            LOG.warn("the link to {} is down, and is being dialled: {}", peer, trouble);
+        if (!loggedDown && nowMillis() - loggedDownMillis >= LOG_GAP_MILLIS) {
+            // The peer chooses the words of its own errors.
+            String words = CharMatcher.javaIsoControl()
+                    .replaceFrom(Ascii.truncate(trouble, MAX_LOGGED_CHARACTERS, "..."), ' ');
+            LOG.warn("the link to {} is down, and is being dialled: {}", peer, words);
+            loggedDownMillis = nowMillis();
             loggedDown = true;
             loggedUp = false;
         }

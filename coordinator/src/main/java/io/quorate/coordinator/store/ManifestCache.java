@@ -9,17 +9,26 @@ import io.quorate.store.Blobs;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Optional;
+import java.util.concurrent.Semaphore;
 
 /** The manifests in use, so that each piece or uploaded file does not read and hash a long one again. Thread-safe. */
 final class ManifestCache {
-    // About 200 MB of heap.
-    private static final int MAX_FILES = 1 << 20;
+    // Room for the largest manifest.
+    private static final int MAX_CACHED_BYTES = 256 << 20;
+    // About what a file's objects take beyond its line in the manifest.
+    private static final int FILE_BYTES = 128;
+    // Of blobs being parsed at once, each of which takes several times its size meanwhile. A larger one is parsed
+    // alone.
+    private static final int MAX_PARSED_BYTES = 32 << 20;
+
+    private final Semaphore parsing = new Semaphore(MAX_PARSED_BYTES, true);
 
     private final Blobs blobs;
     private final Cache<ByteString, Manifest> cache = CacheBuilder.newBuilder()
             .concurrencyLevel(1)
-            .maximumWeight(MAX_FILES)
-            .<ByteString, Manifest>weigher((digest, manifest) -> manifest.getFilesCount())
+            .maximumWeight(MAX_CACHED_BYTES)
+            .<ByteString, Manifest>weigher(
+                    (digest, manifest) -> manifest.getSerializedSize() + FILE_BYTES * manifest.getFilesCount())
             .expireAfterWrite(Duration.ofMinutes(1))
             .build();
 
@@ -29,9 +38,15 @@ final class ManifestCache {
 
     /** From the store itself, so that a manifest which was lost there is noticed. */
     Manifest read(ByteString digest) throws IOException {
-        Manifest manifest = blobs.readManifest(digest);
-        cache.put(digest, manifest);
-        return manifest;
+        int bytes = (int) Math.min(MAX_PARSED_BYTES, blobs.lengthBytes(digest));
+        parsing.acquireUninterruptibly(bytes);
+        try {
+            Manifest manifest = blobs.readManifest(digest);
+            cache.put(digest, manifest);
+            return manifest;
+        } finally {
+            parsing.release(bytes);
+        }
     }
 
     /** Empty if the manifest has no file at this position. */

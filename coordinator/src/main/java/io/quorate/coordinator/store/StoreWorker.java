@@ -7,6 +7,8 @@ import io.quorate.store.Store;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
@@ -26,9 +28,12 @@ public final class StoreWorker implements AutoCloseable {
     // Apart, so that a job's checks never queue behind a long scrub. One writer keeps pieces in order.
     private final ExecutorService checking = pool("store-check", 4);
     private final ExecutorService vouching = pool("store-vouch", 4);
-    private final ExecutorService reading = pool("store-read", 4);
+
     private final ExecutorService writing = pool("store-write", 1);
     private final ExecutorService tidying = pool("store-scrub", 2);
+
+    /** One for each site that asks, so that a peer's costly reads delay only its own. */
+    private final Map<String, ExecutorService> reading = new ConcurrentHashMap<>();
 
     /** The consumer is called from several threads. The store stays the caller's to close. */
     public StoreWorker(Store store, Consumer<StoreEvent> events) {
@@ -44,7 +49,7 @@ public final class StoreWorker implements AutoCloseable {
         ExecutorService pool = switch (command.getKindCase()) {
             case CHECK_BLOB, CHECK_INPUT, KIND_NOT_SET -> checking;
             case CHECK_PARTS -> vouching;
-            case READ -> reading;
+            case READ -> reading.computeIfAbsent(command.getRead().getPeer(), peer -> pool("store-read", 4));
             case WRITE, ABANDON -> writing;
             case SCRUB, PURGE, TIDY -> tidying;
         };
@@ -57,7 +62,8 @@ public final class StoreWorker implements AutoCloseable {
 
     @Override
     public void close() {
-        List.of(checking, vouching, reading, writing, tidying).forEach(ExecutorService::shutdownNow);
+        List.of(checking, vouching, writing, tidying).forEach(ExecutorService::shutdownNow);
+        reading.values().forEach(ExecutorService::shutdownNow);
     }
 
     Store store() {

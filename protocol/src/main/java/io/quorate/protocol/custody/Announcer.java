@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 
 /** Tells every peer what this site holds, again and again until each has acknowledged it. */
@@ -63,8 +64,9 @@ final class Announcer {
         return own.containsKey(name);
     }
 
-    void onAnnouncements(String from, Announcements announcements) {
-        audiences.get(from).hear(announcements);
+    /** News that comes after {@code mayWake} has turned false is not acknowledged, so the peer says it again. */
+    void onAnnouncements(String from, Announcements announcements, BooleanSupplier mayWake) {
+        audiences.get(from).hear(announcements, mayWake);
     }
 
     void onAcknowledgements(String from, Announcements acknowledgements) {
@@ -137,7 +139,7 @@ final class Announcer {
             sending.after(resends.nextMillis());
         }
 
-        void hear(Announcements announcements) {
+        void hear(Announcements announcements, BooleanSupplier mayWake) {
             if (announcements.getStarted()) {
                 repeatingAll.within(untilOver(repeatedAllMillis, site.allowances(1)));
             }
@@ -147,7 +149,7 @@ final class Announcer {
             Set<String> names = new HashSet<>();
             news = 0;
             for (Announcement item : announcements.getItemsList()) {
-                if (names.add(item.getName()) && take(announcements.getIncarnation(), item)) {
+                if (names.add(item.getName()) && take(announcements.getIncarnation(), item, mayWake)) {
                     taken.addItemsBuilder().setName(item.getName()).setSequence(item.getSequence());
                 }
             }
@@ -157,12 +159,12 @@ final class Announcer {
             }
         }
 
-        private boolean take(long incarnation, Announcement item) {
+        private boolean take(long incarnation, Announcement item, BooleanSupplier mayWake) {
             Version last = heard.get(item.getName());
             if (last != null && last.incarnation() == incarnation && last.sequence() >= item.getSequence()) {
                 return true;
             }
-            if (news == MAX_NEWS_PER_MESSAGE || !listener.test(new Heard(peer, item))) {
+            if (news == MAX_NEWS_PER_MESSAGE || !mayWake.getAsBoolean() || !listener.test(new Heard(peer, item))) {
                 return false;
             }
             news++;

@@ -11,7 +11,6 @@ import io.quorate.protocol.wire.CustodyMessage;
 import io.quorate.protocol.wire.ReadPiece;
 import io.quorate.protocol.wire.RestingOutput;
 import io.quorate.protocol.wire.StorageProof;
-import io.quorate.protocol.wire.StoreCommand;
 import io.quorate.protocol.wire.StoredItem;
 import java.util.BitSet;
 import java.util.Collection;
@@ -94,10 +93,11 @@ final class Audit {
     void onChallenge(String from, Challenge challenge) {
         if (challenge.getPartsCount() > SAMPLES
                 || challenge.getNonce().size() != Digests.BYTES
+                || !site.mayReadFor(from)
                 || !rations.takeOne(JobRations.Purpose.PROOFS, job, from, PROOFS_PER_PERIOD)) {
             return;
         }
-        prove(site.self(), challenge, digest -> {
+        prove(site.self(), from, challenge, digest -> {
             StorageProof proof = StorageProof.newBuilder()
                     .setJobId(job.id())
                     .setDigest(digest)
@@ -115,12 +115,12 @@ final class Audit {
     }
 
     /** Never ends if this site lacks a sample: it scrubs instead, and announces the loss. */
-    private void prove(String prover, Challenge challenge, Consumer<ByteString> then) {
+    private void prove(String prover, String asker, Challenge challenge, Consumer<ByteString> then) {
         Hasher hasher = new Hasher("quorate storage proof").add(prover).add(challenge.getNonce());
-        addSamples(hasher, challenge, 0, then);
+        addSamples(hasher, asker, challenge, 0, then);
     }
 
-    private void addSamples(Hasher hasher, Challenge challenge, int sample, Consumer<ByteString> then) {
+    private void addSamples(Hasher hasher, String asker, Challenge challenge, int sample, Consumer<ByteString> then) {
         if (sample == challenge.getPartsCount()) {
             then.accept(hasher.finish());
             return;
@@ -128,13 +128,14 @@ final class Audit {
         output.heldPart(challenge.getParts(sample)).ifPresent(part -> {
             long pieces = Transfer.countPieces(part.getPart().getLengthBytes());
             ReadPiece.Builder read = ReadPiece.newBuilder()
+                    .setPeer(asker)
                     .setItem(StoredItem.newBuilder().setPart(part))
                     .setOffsetBytes(draw(challenge.getNonce(), "piece " + sample, pieces) * CHUNK_BYTES);
             reads++;
-            site.call(StoreCommand.newBuilder().setRead(read), event -> {
+            site.read(read.build(), event -> {
                 reads--;
                 if (event.hasPiece()) {
-                    addSamples(hasher.add(event.getPiece().getData()), challenge, sample + 1, then);
+                    addSamples(hasher.add(event.getPiece().getData()), asker, challenge, sample + 1, then);
                 } else {
                     output.suspect();
                 }
@@ -197,7 +198,7 @@ final class Audit {
             }
             challenge = next.build();
             expected = Optional.empty();
-            prove(peer, challenge, digest -> {
+            prove(peer, site.self(), challenge, digest -> {
                 if (challenge.getNonce().equals(nonce)) {
                     expected = Optional.of(digest);
                     send();

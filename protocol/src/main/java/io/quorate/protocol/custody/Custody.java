@@ -151,7 +151,7 @@ public final class Custody {
             return;
         }
         switch (message.getKindCase()) {
-            case ANNOUNCEMENTS -> announcer.onAnnouncements(from, message.getAnnouncements());
+            case ANNOUNCEMENTS -> announcer.onAnnouncements(from, message.getAnnouncements(), outputs.wakingBudget());
             case ACKNOWLEDGEMENTS -> announcer.onAcknowledgements(from, message.getAcknowledgements());
             case FETCH -> server.onFetch(from, message.getFetch());
             case PIECE -> fetcher.onPiece(from, message.getPiece());

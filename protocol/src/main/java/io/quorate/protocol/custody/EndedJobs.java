@@ -18,6 +18,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 
 /**
@@ -30,6 +31,9 @@ final class EndedJobs {
     private static final int WAKINGS_PER_TICK = 64;
     // Every message brings a tick, and no peer is charged for its time. So the wakings go by the clock.
     private static final long WAKING_GAP_MILLIS = 50;
+    // Of decisions read for one tick or one message. It is 13 jobs of 4,000 parts, which take 8 MB once they are
+    // parsed.
+    private static final long MAX_WOKEN_BYTES = 2 << 20;
     // Well above the wakings, and above what peers' announcements wake.
     private static final int RESTS_PER_TICK = 2_048;
 
@@ -56,6 +60,7 @@ final class EndedJobs {
     private final Interner<ImmutableList<ByteString>> blobLists = Interners.newWeakInterner();
 
     private long wakingsDueMillis = Long.MIN_VALUE;
+    private long wokenBytes;
 
     EndedJobs(Surroundings site, InputKeeper inputs, Outputs outputs, int recentJobs) {
         this.site = site;
@@ -83,10 +88,20 @@ final class EndedJobs {
         return byId.values().stream().filter(entry -> entry.hasOutput);
     }
 
+    /** True until the jobs that are woken from now on add up to the most that one step may wake. */
+    BooleanSupplier wakingBudget() {
+        long limitBytes = wokenBytes + MAX_WOKEN_BYTES;
+        return () -> wokenBytes < limitBytes;
+    }
+
     void tick() {
         if (!toReconsider.isEmpty() && site.nowMillis() >= wakingsDueMillis) {
             wakingsDueMillis = site.nowMillis() + WAKING_GAP_MILLIS;
+            BooleanSupplier mayWake = wakingBudget();
             for (Entry entry : ImmutableList.copyOf(Iterables.limit(toReconsider, WAKINGS_PER_TICK))) {
+                if (!mayWake.getAsBoolean()) {
+                    break;
+                }
                 toReconsider.remove(entry);
                 entry.output().ifPresent(StoredOutput::reconsider);
             }
@@ -202,6 +217,7 @@ final class EndedJobs {
             Job job = Job.of(
                     site, inputs, id, site.host().decidedValue(Names.JOB + id).getJob());
             Committed committed = site.host().decidedValue(Names.OUTCOME + id).getCommitted();
+            wokenBytes += job.specification().getSerializedSize() + committed.getSerializedSize();
             job.budget().end(committed.getResult().getIntermediateBytes());
             state = new Awake(job, hasOutput ? Optional.of(outputs.build(job, committed, scrubs)) : Optional.empty());
             state.output().ifPresent(output -> output.wake(parseResting()));

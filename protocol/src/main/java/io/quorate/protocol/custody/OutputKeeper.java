@@ -15,6 +15,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 
 /** The output of all jobs that have ended, and which peers have been silent too long to count as its holders. */
@@ -48,6 +49,10 @@ final class OutputKeeper {
     /** Wakes it, if it rests. */
     Optional<StoredOutput> find(String jobId) {
         return jobs.find(jobId).flatMap(EndedJobs.Entry::output);
+    }
+
+    BooleanSupplier wakingBudget() {
+        return jobs.wakingBudget();
     }
 
     Optional<EndedJobs.Entry> endedJob(String jobId) {

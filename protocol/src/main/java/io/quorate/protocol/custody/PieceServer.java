@@ -10,7 +10,6 @@ import io.quorate.protocol.wire.Fetch;
 import io.quorate.protocol.wire.FetchRefused;
 import io.quorate.protocol.wire.FetchedPiece;
 import io.quorate.protocol.wire.ReadPiece;
-import io.quorate.protocol.wire.StoreCommand;
 import io.quorate.protocol.wire.StoreEvent;
 import io.quorate.protocol.wire.StoredItem;
 import java.util.HashMap;
@@ -25,12 +24,12 @@ import java.util.function.Function;
  * ledger and knowledge, never by what the request claims.
  */
 final class PieceServer {
-    // Four times what a correct peer keeps in flight.
-    private static final int MAX_READS_PER_PEER = 4 * Fetcher.WINDOW_PIECES;
 
     // About 30 KB. A refusal that is not sent costs its receiver a timeout, and nothing else.
     private static final int REFUSALS_PER_PERIOD = 512;
 
+    // Twice the refusals. A correct peer stops asking for what it is refused, long before this.
+    private static final int WASTED_READS_PER_PERIOD = 2 * REFUSALS_PER_PERIOD;
     // Room for a transfer that is cut off and starts again, with some pieces repeated.
     private static final int COPIES_PER_PERIOD = 3;
 
@@ -85,6 +84,7 @@ final class PieceServer {
         private final String peer;
         private final Set<Fetch> reading = new HashSet<>();
         private final Ration refusals = new Ration(site);
+        private final Ration wastedReads = new Ration(site);
         private final Map<ByteString, Ration> blobRations = new HashMap<>();
         private final Map<String, Ration> rescueRations = new HashMap<>();
 
@@ -94,13 +94,14 @@ final class PieceServer {
 
         void serve(Fetch fetch) {
             if (fetch.getSerializedSize() > MAX_REQUEST_BYTES
-                    || reading.size() >= MAX_READS_PER_PEER
-                    || reading.contains(fetch)) {
+                    || !site.mayReadFor(peer)
+                    || reading.contains(fetch)
+                    || wastedReads.isExhausted()) {
                 return;
             }
             Optional<StoredItem> item = itemOf(fetch);
             if (item.isEmpty()
-                    || fetch.getOffsetBytes() < 0
+                    || !isAPiece(fetch.getOffsetBytes(), item.get())
                     || (fetch.hasPart() && outputOf(fetch).audit().awaitsProofFrom(peer, fetch.getPart()))) {
                 refuse(fetch, false);
             } else if (!fetch.hasBlob() && !mightPay(fetch, item.get())) {
@@ -110,9 +111,18 @@ final class PieceServer {
                 ReadPiece.Builder read = ReadPiece.newBuilder()
                         .setItem(item.get())
                         .setOffsetBytes(fetch.getOffsetBytes())
-                        .setDeflate(fetch.hasPart());
-                site.call(StoreCommand.newBuilder().setRead(read), event -> onRead(fetch, event));
+                        .setDeflate(fetch.hasPart())
+                        .setPeer(peer);
+                site.read(read.build(), event -> onRead(fetch, event));
             }
+        }
+
+        /** The store could not tell a piece beyond the end from a damaged part, and all the output would be read again. */
+        private static boolean isAPiece(long offsetBytes, StoredItem item) {
+            return offsetBytes >= 0
+                    && (!item.hasPart()
+                            || offsetBytes
+                                    < Math.max(1, item.getPart().getPart().getLengthBytes()));
         }
 
         /** Spares the disk a read that could not be sent. Only a part's length is known beforehand. */
@@ -134,20 +144,26 @@ final class PieceServer {
         private void onRead(Fetch fetch, StoreEvent event) {
             reading.remove(fetch);
             if (fetch.hasPart() && outputs.isRemoved(fetch.getJobId())) {
-                refuse(fetch, false);
+                refuseAfterReading(fetch, false);
             } else if (!event.hasPiece()) {
                 if (fetch.hasPart() && event.hasIntact()) {
                     outputOf(fetch).suspect();
                 }
-                refuse(fetch, false);
+                refuseAfterReading(fetch, false);
             } else if (pay(fetch, event.getPiece())) {
                 site.send(
                         peer,
                         CustodyMessage.newBuilder()
                                 .setPiece(event.getPiece().toBuilder().setTransfer(fetch.getTransfer())));
             } else {
-                refuse(fetch, true);
+                refuseAfterReading(fetch, true);
             }
+        }
+
+        /** What is sent is paid for, from a job's budget or a ration. This limits the reads that nothing pays for. */
+        private void refuseAfterReading(Fetch fetch, boolean overBudget) {
+            wastedReads.take(1, WASTED_READS_PER_PERIOD);
+            refuse(fetch, overBudget);
         }
 
         private boolean pay(Fetch fetch, FetchedPiece piece) {

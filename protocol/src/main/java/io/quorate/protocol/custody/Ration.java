@@ -23,6 +23,11 @@ final class Ration {
         return agenda.nowMillis() - (exhausted ? grudgeMillis : 0) >= periodEndMillis;
     }
 
+    /** Whether something was refused in the present period. */
+    boolean isExhausted() {
+        return exhausted && agenda.nowMillis() < periodEndMillis;
+    }
+
     boolean take(long amount, long limit) {
         if (agenda.nowMillis() >= periodEndMillis) {
             if (!exhausted) {

@@ -1,5 +1,7 @@
 package io.quorate.protocol.custody;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import com.google.protobuf.ByteString;
 import io.quorate.protocol.core.Archive;
 import io.quorate.protocol.core.Backoff;
@@ -12,6 +14,7 @@ import io.quorate.protocol.model.Hasher;
 import io.quorate.protocol.wire.Challenge;
 import io.quorate.protocol.wire.CustodyMessage;
 import io.quorate.protocol.wire.PeerMessage;
+import io.quorate.protocol.wire.ReadPiece;
 import io.quorate.protocol.wire.StoreCommand;
 import io.quorate.protocol.wire.StoreEvent;
 import java.util.HashMap;
@@ -21,11 +24,15 @@ import java.util.function.Consumer;
 
 /** What every part of custody works with: the site, its timers, and calls to its store. */
 final class Surroundings {
+    // For pieces and proofs of all jobs together. It is four times the pieces that a correct peer keeps in flight.
+    private static final int MAX_READS_PER_PEER = 4 * Fetcher.WINDOW_PIECES;
+
     private final Context context;
     private final Custody.Host host;
     private final Agenda agenda;
     private final List<String> peers;
     private final Map<Long, Consumer<StoreEvent>> awaited = new HashMap<>();
+    private final Multiset<String> readsByPeer = HashMultiset.create();
     private long lastCommand;
 
     Surroundings(Context context, Custody.Host host, long nowMillis) {
@@ -106,6 +113,19 @@ final class Surroundings {
     void call(StoreCommand.Builder command, Consumer<StoreEvent> then) {
         awaited.put(++lastCommand, then);
         outbox().command(command.setId(lastCommand).build());
+    }
+
+    void read(ReadPiece read, Consumer<StoreEvent> then) {
+        readsByPeer.add(read.getPeer());
+        call(StoreCommand.newBuilder().setRead(read), event -> {
+            readsByPeer.remove(read.getPeer());
+            then.accept(event);
+        });
+    }
+
+    /** Whether the peer may cause another read now. A correct peer repeats a request that is dropped. */
+    boolean mayReadFor(String peer) {
+        return readsByPeer.count(peer) < MAX_READS_PER_PEER;
     }
 
     void answered(StoreEvent event) {

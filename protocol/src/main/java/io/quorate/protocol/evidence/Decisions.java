@@ -11,9 +11,9 @@ import io.quorate.protocol.wire.Decision;
 import io.quorate.protocol.wire.Precommit;
 import io.quorate.protocol.wire.Proposal;
 import io.quorate.protocol.wire.Signed;
-import java.util.HashSet;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Optional;
-import java.util.Set;
 
 /** Checks the register's proof that a name is bound. */
 public final class Decisions {
@@ -40,26 +40,29 @@ public final class Decisions {
                 decision.getPrecommitsCount(),
                 quorum);
         Statements.requireDistinctSigners(decision.getPrecommitsList());
+        ByteString digest = Digests.sha256(decision.getProposal());
+        List<Precommit> precommits = new ArrayList<>();
+        for (Signed signed : decision.getPrecommitsList()) {
+            Precommit precommit = present(
+                    notary.forValue(digest).openFromSite(signed, Precommit.getDefaultInstance()),
+                    "a signature is not that of a site of this federation");
+            require(precommit.getProposalSha256().equals(digest), "site %s signed something else", signed.getSigner());
+            precommits.add(precommit);
+        }
+
+        // Only now, because bytes that no quorum signed can take forty times their size once they are parsed.
         Proposal proposal;
         try {
             proposal = Proposal.parseFrom(decision.getProposal());
         } catch (InvalidProtocolBufferException garbage) {
             throw new Flaw("its value cannot be read");
         }
-        ByteString digest = Digests.sha256(decision.getProposal());
-        Set<Integer> rounds = new HashSet<>();
-        for (Signed signed : decision.getPrecommitsList()) {
-            Precommit precommit = present(
-                    notary.forValue(digest).openFromSite(signed, Precommit.getDefaultInstance()),
-                    "a signature is not that of a site of this federation");
-            require(
-                    precommit.getName().equals(proposal.getName())
-                            && precommit.getProposalSha256().equals(digest),
-                    "site %s signed something else",
-                    signed.getSigner());
-            rounds.add(precommit.getRound());
-        }
-        require(rounds.size() == 1, "its signatures are from different rounds");
+        require(
+                precommits.stream().allMatch(each -> each.getName().equals(proposal.getName())),
+                "a site signed something else");
+        require(
+                precommits.stream().map(Precommit::getRound).distinct().count() == 1,
+                "its signatures are from different rounds");
         return proposal;
     }
 }

@@ -24,6 +24,9 @@ public record Federation(
         ImmutableSortedMap<String, ClientRole> clientRoles,
         RetiredKeys retired) {
 
+    /** Far more than any federation has. It bounds the lists with an entry for each site that a peer can send. */
+    public static final int MAX_SITES = 128;
+
     /** One whose clients may all do everything, and whose sites have their first keys. */
     public Federation(
             ByteString id,
@@ -41,6 +44,7 @@ public record Federation(
 
     public Federation {
         checkArgument(faults >= 0, "the number of faults cannot be negative");
+        checkArgument(siteKeys.size() <= MAX_SITES, "a federation has at most %s sites", MAX_SITES);
         checkArgument(
                 siteKeys.size() >= 3 * faults + 1,
                 "tolerating %s faulty site(s) takes at least %s sites (3f+1), not %s: with fewer, two groups of sites"

@@ -99,6 +99,9 @@ public final class Site implements SiteCore {
             return;
         }
         presence.heard(from);
+        if (!MessageLimits.allow(message)) {
+            return;
+        }
         switch (message.getKindCase()) {
             case HEARTBEAT -> jobs.onHeartbeat(from, message.getHeartbeat());
             case VOTING -> jobs.onMessage(from, message.getVoting(), clock.millis());

@@ -55,6 +55,15 @@ final class Ballot {
         return votes.stream().filter(vote -> vote.site().equals(site)).toList();
     }
 
+    /** How many votes and proposed results of the site are kept. */
+    int entriesOf(String site) {
+        int entries = candidates.containsKey(site) ? 1 : 0;
+        for (Vote vote : votes) {
+            entries += vote.site().equals(site) ? 1 : 0;
+        }
+        return entries;
+    }
+
     SortedSet<String> voters() {
         SortedSet<String> voters = new TreeSet<>();
         votes.forEach(vote -> voters.add(vote.site()));

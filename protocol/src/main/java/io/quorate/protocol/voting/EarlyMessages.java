@@ -28,10 +28,11 @@ final class EarlyMessages {
         }
     }
 
-    boolean hasAny(String jobId) {
-        return waiting.values().stream()
-                .flatMap(Deque::stream)
-                .anyMatch(message -> message.getJobId().equals(jobId));
+    List<String> sendersOn(String jobId) {
+        return waiting.keySet().stream()
+                .filter(peer -> waiting.get(peer).stream()
+                        .anyMatch(message -> message.getJobId().equals(jobId)))
+                .toList();
     }
 
     void deliver(String jobId, BiConsumer<String, VotingMessage> receiver) {

@@ -41,7 +41,7 @@ public final class Heartbeats {
         dueAtMillis = nowMillis + context.timing().heartbeatMillis();
         Heartbeat.Builder heartbeat = Heartbeat.newBuilder();
         if (nowMillis - ableAtMillis > context.timing().silenceMillis() / 2) {
-            heartbeat.setImpediment(impediment.orElseThrow());
+            heartbeat.setImpediment(Texts.fromPeer(impediment.orElseThrow()));
         }
         presence.claimed(context.self(), heartbeat.getImpediment());
         List<JobProgress> progress = jobs.progress();

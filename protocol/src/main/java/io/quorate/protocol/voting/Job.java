@@ -19,6 +19,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.SortedSet;
+import java.util.function.ToLongFunction;
 
 /**
  * One running job at one site. It holds no rule of its own, but passes each event to the parts that
@@ -55,7 +56,13 @@ final class Job {
     private boolean statementsChanged = true;
     private boolean hasBlobs;
 
-    Job(Surroundings site, BoundJob job, String datasetRoot, Recovered journal, long nowMillis) {
+    Job(
+            Surroundings site,
+            BoundJob job,
+            String datasetRoot,
+            Recovered journal,
+            ToLongFunction<String> pendingElsewhere,
+            long nowMillis) {
         Context context = site.context();
         this.site = site;
         this.job = job;
@@ -74,7 +81,7 @@ final class Job {
         announcer = new Announcer(context, job, clock, tally, log);
         parts = new PartCheck(job, clock, site.host());
         voter = new Voter(context, job, clock, tally, results, statements, announcer, parts);
-        intake = new VoteIntake(context, job, tally, log);
+        intake = new VoteIntake(context, job, tally, log, pendingElsewhere);
         lineup = new Lineup(job, site.presence());
         exchange = new Exchange(context, job, clock, tally, lineup, announcer);
         backstop = new Backstop(
@@ -97,7 +104,7 @@ final class Job {
     private void replay(Recovered journal, JobRecord record) {
         var entries = log.readEntries(journal);
         for (VotingMessage entry : entries) {
-            intake.fromJournal(self, entry);
+            intake.fromJournal(entry);
         }
         for (var change = tally.takeChange(); change.isPresent(); change = tally.takeChange()) {
             keepTrack(change.get());
@@ -366,6 +373,10 @@ final class Job {
         }
         return hasBlobs
                 && (engine.isOpened() || site.host().cannotServe(job.id()).isEmpty());
+    }
+
+    long pendingBytesOf(String peer) {
+        return intake.pendingBytesOf(peer);
     }
 
     boolean contains(int task) {

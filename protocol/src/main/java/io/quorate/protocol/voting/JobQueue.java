@@ -1,42 +1,69 @@
 package io.quorate.protocol.voting;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
+import com.google.common.collect.SortedSetMultimap;
+import com.google.common.collect.TreeMultimap;
 import io.quorate.protocol.wire.JobView;
-import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.SortedSet;
-import java.util.TreeSet;
 
 /**
  * The jobs that are bound and have not begun at this site. Such a job has no clock yet, so nobody is blamed for its wait.
  *
  * <p>The register puts jobs in no order, and sites may learn of them in different ones. So a site begins its oldest
  * job when it has room, and any job as soon as a peer has begun it. Whatever one correct site runs, all soon do, and no
- * two can wait for each other. A liar can only make jobs begin early.
+ * two can wait for each other.
+ *
+ * <p>A running job takes memory for each of its tasks, and a liar could claim to have begun them all. So one peer's word
+ * begins jobs only up to a number of tasks. The rest wait until those end, or until f+1 peers have begun them.
  */
 final class JobQueue {
+    /** One job more than this many tasks. At about a kilobyte each, they take 64 MiB once they have all run. */
+    private static final int MAX_TASKS_ON_ONE_PEERS_WORD = 1 << 16;
+
+    /** However small a job is, the statements that a peer can make on it take as much memory as this many tasks. */
+    private static final int TASKS_PER_JOB = 256;
+
+    private record Charge(String peer, int tasks) {}
+
     record Waiting(BoundJob job, String datasetRoot) {}
 
     private final Map<String, Waiting> waiting = new LinkedHashMap<>();
-    private final SortedSet<String> begunElsewhere = new TreeSet<>();
+    private final SortedSetMultimap<String, String> claimants = TreeMultimap.create();
+
+    /** For the jobs that were begun on one peer's word and have not ended, by ID. */
+    private final Map<String, Charge> charges = new HashMap<>();
+
+    private final Multiset<String> chargedTasks = HashMultiset.create();
+    private final int witnesses;
+
+    JobQueue(int witnesses) {
+        this.witnesses = witnesses;
+    }
 
     void add(Waiting job) {
         waiting.put(job.job().id(), job);
     }
 
+    /** The job has ended, whether or not it had begun here. */
     void remove(String jobId) {
         waiting.remove(jobId);
-        begunElsewhere.remove(jobId);
+        claimants.removeAll(jobId);
+        Optional.ofNullable(charges.remove(jobId))
+                .ifPresent(charge -> chargedTasks.remove(charge.peer(), charge.tasks()));
     }
 
     /** A peer has spoken of the job, which need not be waiting. */
-    void heardOf(String jobId) {
+    void heardOf(String jobId, String peer) {
         if (waiting.containsKey(jobId)) {
-            begunElsewhere.add(jobId);
+            claimants.put(jobId, peer);
         }
     }
 
@@ -47,14 +74,31 @@ final class JobQueue {
 
     /** The jobs to begin now, if the site has room for so many more. Those that peers run use it up first. */
     List<Waiting> takeDue(long room) {
-        List<String> due = new ArrayList<>(begunElsewhere);
-        ids().stream()
-                .filter(id -> !begunElsewhere.contains(id))
-                .limit(Math.max(0, room - begunElsewhere.size()))
-                .forEach(due::add);
-        List<Waiting> jobs = due.stream().map(waiting::get).toList();
-        due.forEach(this::remove);
-        return jobs;
+        Set<String> due = new LinkedHashSet<>();
+        for (String id : claimants.keySet()) {
+            if (claimants.get(id).size() >= witnesses || chargeAClaimant(id)) {
+                due.add(id);
+            }
+        }
+        due.addAll(ids().stream()
+                .filter(id -> !due.contains(id))
+                .limit(Math.max(0, room - due.size()))
+                .toList());
+        due.forEach(claimants::removeAll);
+        return due.stream().map(waiting::remove).toList();
+    }
+
+    /** False if none of the peers that claim to run the job has tasks to spare. */
+    private boolean chargeAClaimant(String jobId) {
+        for (String peer : claimants.get(jobId)) {
+            if (chargedTasks.count(peer) < MAX_TASKS_ON_ONE_PEERS_WORD) {
+                int tasks = waiting.get(jobId).job().layout().tasks() + TASKS_PER_JOB;
+                charges.put(jobId, new Charge(peer, tasks));
+                chargedTasks.add(peer, tasks);
+                return true;
+            }
+        }
+        return false;
     }
 
     Optional<JobView.Builder> view(String jobId) {

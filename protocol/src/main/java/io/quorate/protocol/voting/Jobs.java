@@ -39,7 +39,7 @@ public final class Jobs {
     private final Recovered votes;
     private final SortedMap<String, Job> open = new TreeMap<>();
     private final EarlyMessages early = new EarlyMessages();
-    private final JobQueue queue = new JobQueue();
+    private final JobQueue queue;
     private final QueueLimits limits;
 
     /** What running jobs need from the rest of the site: its files, and the register. */
@@ -75,6 +75,7 @@ public final class Jobs {
     public Jobs(Context context, Presence presence, Trust trust, Host host, QueueLimits limits, Recovered journal) {
         this.context = context;
         this.limits = limits;
+        queue = new JobQueue(context.federation().witnesses());
         history = new History(context.archive());
         site = new Surroundings(context, presence, trust, history, host);
         votes = new Recovered(
@@ -91,20 +92,26 @@ public final class Jobs {
     /** Queues the job. One that had begun before a restart does not wait, nor does one with a deadline. */
     public void begin(JobBinding binding, String datasetRoot, long nowMillis) {
         BoundJob bound = BoundJob.of(binding, context.federation());
-        if (!recoveredVotes(bound.id()).isEmpty()
-                || Requests.submitOf(binding).getDeadlineMillis() > 0
-                || early.hasAny(bound.id())) {
+        if (!recoveredVotes(bound.id()).isEmpty() || Requests.submitOf(binding).getDeadlineMillis() > 0) {
             start(bound, datasetRoot, nowMillis);
         } else {
             queue.add(new JobQueue.Waiting(bound, datasetRoot));
+            early.sendersOn(bound.id()).forEach(peer -> queue.heardOf(bound.id(), peer));
         }
     }
 
     private void start(BoundJob bound, String datasetRoot, long nowMillis) {
-        Job job = new Job(site, bound, datasetRoot, votes, nowMillis);
+        Job job = new Job(site, bound, datasetRoot, votes, peer -> pendingBytesBeside(bound.id(), peer), nowMillis);
         recoveredVotes(bound.id()).clear();
         open.put(bound.id(), job);
         early.deliver(bound.id(), (from, message) -> job.onMessage(from, message, nowMillis));
+    }
+
+    private long pendingBytesBeside(String jobId, String peer) {
+        return open.entrySet().stream()
+                .filter(each -> !each.getKey().equals(jobId))
+                .mapToLong(each -> each.getValue().pendingBytesOf(peer))
+                .sum();
     }
 
     /** Whether {@link #end} was called for it, in this life or an earlier one. */
@@ -168,13 +175,13 @@ public final class Jobs {
             open.get(message.getJobId()).onMessage(from, message, nowMillis);
         } else if (!hasEnded(message.getJobId())) {
             early.keep(from, message);
-            queue.heardOf(message.getJobId());
+            queue.heardOf(message.getJobId(), from);
         }
     }
 
     public void onHeartbeat(String from, Heartbeat heartbeat) {
         site.presence().claimed(from, heartbeat.getImpediment());
-        heartbeat.getJobsList().forEach(claim -> queue.heardOf(claim.getJobId()));
+        heartbeat.getJobsList().forEach(claim -> queue.heardOf(claim.getJobId(), from));
         heartbeat.getJobsList().forEach(claim -> find(claim.getJobId()).ifPresent(job -> job.onProgress(from, claim)));
     }
 

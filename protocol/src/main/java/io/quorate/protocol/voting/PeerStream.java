@@ -16,15 +16,25 @@ final class PeerStream {
     /** A claim is acted on only when it is this old, since what it tells of may still be on its way. */
     private static final long CHECK_MILLIS = 500;
 
-    /** Ten a second for a day. A longer stream is still repaired, only without end. */
-    private static final int MAX_MESSAGES = 1 << 20;
+    /** How far past a gap messages are noted. Later ones count as missing, and the answer to a Resend covers them. */
+    private static final int WINDOW_MESSAGES = 4_096;
+
+    /** The longest answer has a page for about every 60 of a million tasks. */
+    private static final int MAX_PAGES = 32_768;
 
     private final JobClock clock;
     private final Tally tally;
     private final Backoff asks = new Backoff(1_000, 30_000);
     private final Backoff answers = new Backoff(250, 15_000);
-    private final BitSet received = new BitSet();
+
     private final BitSet answerPages = new BitSet();
+
+    /** Every message before this one has arrived. */
+    private long firstMissing;
+
+    /** The later messages that have arrived, counted from {@link #firstMissing}. */
+    private BitSet ahead = new BitSet();
+
     private int answerSequence;
     private long incarnation;
     private JobProgress agedClaim = JobProgress.getDefaultInstance();
@@ -36,12 +46,16 @@ final class PeerStream {
     }
 
     void received(VotingMessage message) {
-        if (!isWithinLimit(message.getSequence()) || !isWithinLimit(message.getPage())) {
+        if (message.getSequence() < 0 || message.getPage() < 0 || message.getPage() >= MAX_PAGES) {
             return;
         }
         follow(message.getIncarnation());
         if (message.getPages() == 0) {
-            received.set(message.getSequence());
+            long distance = message.getSequence() - firstMissing;
+            if (distance >= 0 && distance < WINDOW_MESSAGES) {
+                ahead.set((int) distance);
+                receivedAllBefore(firstMissing);
+            }
             return;
         }
         if (message.getSequence() != answerSequence) {
@@ -50,19 +64,22 @@ final class PeerStream {
         }
         answerPages.set(message.getPage());
         if (answerPages.nextClearBit(0) == message.getPages()) {
-            received.set(0, answerSequence);
+            receivedAllBefore(answerSequence);
             answerPages.clear();
         }
     }
 
-    private static boolean isWithinLimit(int number) {
-        return number >= 0 && number < MAX_MESSAGES;
+    private void receivedAllBefore(long sequence) {
+        int step = ahead.nextClearBit((int) Math.max(0, sequence - firstMissing));
+        firstMissing += step;
+        ahead = ahead.get(step, Math.max(step, ahead.length()));
     }
 
     private void follow(long newIncarnation) {
         if (newIncarnation != incarnation) {
             incarnation = newIncarnation;
-            received.clear();
+            firstMissing = 0;
+            ahead.clear();
             answerPages.clear();
         }
     }
@@ -76,7 +93,7 @@ final class PeerStream {
         JobProgress claim = agedClaim;
         agedClaim = latestClaim;
         boolean gap = claim.getIncarnation() == latestClaim.getIncarnation()
-                && claim.getMessages() > (claim.getIncarnation() == incarnation ? received.nextClearBit(0) : 0);
+                && claim.getMessages() > (claim.getIncarnation() == incarnation ? firstMissing : 0);
         boolean behind = claim.getSettled() > tally.settlements()
                 || (claim.getSettled() == tally.settlements() && claim.getSettledFingerprint() != tally.fingerprint());
         if (!(gap || behind) || !asks.isDue(clock.millis())) {

@@ -1,5 +1,7 @@
 package io.quorate.protocol.voting;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
 import io.quorate.protocol.evidence.Evidence;
@@ -43,6 +45,7 @@ final class Tally {
     private final int[] agreedInRound;
     private final ByteString[] lineages;
     private final SortedMap<Integer, TaskResult> failures = new TreeMap<>();
+    private final Multiset<String> pendingEntries = HashMultiset.create();
     private OptionalInt conflict = OptionalInt.empty();
     private long intermediateBytes;
     private boolean hasCounters;
@@ -60,18 +63,24 @@ final class Tally {
         unagreed.set(0, layout.tasks());
     }
 
+    /** For reading. An empty ballot is not kept, or a peer's question about every task would leave one for each. */
     Ballot ballot(int task) {
-        if (ballots[task] == null) {
-            ballots[task] = new Ballot(job, task);
-        }
-        return ballots[task];
+        return ballots[task] != null ? ballots[task] : new Ballot(job, task);
+    }
+
+    /** How many of the site's votes and proposed results are kept for tasks that are not agreed. */
+    int pendingEntriesOf(String site) {
+        return pendingEntries.count(site);
     }
 
     /** False if the vote was known. */
     boolean add(int task, Ballot.Vote vote) {
-        if (!ballot(task).add(vote)) {
+        ballots[task] = ballot(task);
+        int before = ballots[task].entriesOf(vote.site());
+        if (!ballots[task].add(vote)) {
             return false;
         }
+        countPending(task, vote.site(), before);
         changes.add(new Voted(vote.site(), task));
         ballot(task).candidates().forEach(candidate -> count(task, candidate));
         return true;
@@ -80,8 +89,17 @@ final class Tally {
     /** Tries a result that this site computed, or that a peer revealed, against the votes. */
     void propose(String site, int task, TaskResult result) {
         if (!result.equals(agreed[task])) {
-            ballot(task).propose(site, result);
+            ballots[task] = ballot(task);
+            int before = ballots[task].entriesOf(site);
+            ballots[task].propose(site, result);
+            countPending(task, site, before);
             count(task, result);
+        }
+    }
+
+    private void countPending(int task, String site, int entriesBefore) {
+        if (agreed[task] == null) {
+            pendingEntries.add(site, ballots[task].entriesOf(site) - entriesBefore);
         }
     }
 
@@ -107,6 +125,7 @@ final class Tally {
         agreed[task] = result;
         unagreed.clear(task);
         hasCounters |= result.getHasCounters();
+        federation.sites().forEach(site -> pendingEntries.remove(site, ballots[task].entriesOf(site)));
         ballot(task).dropCandidates();
         // A task that f+1 sites finished does not fail, whatever happened to it earlier.
         if (failures.remove(task) != null) {

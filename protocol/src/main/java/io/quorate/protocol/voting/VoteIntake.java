@@ -13,25 +13,53 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
 
-/** Carries the genuine votes and plausible reveals of a message into the tally and the journal. */
+/**
+ * Carries the genuine votes and plausible reveals of a message into the tally and the journal.
+ *
+ * <p>Votes cost a liar nothing, so each peer has a budget, over all open jobs, for what is kept on its word alone. When
+ * it is used up, the peer is heard only on tasks that are agreed or that this site has voted on. A correct peer that is
+ * so far ahead loses only time, because this site asks again for whatever it has not seen agreed.
+ */
 final class VoteIntake {
-    /** Room for every task to be voted on eight times. Beyond it a site's votes count, but their proof is not kept. */
-    private static final int KEPT_BYTES_PER_TASK = 8 * 40;
+    /** Room for about 200,000 votes that are not agreed yet, which is twice the tasks of the largest job planned for. */
+    static final long MAX_PENDING_BYTES_PER_PEER = 96 << 20;
+
+    /** The heap that the first vote or reveal on a task takes, with the task's ballot and timer. */
+    private static final int ENTRY_BYTES = 400;
+
+    /** The heap that a signed batch takes beyond its encoded size. */
+    private static final int BATCH_BYTES = 200;
+
+    /** Room for a batch of its own for every task. Beyond it a site's votes count, but their proof is not kept. */
+    private static final int KEPT_BYTES_PER_TASK = 512;
 
     private static final int KEPT_BYTES_BASE = 256 << 10;
 
+    private final String self;
     private final BoundJob job;
     private final VoteBatches batches;
     private final Tally tally;
     private final VoteLog log;
+    private final ToLongFunction<String> pendingElsewhere;
     private final Map<String, Long> keptBytes = new HashMap<>();
 
-    VoteIntake(Context context, BoundJob job, Tally tally, VoteLog log) {
+    /** @param pendingElsewhere the sum of {@link #pendingBytesOf} over the other open jobs */
+    VoteIntake(Context context, BoundJob job, Tally tally, VoteLog log, ToLongFunction<String> pendingElsewhere) {
+        this.pendingElsewhere = pendingElsewhere;
+        this.self = context.self();
         this.job = job;
         this.batches = new VoteBatches(context, job);
         this.tally = tally;
         this.log = log;
+    }
+
+    /** What is kept for the site that no agreement accounts for. */
+    long pendingBytesOf(String site) {
+        long earnedBytes = (long) KEPT_BYTES_PER_TASK * (tally.mapsAgreed() + tally.reducesAgreed());
+        return (long) ENTRY_BYTES * tally.pendingEntriesOf(site)
+                + Math.max(0, keptBytes.getOrDefault(site, 0L) - earnedBytes);
     }
 
     void fromPeer(String from, VotingMessage message) {
@@ -49,10 +77,15 @@ final class VoteIntake {
                             || (reveals.containsKey(vote.task())
                                     && vote.seal().equals(job.seal(signer, vote.task(), reveals.get(vote.task())))));
         }
-        reveals.forEach((task, result) -> tally.propose(from, task, result));
+        boolean hasRoom = hasRoom(from);
+        reveals.forEach((task, result) -> {
+            if (hasRoom || isBacked(task)) {
+                tally.propose(from, task, result);
+            }
+        });
     }
 
-    void fromJournal(String self, VotingMessage entry) {
+    void fromJournal(VotingMessage entry) {
         entry.getBatchesList().forEach(batch -> add(batch, vote -> true));
         revealsOf(entry).forEach((task, result) -> tally.propose(self, task, result));
     }
@@ -60,21 +93,33 @@ final class VoteIntake {
     private void add(Signed batch, Predicate<Sealed> counts) {
         long allowedBytes =
                 KEPT_BYTES_BASE + (long) KEPT_BYTES_PER_TASK * job.layout().tasks();
-        Optional<Signed> proof =
-                Optional.of(batch).filter(any -> keptBytes.getOrDefault(batch.getSigner(), 0L) < allowedBytes);
+        boolean hasRoom = hasRoom(batch.getSigner());
+        Optional<Signed> proof = Optional.of(batch)
+                .filter(any -> hasRoom && keptBytes.getOrDefault(batch.getSigner(), 0L) < allowedBytes);
         boolean news = false;
         for (Sealed vote : batches.open(batch)) {
             // Votes after the agreement are still wanted, as evidence against their site, but only a few.
             boolean wanted = tally.agreed(vote.task()).isEmpty()
                     || tally.ballot(vote.task()).votesOf(batch.getSigner()).size() < Ballot.MAX_VOTES_PER_SITE;
             news |= wanted
+                    && (hasRoom || isBacked(vote.task()))
                     && counts.test(vote)
                     && tally.add(vote.task(), new Ballot.Vote(batch.getSigner(), vote.seal(), proof));
         }
         if (news && proof.isPresent()) {
-            keptBytes.merge(batch.getSigner(), (long) batch.getSerializedSize(), Long::sum);
+            keptBytes.merge(batch.getSigner(), (long) batch.getSerializedSize() + BATCH_BYTES, Long::sum);
             log.next().addBatches(batch);
         }
+    }
+
+    private boolean hasRoom(String site) {
+        return site.equals(self)
+                || pendingBytesOf(site) + pendingElsewhere.applyAsLong(site) < MAX_PENDING_BYTES_PER_PEER;
+    }
+
+    /** Whether a correct site is known to have run the task. */
+    private boolean isBacked(int task) {
+        return tally.agreed(task).isPresent() || tally.ballot(task).entriesOf(self) > 0;
     }
 
     private Map<Integer, TaskResult> revealsOf(VotingMessage message) {

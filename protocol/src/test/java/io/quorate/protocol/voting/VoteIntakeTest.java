@@ -86,7 +86,7 @@ class VoteIntakeTest {
                 Timing.DEFAULT,
                 new Outbox(),
                 new Recovered(new TreeMap<>()));
-        return new VoteIntake(context, job, itsTally, new VoteLog(context.outbox(), job.id()));
+        return new VoteIntake(context, job, itsTally, new VoteLog(context.outbox(), job.id()), peer -> 0);
     }
 
     private static BoundJob largeJob() {
