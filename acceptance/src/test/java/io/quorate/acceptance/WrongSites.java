@@ -31,6 +31,7 @@ abstract class WrongSites {
                 "lie a --how stall",
                 "lie a --how forge",
                 "lie a --how flood",
+                "lie a --how amplify",
                 "lie a --how false-store"
             })
     void aJobCompletesBesideOneSiteThatIsWrongInAnyWay(String fault) {

@@ -3,16 +3,18 @@ package io.quorate.coordinator.peers;
 import com.google.common.base.Ascii;
 import com.google.common.base.CharMatcher;
 import com.google.common.base.Throwables;
+import com.google.protobuf.ByteString;
 import io.grpc.CallOptions;
 import io.grpc.ClientCall;
 import io.grpc.ManagedChannel;
 import io.grpc.Metadata;
+import io.grpc.MethodDescriptor;
 import io.grpc.Status;
-import io.quorate.protocol.site.MessageLimits;
 import io.quorate.protocol.wire.PeerMessage;
 import io.quorate.transport.Transport;
 import io.quorate.transport.wire.Nothing;
 import io.quorate.transport.wire.PeerServiceGrpc;
+import java.io.InputStream;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -50,8 +52,16 @@ final class PeerLink {
     // A message outlives a redial, but a healed link is not greeted with an outage's heartbeats.
     private static final long STALE_MILLIS = 4_000;
 
-    /** A peer that does not read can draw millions of tiny replies, whose objects take far more than their bytes. */
-    private record Waiting(PeerMessage message, long heapBytes, long sinceMillis) {}
+    // Roughly what a waiting message takes beyond its bytes. A peer that does not read can draw millions of tiny ones.
+    private static final int ENTRY_BYTES = 64;
+
+    /** The same call, with messages that are encoded already. */
+    private static final MethodDescriptor<ByteString, Nothing> DELIVER = PeerServiceGrpc.getDeliverMethod().toBuilder(
+                    new Encoded(), PeerServiceGrpc.getDeliverMethod().getResponseMarshaller())
+            .build();
+
+    /** Encoded, so that it keeps nothing else alive and its size is known. */
+    private record Waiting(PeerMessage.KindCase kind, ByteString bytes, long sinceMillis) {}
 
     private final String peer;
     private final Supplier<ManagedChannel> channels;
@@ -79,15 +89,15 @@ final class PeerLink {
     /** Never blocks. */
     synchronized void send(PeerMessage message) {
         int bytes = message.getSerializedSize();
-        long heapBytes = MessageLimits.heapBytes(message);
+
         if (bytes > Transport.MAX_MESSAGE_BYTES) {
             LOG.error("dropped a {} message of {} bytes, which {} would refuse", message.getKindCase(), bytes, peer);
-            traffic.dropped(peer, message);
-        } else if (queuedBytes + heapBytes > QUEUE_BYTES) {
-            traffic.dropped(peer, message);
+            traffic.dropped(peer, message.getKindCase(), bytes);
+        } else if (queuedBytes + bytes + ENTRY_BYTES > QUEUE_BYTES) {
+            traffic.dropped(peer, message.getKindCase(), bytes);
         } else {
-            queue.add(new Waiting(message, heapBytes, nowMillis()));
-            queuedBytes += heapBytes;
+            queue.add(new Waiting(message.getKindCase(), message.toByteString(), nowMillis()));
+            queuedBytes += bytes + ENTRY_BYTES;
             flush();
         }
     }
@@ -138,7 +148,8 @@ final class PeerLink {
             logTrouble("it has gone quiet");
         }
         while (!queue.isEmpty() && now - queue.element().sinceMillis() > STALE_MILLIS) {
-            traffic.dropped(peer, dequeue());
+            Waiting stale = dequeue();
+            traffic.dropped(peer, stale.kind(), stale.bytes().size());
         }
         return now - lastDialMillis >= (spares.isEmpty() ? redialMillis : LATEST_REDIAL_MILLIS);
     }
@@ -197,16 +208,16 @@ final class PeerLink {
     /** Holds messages back from a quiet stream, where they would most likely be lost. */
     private synchronized void flush() {
         while (!queue.isEmpty() && isUp() && current.call.isReady()) {
-            PeerMessage message = dequeue();
-            current.call.sendMessage(message);
-            traffic.sent(peer, message);
+            Waiting next = dequeue();
+            current.call.sendMessage(next.bytes());
+            traffic.sent(peer, next.kind(), next.bytes().size());
         }
     }
 
-    private PeerMessage dequeue() {
+    private Waiting dequeue() {
         Waiting first = queue.remove();
-        queuedBytes -= first.heapBytes();
-        return first.message();
+        queuedBytes -= first.bytes().size() + ENTRY_BYTES;
+        return first;
     }
 
     private void logTrouble(String trouble) {
@@ -229,16 +240,28 @@ final class PeerLink {
         return TimeUnit.NANOSECONDS.toMillis(System.nanoTime());
     }
 
+    private static final class Encoded implements MethodDescriptor.Marshaller<ByteString> {
+        @Override
+        public InputStream stream(ByteString bytes) {
+            return bytes.newInput();
+        }
+
+        @Override
+        public ByteString parse(InputStream stream) {
+            throw new UnsupportedOperationException("a link only sends");
+        }
+    }
+
     /** One call on a connection of its own. Its fields are guarded by the link. */
     private final class Stream extends ClientCall.Listener<Nothing> {
         final ManagedChannel channel;
-        final ClientCall<PeerMessage, Nothing> call;
+        final ClientCall<ByteString, Nothing> call;
         long heardMillis = nowMillis();
         boolean retired;
 
         Stream(ManagedChannel channel) {
             this.channel = channel;
-            call = channel.newCall(PeerServiceGrpc.getDeliverMethod(), CallOptions.DEFAULT);
+            call = channel.newCall(DELIVER, CallOptions.DEFAULT);
         }
 
         void retire() {

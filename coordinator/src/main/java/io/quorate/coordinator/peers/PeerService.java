@@ -119,7 +119,7 @@ final class PeerService implements BindableService {
         @Override
         public void onNext(Optional<PeerMessage> parsed) {
             if (parsed.isPresent()) {
-                traffic.received(peer, parsed.get());
+                traffic.received(peer, parsed.get().getKindCase(), parsed.get().getSerializedSize());
                 room.compute(peer, (same, before) -> core.apply(new Event.FromPeer(peer, parsed.get())));
             } else {
                 traffic.refused(peer);

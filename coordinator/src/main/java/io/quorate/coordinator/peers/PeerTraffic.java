@@ -8,16 +8,16 @@ import java.util.Locale;
 
 /** Counts messages and their bytes, before framing and TLS, by peer, kind and fate. */
 record PeerTraffic(MeterRegistry metrics) {
-    void sent(String peer, PeerMessage message) {
-        count("quorate.peer.sent", peer, message);
+    void sent(String peer, PeerMessage.KindCase kind, int bytes) {
+        count("quorate.peer.sent", peer, kind, bytes);
     }
 
-    void received(String peer, PeerMessage message) {
-        count("quorate.peer.received", peer, message);
+    void received(String peer, PeerMessage.KindCase kind, int bytes) {
+        count("quorate.peer.received", peer, kind, bytes);
     }
 
-    void dropped(String peer, PeerMessage message) {
-        count("quorate.peer.dropped", peer, message);
+    void dropped(String peer, PeerMessage.KindCase kind, int bytes) {
+        count("quorate.peer.dropped", peer, kind, bytes);
     }
 
     void refused(String peer) {
@@ -30,10 +30,10 @@ record PeerTraffic(MeterRegistry metrics) {
                 .increment();
     }
 
-    private void count(String name, String peer, PeerMessage message) {
-        Tags tags = Tags.of("peer", peer, "kind", message.getKindCase().name().toLowerCase(Locale.ROOT));
+    private void count(String name, String peer, PeerMessage.KindCase kind, int bytes) {
+        Tags tags = Tags.of("peer", peer, "kind", kind.name().toLowerCase(Locale.ROOT));
         counter(name + ".messages", "Messages, by peer and kind", tags).increment();
-        counter(name + ".bytes", "Their size, before framing and TLS", tags).increment(message.getSerializedSize());
+        counter(name + ".bytes", "Their size, before framing and TLS", tags).increment(bytes);
     }
 
     private Counter counter(String name, String help, Tags tags) {

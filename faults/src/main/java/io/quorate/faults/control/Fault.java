@@ -61,6 +61,7 @@ public sealed interface Fault {
         TRICKLE,
         FORGE,
         FLOOD,
+        AMPLIFY,
         FALSE_STORE,
         INVENT_NAMES,
         ECHO,

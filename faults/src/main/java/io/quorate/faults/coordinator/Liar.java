@@ -77,6 +77,7 @@ final class Liar implements SiteCore {
             case WITHHOLD -> new Withholding(plot);
             case FORGE -> new Forgery(plot);
             case FLOOD -> new Flood(plot);
+            case AMPLIFY -> new Amplification(plot);
             case FALSE_STORE -> new FalseStore(plot);
             case INVENT_NAMES -> new InventedNames(plot);
             case ECHO -> new Echo(plot);

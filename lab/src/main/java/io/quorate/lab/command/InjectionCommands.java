@@ -80,9 +80,8 @@ final class InjectionCommands {
                             names = "--how",
                             required = true,
                             paramLabel = "HOW",
-                            description = "equivocate, withhold, trickle, forge, flood, false-store, echo, stall,"
-                                    + " invent-names,"
-                                    + " wrong-bytes or leak.")
+                            description = "equivocate, withhold, trickle, forge, flood, amplify, false-store, echo,"
+                                    + " stall, invent-names, wrong-bytes or leak.")
                     Fault.Trick trick,
             @Option(
                             names = {"--to", "--from"},

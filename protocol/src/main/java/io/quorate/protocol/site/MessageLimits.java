@@ -135,7 +135,12 @@ public final class MessageLimits {
     private static long countObjects(Message message) {
         long objects = 1;
         for (Limit limit : LIMITS.get(message.getDescriptorForType())) {
-            for (Object value : valuesOf(message, limit.field())) {
+            List<?> values = valuesOf(message, limit.field());
+            if (limit.field().isPackable()) {
+                objects += values.size() * (long) Long.BYTES / OBJECT_BYTES;
+                continue;
+            }
+            for (Object value : values) {
                 objects += value instanceof Message nested ? countObjects(nested) : 1;
             }
         }

@@ -41,6 +41,7 @@ final class FakeStore {
     private final Set<StoredPart> everWritten = new HashSet<>();
     private final Map<Long, Transfer> transfers = new HashMap<>();
     private long lastWriteAtMillis;
+    private int readsPending;
 
     /** Every write fails. */
     boolean full;
@@ -118,10 +119,14 @@ final class FakeStore {
     }
 
     void dropTransfers() {
+        readsPending = 0;
         transfers.clear();
     }
 
     void perform(StoreCommand command) {
+        if (command.hasRead()) {
+            world.oracle().resources().readsPending(node, ++readsPending);
+        }
         long delayMillis = world.dice().between(1, latencyMillis);
         if (command.hasWrite() || command.hasAbandon()) {
             delayMillis =
@@ -134,6 +139,7 @@ final class FakeStore {
     }
 
     private StoreEvent.Builder answer(StoreCommand command) {
+        readsPending -= command.hasRead() ? 1 : 0;
         StoreEvent.Builder event = StoreEvent.newBuilder();
         if (failing) {
             transfers.remove(command.getWrite().getTransfer());
@@ -234,6 +240,7 @@ final class FakeStore {
             return StoreEvent.newBuilder().setIntact(false);
         }
         int length = (int) Math.min(Manifests.CHUNK_BYTES, lengthOf(item) - read.getOffsetBytes());
+        world.oracle().resources().read(node, length);
         return StoreEvent.newBuilder()
                 .setPiece(FetchedPiece.newBuilder()
                         .setOffsetBytes(read.getOffsetBytes())

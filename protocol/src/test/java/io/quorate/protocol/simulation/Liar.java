@@ -41,6 +41,9 @@ final class Liar {
     double replayRate;
     /** How often a message is followed by one of the {@link Forger}'s. */
     double forgeryRate;
+    /** How often a message is followed by an {@link Amplifier}'s copy of it. */
+    double amplificationRate;
+
     /** It signs its peers' votes as its own. */
     boolean echoes;
     /** It lets the {@link Equivocator} speak for it in the register. */
@@ -93,6 +96,9 @@ final class Liar {
                             node,
                             to,
                             dice.chance(mutationRate) ? (PeerMessage) mutator().mutate(old) : old);
+        }
+        if (dice.chance(amplificationRate)) {
+            world.network().send(node, to, Amplifier.enlargeAnyField(honest, dice));
         }
         if (dice.chance(forgeryRate)) {
             forger.forge().forEach(forgery -> world.network().send(node, to, forgery));

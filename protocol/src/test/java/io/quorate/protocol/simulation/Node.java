@@ -177,6 +177,16 @@ final class Node {
         return Heap.objectsKeptBy(core(), this, journal);
     }
 
+    long bytesInMemory() {
+        return Heap.bytesKeptBy(core(), this, journal);
+    }
+
+    long bytesInJournal() {
+        return journal.entrySet().stream()
+                .mapToLong(entry -> entry.getKey().length() + entry.getValue().size())
+                .sum();
+    }
+
     SortedMap<String, ByteString> copyOfJournal() {
         return new TreeMap<>(journal);
     }

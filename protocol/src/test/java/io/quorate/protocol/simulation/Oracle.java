@@ -44,6 +44,7 @@ final class Oracle {
     private final World world;
     private final RegisterAudit register;
     private final TrafficMeter traffic;
+    private final ResourceAudit resources;
     private final SortedMap<String, Binding> bindings = new TreeMap<>();
     private final SortedMap<String, WorkAudit> audits = new TreeMap<>();
     private final IdentityHashMap<Decision, String> checked = new IdentityHashMap<>();
@@ -59,6 +60,11 @@ final class Oracle {
         this.world = world;
         register = new RegisterAudit(world);
         traffic = new TrafficMeter(world);
+        resources = new ResourceAudit(world);
+    }
+
+    ResourceAudit resources() {
+        return resources;
     }
 
     TrafficMeter traffic() {
@@ -140,6 +146,7 @@ final class Oracle {
     }
 
     void sent(Node node, String to, PeerMessage message) {
+        resources.sent(node, message);
         if (message.getVoting().getRevealsCount() > 0) {
             WorkAudit audit = auditOf(node, message.getVoting().getJobId());
             message.getVoting().getRevealsList().forEach(reveal -> audit.revealed(node, reveal));

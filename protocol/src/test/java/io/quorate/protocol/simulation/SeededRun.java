@@ -29,6 +29,7 @@ final class SeededRun {
     private final Dice dice;
     private final World world;
     private boolean housekeeping;
+    private boolean amplifying;
 
     SeededRun(long seed) {
         dice = new Dice(seed);
@@ -55,6 +56,12 @@ final class SeededRun {
         return this;
     }
 
+    /** The seed's liars, if it has any, also send oversized copies of their messages. */
+    SeededRun withAmplifiers() {
+        amplifying = true;
+        return this;
+    }
+
     World world() {
         return world;
     }
@@ -64,6 +71,11 @@ final class SeededRun {
         world.timeline().note("", () -> world.shape().toString());
         int chaosMillis = dice.anyScale(2_000, 45_000);
         Conspiracy.draw(world);
+        if (amplifying) {
+            world.nodes().stream()
+                    .filter(Node::isByzantine)
+                    .forEach(node -> node.turnByzantine().amplificationRate = 0.05);
+        }
         drawHardware();
         world.start();
         Workload workload = new Workload(world, chaosMillis);
@@ -78,6 +90,7 @@ final class SeededRun {
         Nemesis nemesis = new Nemesis(world, workload, chaosMillis);
         nemesis.start();
         world.timeline().runFor(chaosMillis);
+        world.oracle().resources().checkWhatIsKept();
 
         List<Node> living = new ArrayList<>(world.correctNodes());
         living.removeAll(nemesis.healAllButF());
@@ -102,6 +115,7 @@ final class SeededRun {
         if (housekeeping) {
             demandRemoval(living);
         }
+        world.oracle().resources().checkWhatIsKept();
     }
 
     private void demandRemoval(List<Node> living) {

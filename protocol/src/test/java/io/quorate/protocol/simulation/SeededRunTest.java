@@ -25,6 +25,16 @@ class SeededRunTest {
     }
 
     @Test
+    void everyPromiseHoldsBesideLiarsThatSendOversizedMessages() {
+        LongStream.range(0, Long.getLong("quorate.amplifiedSeeds", 100))
+                .parallel()
+                .forEach(seed -> {
+                    SeededRun run = new SeededRun(seed).withAmplifiers();
+                    assertThatCode(run::run).as("seed %d", seed).doesNotThrowAnyException();
+                });
+    }
+
+    @Test
     void aSeedReplaysExactlyWhetherOrNotItIsTraced() {
         for (long seed = 0; seed < 12; seed++) {
             List<String> first = new ArrayList<>();

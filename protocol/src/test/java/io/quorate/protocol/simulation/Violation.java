@@ -18,6 +18,7 @@ final class Violation extends AssertionError {
         VOTES_ONLY_FOR_OWN_WORK,
         NO_FALSE_FAILURE,
         TRAFFIC_BOUND,
+        BOUNDED_RESOURCES,
         ENGINE_CONTRACT,
         COMPLETION
     }
