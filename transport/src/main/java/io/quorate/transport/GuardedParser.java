@@ -32,6 +32,9 @@ public record GuardedParser<T extends Message>(T prototype, int maxFields)
     @Override
     public Optional<T> parse(InputStream stream) {
         try {
+            if (stream.available() > Transport.MAX_MESSAGE_BYTES) {
+                return Optional.empty();
+            }
             byte[] bytes = stream instanceof KnownLength ? readExactly(stream) : stream.readAllBytes();
             if (countFields(CodedInputStream.newInstance(bytes), prototype.getDescriptorForType()) > maxFields) {
                 return Optional.empty();

@@ -70,7 +70,8 @@ public final class Servers {
                 .addTransportFilter(doorman)
                 .handshakeTimeout(HANDSHAKE_SECONDS, SECONDS)
                 .flowControlWindow(Transport.WINDOW_BYTES)
-                .maxInboundMessageSize(Transport.MAX_MESSAGE_BYTES)
+                // Beyond this gRPC ends the call. Below it, our own limits drop the message or close the connection.
+                .maxInboundMessageSize(2 * Transport.MAX_MESSAGE_BYTES)
                 // Limits count bytes on the wire, and no member compresses.
                 .decompressorRegistry(DecompressorRegistry.emptyInstance().with(Codec.Identity.NONE, false))
                 .maxConcurrentCallsPerConnection(MAX_CALLS_PER_CONNECTION)

@@ -26,6 +26,7 @@ import java.net.Socket;
 import java.net.SocketTimeoutException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
@@ -51,6 +52,7 @@ class LimitsTest {
     private final List<AutoCloseable> opened = new ArrayList<>();
     private final Semaphore surveysBegun = new Semaphore(0);
     private final CompletableFuture<Void> diskAnswers = new CompletableFuture<>();
+    private volatile BlobDigests blobsReply = NO_BLOBS;
     private Identity site;
     private Identity flooder;
     private Identity teller;
@@ -70,7 +72,7 @@ class LimitsTest {
                 .addService(Servers.forClients(new FileServiceGrpc.FileServiceImplBase() {
                     @Override
                     public void missingBlobs(BlobDigests request, StreamObserver<BlobDigests> reply) {
-                        reply.onNext(NO_BLOBS);
+                        reply.onNext(blobsReply);
                         reply.onCompleted();
                     }
 
@@ -185,6 +187,16 @@ class LimitsTest {
 
         assertThat(ended.get().getCode()).isIn(HUNG_UP);
         assertThat(files(connect(teller)).missingBlobs(request)).isEqualTo(NO_BLOBS);
+    }
+
+    @Test
+    void aReplyThatWouldSwellInTheCallersHeapIsRefused() {
+        blobsReply = BlobDigests.newBuilder()
+                .addAllDigests(Collections.nCopies(1_000_000, ByteString.EMPTY))
+                .build();
+
+        assertThatThrownBy(() -> files(connect(teller)).missingBlobs(NO_BLOBS).getDigestsCount())
+                .hasStackTraceContaining("fields");
     }
 
     private static BlobDigests ofBytes(int bytes) {

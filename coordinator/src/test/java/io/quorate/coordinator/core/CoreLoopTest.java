@@ -11,12 +11,14 @@ import io.quorate.protocol.site.Event;
 import io.quorate.protocol.site.SiteCore;
 import io.quorate.protocol.wire.Decision;
 import io.quorate.protocol.wire.JobChart;
+import io.quorate.protocol.wire.JobProgress;
 import io.quorate.protocol.wire.JobView;
 import io.quorate.protocol.wire.PeerMessage;
 import io.quorate.protocol.wire.Proposal;
 import io.quorate.protocol.wire.SiteView;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -65,6 +67,14 @@ class CoreLoopTest {
         assertThatThrownBy(() -> lookup.getNow(null)).hasMessageContaining("UNAVAILABLE: the site is catching up");
         assertThatThrownBy(() -> offer.getNow(null)).hasMessageContaining("UNAVAILABLE: the site is catching up");
         assertThat(happened).isEmpty();
+    }
+
+    @Test
+    void aPeersLaneIsFilledByWhatItsMessagesTakeInTheHeap() {
+        PeerMessage.Builder swelling = PeerMessage.newBuilder();
+        swelling.getHeartbeatBuilder().addAllJobs(Collections.nCopies(200_000, JobProgress.getDefaultInstance()));
+
+        assertThat(loop.post(new Event.FromPeer("b", swelling.build()))).isNotDone();
     }
 
     @Test

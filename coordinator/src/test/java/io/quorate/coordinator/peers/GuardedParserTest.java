@@ -48,6 +48,13 @@ class GuardedParserTest {
     }
 
     @Test
+    void aMessageLongerThanAnyThatACorrectSiteSendsIsRefused() {
+        assertThat(parse(voting(VotingMessage.newBuilder().setJobId("x".repeat(9 << 20)))
+                        .toByteArray()))
+                .isEmpty();
+    }
+
+    @Test
     void deeplyNestedGroupsAreRefused() {
         byte[] groupStarts = new byte[1 << 20];
         Arrays.fill(groupStarts, (byte) (15 << 3 | 3));

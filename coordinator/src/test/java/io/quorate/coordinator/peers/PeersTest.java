@@ -123,6 +123,19 @@ class PeersTest {
         assertThat(((Event.FromPeer) received.take()).from()).isEqualTo("b");
     }
 
+    @Test
+    void tinyMessagesForAPeerThatDoesNotReadFillItsQueueToo() {
+        SiteEntry a = new SiteEntry(identities.get("a").member(), ANY_PORT);
+        MeterRegistry metrics = new SimpleMeterRegistry();
+        Peers neverConnected = new Peers(identities.get("b"), List.of(a), this::receive, metrics);
+        started.add(neverConnected);
+        for (int i = 0; i < 600_000; i++) {
+            neverConnected.send(toA(""));
+        }
+
+        assertThat(metrics.find("quorate.peer.dropped.messages").counter()).isNotNull();
+    }
+
     private CompletableFuture<Void> receive(Event event) {
         received.add(event);
         return ((Event.FromPeer) event).from().equals("b") ? roomForB : CompletableFuture.completedFuture(null);
