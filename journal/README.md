@@ -102,4 +102,5 @@ on which every vote rests; [catch-up](catch-up.md), where our first rule was uns
 | [testing-power-cuts](testing-power-cuts.md) | Would a test notice if a sync were removed? |
 | [fuzzing](fuzzing.md) | What do hostile bytes do to the parsers? |
 | [protocol-review](protocol-review.md) | What could one liar do on purpose? |
+| [bounds-on-a-peer](bounds-on-a-peer.md) | How many bytes can one lying site make another keep or read? |
 | [engine-review](engine-review.md) | Did the speed work bring a bug that every site shares? |

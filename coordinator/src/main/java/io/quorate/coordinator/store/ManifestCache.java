@@ -38,7 +38,7 @@ final class ManifestCache {
 
     /** From the store itself, so that a manifest which was lost there is noticed. */
     Manifest read(ByteString digest) throws IOException {
-        int bytes = (int) Math.min(MAX_PARSED_BYTES, blobs.lengthBytes(digest));
+        int bytes = blobs.exists(digest) ? (int) Math.min(MAX_PARSED_BYTES, blobs.lengthBytes(digest)) : 0;
         parsing.acquireUninterruptibly(bytes);
         try {
             Manifest manifest = blobs.readManifest(digest);
