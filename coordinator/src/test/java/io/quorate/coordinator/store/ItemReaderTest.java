@@ -13,6 +13,7 @@ import io.quorate.protocol.wire.ManifestFile;
 import io.quorate.protocol.wire.ReadPiece;
 import io.quorate.protocol.wire.StoredItem;
 import io.quorate.store.Store;
+import io.quorate.store.StoreKey;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
@@ -35,7 +36,7 @@ class ItemReaderTest {
 
     @BeforeEach
     void open() throws IOException {
-        store = Store.open(folder.toString(), Map.of());
+        store = Store.open(folder.toString(), Map.of(), StoreKey.of(new byte[32]));
         reader = new ItemReader(store, new ManifestCache(store.blobs()));
     }
 
