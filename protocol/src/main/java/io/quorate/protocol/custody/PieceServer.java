@@ -117,9 +117,10 @@ final class PieceServer {
             }
         }
 
-        /** The store could not tell a piece beyond the end from a damaged part, and all the output would be read again. */
+        /** The store answers alike for a piece that does not exist and for a damaged part, which starts a scrub. */
         private static boolean isAPiece(long offsetBytes, StoredItem item) {
             return offsetBytes >= 0
+                    && offsetBytes % CHUNK_BYTES == 0
                     && (!item.hasPart()
                             || offsetBytes
                                     < Math.max(1, item.getPart().getPart().getLengthBytes()));

@@ -43,6 +43,9 @@ final class FakeStore {
     private long lastWriteAtMillis;
     private int readsPending;
 
+    /** How many reads it was asked for. */
+    int reads;
+
     /** Every write fails. */
     boolean full;
     /** Every read fails too. */
@@ -125,6 +128,7 @@ final class FakeStore {
 
     void perform(StoreCommand command) {
         if (command.hasRead()) {
+            reads++;
             world.oracle().resources().readsPending(node, ++readsPending);
         }
         long delayMillis = world.dice().between(1, latencyMillis);

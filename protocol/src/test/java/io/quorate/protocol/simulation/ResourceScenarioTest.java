@@ -144,6 +144,21 @@ class ResourceScenarioTest {
         scenario.run(scenario.job("next"));
     }
 
+    @Test
+    void aRequestForAPieceThatAPartDoesNotHaveNeverReachesTheStore() {
+        scenario.run(scenario.job("night"));
+        scenario.pass(30_000);
+        int before = victim().store().reads;
+
+        for (long offsetBytes : List.of(1L, 1L << 20)) {
+            lie(CustodyMessage.newBuilder()
+                    .setFetch(Fetch.newBuilder().setJobId("night").setPart(0).setOffsetBytes(offsetBytes)));
+        }
+        scenario.pass(500);
+
+        assertThat(victim().store().reads).isEqualTo(before);
+    }
+
     /** The oracle fails this if the reads pile up before a slow store. */
     @Test
     void challengesOnManyJobsShareOneLimitOfReads() {
