@@ -2,13 +2,23 @@ package io.quorate.engine;
 
 import io.quorate.kernel.Tamper;
 import java.io.IOException;
+import java.util.Optional;
+import java.util.ServiceLoader;
 
 /**
  * Lets fault injection reach into a running task. Every process that runs tasks looks for an
- * implementation with {@link java.util.ServiceLoader}; a production classpath has none. All calls come
+ * implementation with {@link ServiceLoader}; a production classpath has none. All calls come
  * from the task's own thread, and may sleep. An exception ends the attempt as trouble.
  */
 public interface TaskHook {
+    Optional<TaskHook> INSTALLED =
+            ServiceLoader.load(TaskHook.class, TaskHook.class.getClassLoader()).findFirst();
+
+    /** Lets a job into the shared JVM whatever its code does, to test what happens when that JVM comes to harm. */
+    default boolean overridesCodeScan(String className) {
+        return false;
+    }
+
     /** Round 0 is the maps. The index is the task's place in its round. */
     Session begin(String machine, String jobId, int task, int round, int index, int tasksInRound, boolean lastRound)
             throws IOException;

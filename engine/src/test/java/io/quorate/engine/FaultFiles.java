@@ -1,6 +1,7 @@
 package io.quorate.engine;
 
 import com.google.common.util.concurrent.Uninterruptibles;
+import io.quorate.engine.scripted.ScriptedJob;
 import io.quorate.store.StoreHook;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -16,6 +17,11 @@ import java.util.concurrent.locks.LockSupport;
 public final class FaultFiles implements TaskHook, StoreHook {
     static final String FOLDER_PROPERTY = "quorate.test.faults";
     static final Duration SLOW_STORE = Duration.ofSeconds(7);
+
+    @Override
+    public boolean overridesCodeScan(String className) {
+        return className.equals(ScriptedJob.class.getName());
+    }
 
     @Override
     public void beforeWrite(String path) {

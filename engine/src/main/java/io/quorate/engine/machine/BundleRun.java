@@ -16,7 +16,6 @@ import io.quorate.engine.work.Place;
 import io.quorate.engine.work.Report;
 import io.quorate.kernel.Piece;
 import io.quorate.protocol.model.TaskLayout;
-import io.quorate.protocol.wire.FailureKind;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -154,11 +153,9 @@ final class BundleRun {
         if (ending instanceof Computer.Killed killed) {
             return new Outcome.Killed(killed.attempt());
         }
-        Computer.NoOutput noOutput = (Computer.NoOutput) ending;
-        boolean outOfMemory = noOutput.attempt().getResult().getFailure() == FailureKind.FAILURE_KIND_OUT_OF_MEMORY;
-        return outOfMemory && !bundle.probation()
-                ? new Outcome.Suspect(task)
-                : new Outcome.Fruitless(noOutput.attempt());
+        return ending instanceof Computer.NoOutput noOutput
+                ? new Outcome.Fruitless(noOutput.attempt())
+                : new Outcome.Suspect(task);
     }
 
     /** The partitions to which this attempt gives something else than the one that it replaces. When unsure, all. */

@@ -1,5 +1,6 @@
 package io.quorate.engine.machine;
 
+import com.google.common.base.Splitter;
 import io.quorate.engine.shuffle.PieceSink;
 import io.quorate.kernel.Piece;
 import io.quorate.kernel.PieceSource;
@@ -14,15 +15,26 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
- * Runs tasks in a child JVM, one at a time, so that its death can be laid at the door of exactly one
- * task and costs no other anything. See {@link ChildMain} for the other end.
+ * One child JVM, which runs tasks of one job, one at a time. Whatever they do to the JVM reaches no other job, and its
+ * death can be blamed on exactly one task. See {@link ChildMain} for the other end.
  */
 final class ChildComputer implements Computer, Closeable {
+    private static final Logger LOG = LoggerFactory.getLogger(ChildComputer.class);
+
+    // Moves the pipes to descriptors 3 and 4. What a job, its native code or its processes print goes to the log.
+    private static final String REDIRECT = "exec \"$@\" 3<&0 4>&1 </dev/null >&2";
+    // The JVM creates this file when its heap is full, and then exits, so that no job can catch the error and go on.
+    private static final String OUT_OF_MEMORY = "out-of-memory";
+    private static final Pattern RESIDENT_KIB = Pattern.compile("RssAnon:\\s*(\\d+)");
     // What SIGHUP, SIGINT, SIGKILL and SIGTERM leave. Operators send these; jobs hardly ever do.
     private static final Set<Integer> EXIT_CODES_OF_SIGNALS = Set.of(129, 130, 137, 143);
     // A JVM that has closed its output is gone within this, crash report included.
@@ -31,28 +43,79 @@ final class ChildComputer implements Computer, Closeable {
     private final MachineSettings settings;
     private final LocalJobs jobs;
     private final Path scratch;
+    private final int serial;
+    private final long heapBytes;
     private volatile Process child;
+    private volatile boolean killed;
+    private volatile long tasksStarted;
+    private volatile long idleBytes;
     private ChildPipe pipe;
 
-    ChildComputer(MachineSettings settings, LocalJobs jobs, Path scratch) {
+    ChildComputer(MachineSettings settings, LocalJobs jobs, Path scratch, int serial, long heapBytes) {
         this.settings = settings;
         this.jobs = jobs;
-        this.scratch = scratch;
+        this.scratch = scratch.toAbsolutePath();
+        this.serial = serial;
+        this.heapBytes = heapBytes;
+    }
+
+    /** Whether a child goes on after such a failure. It loads the job's classes anew first. */
+    static boolean survives(FailureKind kind) {
+        return kind == FailureKind.FAILURE_KIND_EXCEPTION || kind == FailureKind.FAILURE_KIND_EXIT_CODE;
+    }
+
+    int serial() {
+        return serial;
+    }
+
+    long heapBytes() {
+        return heapBytes;
+    }
+
+    /** The memory that the process held at the end of its last task. */
+    long idleBytes() {
+        return idleBytes;
+    }
+
+    /** Whether the task that runs, or that ran last, found the JVM fresh. */
+    boolean isOnFirstTask() {
+        return tasksStarted == 1;
+    }
+
+    boolean isAlive() {
+        return !killed && child != null && child.isAlive();
     }
 
     @Override
     public Ending compute(TaskOrder order, PieceSource input, PieceSink output, Progress progress) throws IOException {
-        progress.waitForSite();
-        if (order.round() == 0) {
-            // So that a death can be reported with the name of the file.
-            jobs.of(order.job()).input();
-        }
-        if (child == null) {
-            start();
-        }
-        progress.returnToJob();
-        progress.tick();
         boolean reusable = false;
+        try {
+            progress.waitForSite();
+            if (order.round() == 0) {
+                // So that a death can be reported with the name of the file.
+                jobs.of(order.job()).input();
+            }
+            if (child == null) {
+                start();
+            }
+            progress.returnToJob();
+            progress.tick();
+            tasksStarted++;
+            Ending ending = exchange(order, input, output, progress);
+            idleBytes = residentBytes();
+            reusable = ending instanceof Success
+                    || (ending instanceof NoOutput none
+                            && survives(none.attempt().getResult().getFailure()));
+            return ending;
+        } finally {
+            if (!reusable) {
+                close();
+            }
+        }
+    }
+
+    private Ending exchange(TaskOrder order, PieceSource input, PieceSink output, Progress progress)
+            throws IOException {
         try {
             pipe.send(order);
             for (Piece piece = input.next(); piece != null; piece = input.next()) {
@@ -60,16 +123,10 @@ final class ChildComputer implements Computer, Closeable {
                 pipe.send(piece);
             }
             pipe.send(ChildPipe.Signal.END_OF_INPUT);
-            Ending ending = receive(output, progress);
-            reusable = ending instanceof Success;
-            return ending;
+            return receive(output, progress);
         } catch (ChildPipe.BrokenException broken) {
             progress.tick();
             return died(order);
-        } finally {
-            if (!reusable) {
-                close();
-            }
         }
     }
 
@@ -86,24 +143,24 @@ final class ChildComputer implements Computer, Closeable {
     }
 
     private void start() throws IOException {
-        Files.createDirectories(scratch);
-        List<String> command = new ArrayList<>();
+        Path work = Files.createDirectories(scratch.resolve("work"));
+        Path temporary = Files.createDirectories(scratch.resolve("tmp"));
+        List<String> command = new ArrayList<>(List.of("/bin/sh", "-c", REDIRECT, "sh"));
         command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
         ManagementFactory.getRuntimeMXBean().getInputArguments().stream()
                 .filter(option -> option.startsWith("-D") || option.startsWith("-Xss"))
                 .forEach(command::add);
         command.addAll(MachineSettings.PINNED_JVM_OPTIONS);
-        // The whole heap that the task had to share before: lack of memory is then its own doing.
-        command.add("-Xmx" + Runtime.getRuntime().maxMemory() / 1024 + "k");
-        command.addAll(List.of("-Xms64m", "-XX:+UseSerialGC", "-XX:-UsePerfData", "-XX:-CreateCoredumpOnCrash"));
-        // Standard output is the pipe.
-        command.addAll(List.of("-Xlog:disable", "-XX:+DisplayVMOutputToStderr"));
-        command.add("-XX:ErrorFile=" + scratch + File.separator + "crash.log");
-        command.addAll(List.of("-cp", System.getProperty("java.class.path"), ChildMain.class.getName()));
-        command.add(scratch.toString());
-        child = new ProcessBuilder(command)
-                .redirectError(ProcessBuilder.Redirect.INHERIT)
-                .start();
+        command.addAll(List.of("-Duser.dir=" + work, "-Duser.home=" + work, "-Djava.io.tmpdir=" + temporary));
+        command.addAll(List.of("-Xms64m", "-Xmx" + heapBytes / 1024 + "k", "-XX:+UseSerialGC"));
+        command.addAll(List.of("-XX:-UsePerfData", "-XX:-CreateCoredumpOnCrash", "-XX:+ExitOnOutOfMemoryError"));
+        command.add("-XX:OnOutOfMemoryError=: > ../" + OUT_OF_MEMORY);
+        command.add("-XX:ErrorFile=" + scratch.resolve("crash.log"));
+        command.addAll(List.of("-cp", absoluteClassPath(), ChildMain.class.getName(), scratch.toString()));
+        command.add(jobs.downloads().toAbsolutePath().toString());
+        ProcessBuilder builder = new ProcessBuilder(command).directory(work.toFile());
+        builder.environment().put("TMPDIR", temporary.toString());
+        child = builder.redirectError(ProcessBuilder.Redirect.INHERIT).start();
         pipe = new ChildPipe(child.getInputStream(), child.getOutputStream());
         pipe.send(settings);
         // A child that cannot even start says nothing about the job, so this failure is only trouble.
@@ -112,13 +169,35 @@ final class ChildComputer implements Computer, Closeable {
         }
     }
 
+    private static String absoluteClassPath() {
+        return Splitter.on(File.pathSeparator)
+                .splitToStream(System.getProperty("java.class.path"))
+                .map(entry -> new File(entry).getAbsolutePath())
+                .collect(Collectors.joining(File.pathSeparator));
+    }
+
+    private long residentBytes() {
+        try {
+            Matcher line = RESIDENT_KIB.matcher(Files.readString(Path.of("/proc/" + child.pid() + "/status")));
+            return line.find() ? Long.parseLong(line.group(1)) * 1024 : heapBytes;
+        } catch (IOException unknown) {
+            return heapBytes;
+        }
+    }
+
     private Ending died(TaskOrder order) throws IOException {
         try {
             if (!child.waitFor(EXIT_SECONDS, TimeUnit.SECONDS)) {
-                throw new IOException("the task's JVM wrote something else than its result to standard output");
+                throw new IOException("the task's JVM wrote something else than its result to its pipe");
             }
         } catch (InterruptedException e) {
             throw new InterruptedIOException("interrupted while waiting for a child JVM");
+        }
+        if (Files.exists(scratch.resolve(OUT_OF_MEMORY))) {
+            String detail =
+                    "java.lang.OutOfMemoryError, with a heap of " + (heapBytes >> 20) + " MiB for this task alone";
+            return new NoOutput(
+                    order.failure(FailureKind.FAILURE_KIND_OUT_OF_MEMORY, jobs.describeInput(order), detail));
         }
         Attempt attempt = order.failure(
                 FailureKind.FAILURE_KIND_DEAD_JVM,
@@ -133,17 +212,17 @@ final class ChildComputer implements Computer, Closeable {
     }
 
     /** May be called from any thread. */
-    Optional<String> explainHang() {
+    String explainHang() {
         try {
-            return Optional.of(Files.readString(scratch.resolve(ChildMain.HANG_EXPLANATION)))
-                    .filter(text -> !text.isEmpty());
+            return Files.readString(scratch.resolve(ChildMain.HANG_EXPLANATION));
         } catch (IOException hasNone) {
-            return Optional.empty();
+            return "";
         }
     }
 
     /** May be called from any thread. */
     void kill() {
+        killed = true;
         Process running = child;
         if (running != null) {
             running.descendants().forEach(ProcessHandle::destroyForcibly);
@@ -152,12 +231,15 @@ final class ChildComputer implements Computer, Closeable {
     }
 
     @Override
-    public void close() throws IOException {
+    public void close() {
+        kill();
         if (child != null) {
-            kill();
             child.onExit().join();
-            child = null;
+        }
+        try {
             LocalJobs.deleteFolder(scratch);
+        } catch (IOException e) {
+            LOG.warn("{} stays until the executor's folder is deleted", scratch, e);
         }
     }
 }

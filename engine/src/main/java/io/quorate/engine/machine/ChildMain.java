@@ -4,17 +4,21 @@ import io.quorate.engine.work.Orders;
 import io.quorate.kernel.Piece;
 import io.quorate.kernel.PieceSource;
 import io.quorate.store.Store;
-import java.io.FileDescriptor;
 import java.io.FileInputStream;
 import java.io.FileOutputStream;
 import java.io.IOException;
-import java.io.InputStream;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Locale;
 import java.util.Optional;
+import java.util.Properties;
+import java.util.TimeZone;
+import java.util.stream.Collectors;
 
-/** The JVM of tasks on probation. It takes its orders from {@link ChildComputer}, and dies with its parent. */
+/** A JVM that serves one job. It takes its orders from {@link ChildComputer}, and dies with its parent. */
 final class ChildMain {
     /** A file in the scratch folder, which exists while the task waits for the store. */
     static final String WAITING_FOR_SITE = "waiting-for-site";
@@ -22,44 +26,66 @@ final class ChildMain {
     /** Another, with what the task has to say should it be found hanging. */
     static final String HANG_EXPLANATION = "hang-explanation";
 
-    private final ChildPipe pipe =
-            new ChildPipe(new FileInputStream(FileDescriptor.in), new FileOutputStream(FileDescriptor.out));
+    private final ChildPipe pipe = new ChildPipe(new FileInputStream("/dev/fd/3"), new FileOutputStream("/dev/fd/4"));
+    private final Thread worker = Thread.currentThread();
     private final Progress progress = new Progress();
     private final Path scratch;
+    private volatile boolean computing;
     private volatile boolean inputEnded;
     private String writtenExplanation = "";
 
-    private ChildMain(Path scratch) {
+    private ChildMain(Path scratch) throws IOException {
         this.scratch = scratch;
     }
 
-    /** The one argument is a scratch folder. */
+    /** The arguments are a scratch folder, and the folder to which the parent has fetched the job's files. */
     public static void main(String[] arguments) throws IOException {
-        System.setIn(InputStream.nullInputStream());
-        System.setOut(System.err);
         MachineSettings.pinLocaleAndTimeZone();
         try {
-            new ChildMain(Path.of(arguments[0])).serve();
+            new ChildMain(Path.of(arguments[0])).serve(Path.of(arguments[1]));
         } catch (ChildPipe.BrokenException parentIsGone) {
             Runtime.getRuntime().halt(0);
         }
     }
 
-    private void serve() throws IOException {
+    private void serve(Path downloads) throws IOException {
         MachineSettings settings = (MachineSettings) pipe.receive();
         Store store = settings.openStore();
-        Computer computer = new KernelComputer(store, new LocalJobs(store, scratch), settings.compress());
+        LocalJobs jobs = new LocalJobs(store, scratch, downloads);
+        Computer computer = new KernelComputer(store, jobs, settings.compress());
+        List<Object> defaults = currentDefaults();
+        Properties properties = (Properties) System.getProperties().clone();
         pipe.send(ChildPipe.Signal.READY);
         Thread reporter = new Thread(this::reportProgress, "progress");
         reporter.setDaemon(true);
         reporter.start();
         while (true) {
-            pipe.send(compute(computer, (TaskOrder) pipe.receive()));
+            TaskOrder order = (TaskOrder) pipe.receive();
+            Computer.Ending ending = compute(computer, order);
+            // The next task must start as this one did, wherever it runs. The classes go with the defaults, because
+            // a class initialiser that set a default has to run again.
+            if (!(ending instanceof Computer.Success) || !currentDefaults().equals(defaults)) {
+                jobs.of(order.job()).retireLoader();
+                System.setProperties((Properties) properties.clone());
+                MachineSettings.pinLocaleAndTimeZone();
+            }
+            pipe.send(ending);
         }
+    }
+
+    private static List<Object> currentDefaults() {
+        return List.of(
+                TimeZone.getDefault(),
+                Locale.getDefault(),
+                Locale.getDefault(Locale.Category.FORMAT),
+                Locale.getDefault(Locale.Category.DISPLAY),
+                System.getProperties().clone());
     }
 
     private Computer.Ending compute(Computer computer, TaskOrder order) throws IOException {
         inputEnded = false;
+        progress.start(order.task());
+        computing = true;
         if (order.round() == 0) {
             nextPiece();
         }
@@ -74,6 +100,7 @@ final class ChildMain {
         while (!inputEnded) {
             nextPiece();
         }
+        computing = false;
         return ending;
     }
 
@@ -86,15 +113,15 @@ final class ChildMain {
     }
 
     /** In a file, because the parent does not read the pipe while it is blocked in sending input. */
-    private void writeMarkers() {
+    private void writeMarkers(boolean moved) {
         Path marker = scratch.resolve(WAITING_FOR_SITE);
         try {
-            if (progress.isWaitingForSite()) {
+            if (computing && progress.isWaitingForSite()) {
                 Files.write(marker, new byte[0]);
             } else {
                 Files.deleteIfExists(marker);
             }
-            String explanation = progress.explainHang().orElse("");
+            String explanation = progress.explainHang().orElseGet(() -> moved || !computing ? "" : stackOfWorker());
             if (!explanation.equals(writtenExplanation)) {
                 Files.write(scratch.resolve(HANG_EXPLANATION), explanation.getBytes(StandardCharsets.UTF_8));
                 writtenExplanation = explanation;
@@ -104,20 +131,27 @@ final class ChildMain {
         }
     }
 
+    private String stackOfWorker() {
+        return Arrays.stream(worker.getStackTrace())
+                .map(frame -> "\tat " + frame)
+                .collect(Collectors.joining("\n"));
+    }
+
     private void reportProgress() {
         Optional<ProcessHandle> parent = ProcessHandle.current().parent();
         // An orphan is given another parent at once, whereas a dead parent may linger as a zombie.
         while (ProcessHandle.current().parent().equals(parent)) {
             try {
                 Thread.sleep(Orders.PULSE_MILLIS);
-                writeMarkers();
-                if (progress.hasMovedSinceLastAsked() && inputEnded) {
+                boolean moved = progress.hasMovedSinceLastAsked();
+                writeMarkers(moved);
+                if (moved && inputEnded) {
                     pipe.send(ChildPipe.Signal.PROGRESS);
                 }
-            } catch (InterruptedException | ChildPipe.BrokenException e) {
+            } catch (InterruptedException byTheJob) {
+                // Only the end of the parent ends this thread.
+            } catch (ChildPipe.BrokenException e) {
                 break;
-            } catch (OutOfMemoryError taskHasTheHeap) {
-                // The task will meet the same error, and report it.
             }
         }
         Runtime.getRuntime().halt(0);

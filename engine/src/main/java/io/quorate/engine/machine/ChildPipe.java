@@ -23,7 +23,7 @@ import java.io.Serializable;
  * </pre>
  */
 final class ChildPipe {
-    // Unlike any text, which a crashing JVM may write into the pipe.
+    // Unlike any text, should something else write into the pipe.
     private static final int PIECE = 0xF0_00_00_01;
     private static final int OBJECT = 0xF0_00_00_02;
     private static final int BUFFER_BYTES = 64 * 1024;

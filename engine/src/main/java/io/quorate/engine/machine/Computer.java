@@ -19,6 +19,9 @@ interface Computer {
     /** A dead JVM, but by a signal, which may have come from outside. */
     record Killed(Attempt attempt) implements Ending {}
 
+    /** A failure in a JVM that had run other tasks, or had little memory. The task must run again in a fresh one. */
+    record Unconfirmed() implements Ending {}
+
     record DamagedSegment(int upstreamTask, String description) implements Ending {}
 
     /** Whatever the input or the output throws comes out as it is. */

@@ -5,8 +5,12 @@ import java.io.IOException;
 import java.net.URL;
 import java.net.URLClassLoader;
 import java.net.URLConnection;
-import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+import java.util.zip.ZipEntry;
+import java.util.zip.ZipException;
+import java.util.zip.ZipFile;
 
 /** Shows a job its own jars, the job API and the JDK. Whatever else a site happens to have must not change a result. */
 final class JobClassLoader extends URLClassLoader {
@@ -18,22 +22,48 @@ final class JobClassLoader extends URLClassLoader {
         URLConnection.setDefaultUseCaches("jar", false);
     }
 
-    private final Path jar;
+    private final List<Path> jars;
+    private volatile boolean closed;
 
-    JobClassLoader(Path jar) throws IOException {
-        super(new URL[] {jar.toUri().toURL()}, ClassLoader.getPlatformClassLoader());
-        this.jar = jar;
+    JobClassLoader(List<Path> jars) throws IOException {
+        super(new URL[0], ClassLoader.getPlatformClassLoader());
+        this.jars = jars;
+        for (Path jar : jars) {
+            addURL(jar.toUri().toURL());
+        }
     }
 
-    /** Puts a shipped jar on the class path, after those that are there. */
-    void add(Path library) throws IOException {
-        addURL(library.toUri().toURL());
+    /** Whether a class, named as in a class file, comes from the JDK or the job API, whatever the job's jars hold. */
+    boolean isProvided(String internalName) {
+        return internalName.startsWith("java/")
+                || internalName.replace('/', '.').startsWith(API_PACKAGE)
+                || getParent().getResource(internalName + ".class") != null;
     }
 
-    /** Closes the jar and deletes it. */
-    void discard() throws IOException {
-        close();
-        Files.deleteIfExists(jar);
+    /** The JDK may create such a service by itself, and so run code to which no class of the job refers. */
+    Optional<String> findJdkService() throws IOException {
+        Optional<String> service = Optional.empty();
+        for (int index = 0; index < jars.size() && service.isEmpty(); index++) {
+            try (ZipFile jar = new ZipFile(jars.get(index).toFile())) {
+                service = jar.stream()
+                        .map(ZipEntry::getName)
+                        .filter(name -> name.contains("META-INF/services/java."))
+                        .findFirst();
+            } catch (ZipException notAJar) {
+                // The loader passes over it too.
+            }
+        }
+        return service;
+    }
+
+    boolean isClosed() {
+        return closed;
+    }
+
+    @Override
+    public void close() throws IOException {
+        closed = true;
+        super.close();
     }
 
     @Override

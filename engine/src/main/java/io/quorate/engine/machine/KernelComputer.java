@@ -33,16 +33,12 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.util.Arrays;
 import java.util.Optional;
-import java.util.ServiceLoader;
 
 /**
  * Calls the kernel on the current thread, for the tasks of one bundle, and sorts its exceptions into the job's fault
  * and the site's.
  */
 final class KernelComputer implements Computer, Closeable {
-    private static final Optional<TaskHook> INSTALLED_HOOK =
-            ServiceLoader.load(TaskHook.class, TaskHook.class.getClassLoader()).findFirst();
-
     private final Store store;
     private final LocalJobs jobs;
     private final boolean compress;
@@ -52,7 +48,7 @@ final class KernelComputer implements Computer, Closeable {
     private CheckedDataset dataset;
 
     KernelComputer(Store store, LocalJobs jobs, boolean compress) {
-        this(store, jobs, compress, INSTALLED_HOOK);
+        this(store, jobs, compress, TaskHook.INSTALLED);
     }
 
     KernelComputer(Store store, LocalJobs jobs, boolean compress, Optional<TaskHook> hook) {
@@ -145,9 +141,6 @@ final class KernelComputer implements Computer, Closeable {
         }
 
         Ending compute(PieceSource input, PieceSink output) throws IOException, JobFailure {
-            progress.waitForSite();
-            Thread.currentThread().setContextClassLoader(local.loader());
-            progress.returnToJob();
             LoadedJob job = local.load(progress);
             Resources resources = new Resources(order.memoryBytes(), local.spills(), compress, session, progress);
             if (order.round() == 0) {

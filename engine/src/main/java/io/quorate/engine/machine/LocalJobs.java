@@ -3,12 +3,12 @@ package io.quorate.engine.machine;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import com.google.protobuf.ByteString;
+import io.quorate.engine.TaskHook;
 import io.quorate.engine.work.OpenedJob;
 import io.quorate.kernel.JobFailure;
 import io.quorate.kernel.LoadedJob;
 import io.quorate.protocol.model.Manifests;
 import io.quorate.protocol.wire.Manifest;
-import io.quorate.protocol.wire.Parameter;
 import io.quorate.protocol.wire.ShippedFile;
 import io.quorate.protocol.wire.Specification;
 import io.quorate.store.Store;
@@ -17,35 +17,53 @@ import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.IntPredicate;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** The code, shipped files, manifests and scratch folders of the jobs that this JVM has worked on. Thread-safe. */
 final class LocalJobs {
-    // A loader outlives its job, so that the next job with the same program finds its code compiled already.
+    private static final Logger LOG = LoggerFactory.getLogger(LocalJobs.class);
+
+    // The loader of stateless code outlives its job, so that the next job finds that code compiled already.
     private static final int KEPT_LOADERS = 16;
 
     record Input(Manifest manifest, List<Manifests.Split> splits) {}
 
-    /** Jobs share classes, and so static fields, only if they agree in all that their code may have kept there. */
-    private record Program(ByteString codeDigest, String className, List<Parameter> parameters) {}
+    private record Program(List<ByteString> jarDigests, String className) {}
 
     private final Store store;
     private final Path scratch;
+    private final Path downloads;
     private final Map<Integer, LocalJob> jobs = new ConcurrentHashMap<>();
     /** Least recently used first. */
     private final Map<Program, JobClassLoader> loaders = new LinkedHashMap<>(KEPT_LOADERS, 0.75f, true);
 
-    private int keptJars;
-
     LocalJobs(Store store, Path scratch) {
+        this(store, scratch, scratch);
+    }
+
+    /** For a child JVM, which finds a job's files in the {@link #downloads} of its parent. */
+    LocalJobs(Store store, Path scratch, Path downloads) {
         this.store = store;
         this.scratch = scratch;
+        this.downloads = downloads;
+    }
+
+    Path downloads() {
+        return downloads;
     }
 
     LocalJob of(OpenedJob job) {
@@ -82,62 +100,78 @@ final class LocalJobs {
         }
     }
 
-    private synchronized ClassLoader keptLoader(Program program) throws IOException {
-        JobClassLoader loader = loaders.get(program);
-        if (loader == null) {
-            loader = newLoader(program, scratch.resolve("code").resolve(++keptJars + ".jar"));
-            loaders.put(program, loader);
-            dropUnusedLoader();
+    private synchronized Optional<JobClassLoader> keptLoader(Program program) {
+        loaders.values().removeIf(JobClassLoader::isClosed);
+        return Optional.ofNullable(loaders.get(program));
+    }
+
+    /** A kept loader holds its jars open, so it still works when the first job's folder is gone. */
+    private synchronized JobClassLoader keep(Program program, JobClassLoader loader) throws IOException {
+        JobClassLoader earlier = loaders.putIfAbsent(program, loader);
+        if (earlier != null) {
+            loader.close();
+            return earlier;
+        }
+        if (loaders.size() > KEPT_LOADERS) {
+            Set<JobClassLoader> inUse = new HashSet<>(List.of(loader));
+            jobs.values().forEach(job -> inUse.add(job.loader));
+            for (JobClassLoader oldest : loaders.values()) {
+                if (!inUse.contains(oldest)) {
+                    oldest.close();
+                    break;
+                }
+            }
         }
         return loader;
     }
 
-    private JobClassLoader newLoader(Program program, Path jar) throws IOException {
-        return new JobClassLoader(download(program.codeDigest(), jar));
-    }
-
-    private void dropUnusedLoader() throws IOException {
-        if (loaders.size() <= KEPT_LOADERS) {
-            return;
-        }
-        Set<Program> inUse =
-                Set.copyOf(jobs.values().stream().map(local -> local.program).toList());
-        for (Program program : loaders.keySet()) {
-            if (!inUse.contains(program)) {
-                loaders.remove(program).discard();
-                return;
-            }
-        }
-    }
-
     /** The store's stream throws in place of its end if the blob does not have its digest. */
     private Path download(ByteString digest, Path target) throws IOException {
-        Files.createDirectories(target.getParent());
-        try (InputStream blob = store.blobs().open(digest)) {
-            Files.copy(blob, target, StandardCopyOption.REPLACE_EXISTING);
+        if (!Files.exists(target)) {
+            Path draft = Files.createDirectories(target.getParent()).resolve(UUID.randomUUID() + ".draft");
+            try (InputStream blob = store.blobs().open(digest)) {
+                Files.copy(blob, draft);
+                Files.move(draft, target, StandardCopyOption.ATOMIC_MOVE);
+            } finally {
+                Files.deleteIfExists(draft);
+            }
         }
         return target;
     }
 
     /** Each part is fetched by the first task that needs it; if that fails, the next one tries. */
     final class LocalJob {
+        /** The heap that the job has proved to need in a child JVM. */
+        final AtomicLong childHeapBytes = new AtomicLong();
+        /** The digests of the job's failures that have happened in a fresh JVM. */
+        final Set<ByteString> confirmedFailures = ConcurrentHashMap.newKeySet();
+
+        private final String id;
         private final Specification specification;
         private final Path folder;
-        private final Program program;
-        private volatile JobClassLoader ownLoader;
+        private final Path downloadFolder;
+        /** Held while fetching. The job's own lock will not do: a class initialiser that hangs never releases it. */
+        private final Object fetching = new Object();
+
+        private volatile boolean runsApart;
+        /** Null until it is needed. A loader that has been closed is replaced before the next task. */
+        private volatile JobClassLoader loader;
+        /** Whether the loader is among those that outlive their jobs. */
+        private volatile boolean loaderIsKept;
+
         private LoadedJob loaded;
         private volatile Input input;
 
         private LocalJob(OpenedJob job) {
+            this.id = job.id();
             this.specification = job.specification();
             this.folder = scratch.resolve("job-" + job.serial());
-            this.program = new Program(
-                    specification.getCodeDigest(), specification.getClassName(), specification.getParametersList());
+            this.downloadFolder = downloads.resolve("job-" + job.serial());
         }
 
         private void discard() throws IOException {
-            if (ownLoader != null) {
-                ownLoader.discard();
+            if (!loaderIsKept) {
+                retireLoader();
             }
             deleteFolder(folder);
         }
@@ -146,51 +180,147 @@ final class LocalJobs {
             return Files.isDirectory(folder) ? folder : Files.createDirectories(folder);
         }
 
-        /** A job with shipped files shares no classes: they may keep the files' paths, or large tables made from them. */
-        synchronized ClassLoader loader() throws IOException {
-            if (specification.getFilesCount() == 0) {
-                return keptLoader(program);
+        /** Whether the job's tasks may run in a JVM that other jobs use. The first call scans its code. */
+        boolean mayShareJvm() throws IOException {
+            // Checked before the lock, which a class initialiser that hangs would hold for ever.
+            if (!runsApart) {
+                scanIfNeeded();
             }
-            if (ownLoader == null) {
-                ownLoader = newLoader(program, folder.resolve("code.jar"));
-            }
-            return ownLoader;
+            return !runsApart;
         }
 
+        private synchronized void scanIfNeeded() throws IOException {
+            if (runsApart || hasLoader()) {
+                return;
+            }
+            List<ByteString> jars = new ArrayList<>(List.of(specification.getCodeDigest()));
+            shippedJars().forEach(jar -> jars.add(jar.getDigest()));
+            String className = specification.getClassName();
+            Program program = new Program(jars, className);
+            Optional<JobClassLoader> kept = keptLoader(program);
+            if (kept.isPresent()) {
+                use(kept.get(), true);
+                return;
+            }
+            JobClassLoader fresh = newLoader();
+            CodeScan.Result scan = CodeScan.of(fresh, className);
+            if (scan.objection().isPresent()
+                    && TaskHook.INSTALLED
+                            .filter(hook -> hook.overridesCodeScan(className))
+                            .isEmpty()) {
+                LOG.info(
+                        "Job {} runs in child JVMs of its own: {}",
+                        id,
+                        scan.objection().get());
+                runsApart = true;
+                fresh.close();
+            } else {
+                use(scan.stateless() ? keep(program, fresh) : fresh, scan.stateless());
+            }
+        }
+
+        /** For after a failure, which may have left a class of the job, or of the JDK, unable to initialise here. */
+        void stopSharingJvm() {
+            runsApart = true;
+            retireLoader();
+        }
+
+        /** No later task uses the classes that are loaded now, whether it belongs to this job or to another. */
+        void retireLoader() {
+            try {
+                if (loader != null) {
+                    loader.close();
+                }
+            } catch (IOException e) {
+                LOG.debug("A jar of job {} stays open", id, e);
+            }
+        }
+
+        /** Loads the job unless that is done, and makes its loader the context loader of the calling thread. */
         synchronized LoadedJob load(Progress progress) throws IOException, JobFailure {
+            progress.waitForSite();
+            if (!hasLoader()) {
+                use(newLoader(), false);
+            }
+            Thread.currentThread().setContextClassLoader(loader);
             if (loaded == null) {
                 Map<String, String> parameters = new TreeMap<>();
                 specification.getParametersList().forEach(each -> parameters.put(each.getName(), each.getValue()));
                 Map<String, Path> files = new TreeMap<>();
-                progress.waitForSite();
                 for (ShippedFile file : specification.getFilesList()) {
-                    // Its name is the client's choice, so it stays out of the path.
-                    Path target = folder.resolve("files").resolve(Integer.toString(files.size()));
-                    files.put(file.getName(), download(file.getDigest(), target));
-                }
-                ClassLoader loader = loader();
-                for (Map.Entry<String, Path> file : files.entrySet()) {
-                    if (file.getKey().endsWith(".jar")) {
-                        ownLoader.add(file.getValue());
-                    }
+                    files.put(file.getName(), fetch(file));
                 }
                 progress.returnToJob();
                 loaded = LoadedJob.load(
                         loader, specification.getClassName(), parameters, specification.getPartitionsList(), files);
             }
+            progress.returnToJob();
             return loaded;
         }
 
-        synchronized Input input() throws IOException {
-            if (input == null) {
-                Manifest manifest = store.blobs().readManifest(specification.getManifestDigest());
-                if (Manifests.countSplits(manifest, specification.getSplitBytes()) != specification.getMaps()) {
-                    throw new IOException("the job claims " + specification.getMaps()
-                            + " maps, but its dataset has another number of splits");
-                }
-                input = new Input(manifest, Manifests.splits(manifest, specification.getSplitBytes()));
+        /** Fetches all that the job's child JVMs need, so that they do not each make a copy. */
+        void fetchFiles() throws IOException {
+            fetchCode();
+            for (ShippedFile file : specification.getFilesList()) {
+                fetch(file);
             }
-            return input;
+        }
+
+        private boolean hasLoader() {
+            return loader != null && !loader.isClosed();
+        }
+
+        private void use(JobClassLoader next, boolean isKept) {
+            loaded = null;
+            loaderIsKept = isKept;
+            loader = next;
+        }
+
+        private JobClassLoader newLoader() throws IOException {
+            List<Path> jars = new ArrayList<>(List.of(fetchCode()));
+            for (ShippedFile jar : shippedJars()) {
+                jars.add(fetch(jar));
+            }
+            return new JobClassLoader(jars);
+        }
+
+        private List<ShippedFile> shippedJars() {
+            return specification.getFilesList().stream()
+                    .filter(file -> file.getName().endsWith(".jar"))
+                    .sorted(Comparator.comparing(ShippedFile::getName))
+                    .toList();
+        }
+
+        private Path fetchCode() throws IOException {
+            synchronized (fetching) {
+                return download(specification.getCodeDigest(), downloadFolder.resolve("code.jar"));
+            }
+        }
+
+        private Path fetch(ShippedFile file) throws IOException {
+            // Its name is the client's choice, so it stays out of the path.
+            String name = Integer.toString(specification.getFilesList().indexOf(file));
+            synchronized (fetching) {
+                return download(
+                        file.getDigest(), downloadFolder.resolve("files").resolve(name));
+            }
+        }
+
+        Input input() throws IOException {
+            if (input != null) {
+                return input;
+            }
+            synchronized (fetching) {
+                if (input == null) {
+                    Manifest manifest = store.blobs().readManifest(specification.getManifestDigest());
+                    if (Manifests.countSplits(manifest, specification.getSplitBytes()) != specification.getMaps()) {
+                        throw new IOException("the job claims " + specification.getMaps()
+                                + " maps, but its dataset has another number of splits");
+                    }
+                    input = new Input(manifest, Manifests.splits(manifest, specification.getSplitBytes()));
+                }
+                return input;
+            }
         }
     }
 }

@@ -115,6 +115,8 @@ final class Rehearsal {
         // Under another executor's name, this machine's own blocks are fetched through the network.
         Machine remote = new Machine(ROOT, machine.name(), machine.host(), machine.blockPort(), machine.cores());
         try {
+            // The scan is what keeps a loader for the next scene.
+            jobs.of(job).mayShareJvm();
             Edition upstream = Edition.EMPTY;
             for (int round = 0; round <= job.layout().lastRound(); round++) {
                 List<Edition.Source> sources = new ArrayList<>();

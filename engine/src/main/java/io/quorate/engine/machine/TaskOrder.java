@@ -24,6 +24,10 @@ record TaskOrder(OpenedJob job, int task, String machine, boolean afresh, long m
         return round() == job.layout().lastRound();
     }
 
+    TaskOrder withMemoryAtMost(long bytes) {
+        return new TaskOrder(job, task, machine, afresh, Math.min(memoryBytes, bytes));
+    }
+
     Attempt.Builder attempt() {
         return Attempt.newBuilder().setJobId(job.id()).setTask(task).setMachine(machine);
     }

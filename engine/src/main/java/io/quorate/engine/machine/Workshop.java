@@ -15,7 +15,6 @@ import io.quorate.protocol.wire.FailureKind;
 import io.quorate.store.Store;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -29,7 +28,6 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
-import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -53,8 +51,8 @@ public final class Workshop {
 
     private final MachineSettings settings;
     private final BlockStore blocks;
-    private final Path scratch;
     private final LocalJobs jobs;
+    private final ChildPool children;
     private final Store store;
     private final Surveyor surveyor;
     private final Rehearsal rehearsal;
@@ -74,9 +72,8 @@ public final class Workshop {
         this.store = settings.openStore();
         this.settings = settings;
         this.blocks = blocks;
-        this.scratch = scratch;
         this.jobs = new LocalJobs(store, scratch);
-
+        this.children = new ChildPool(settings, jobs, scratch);
         this.surveyor = new Surveyor(store);
         this.rehearsal = new Rehearsal(blocks, scratch.resolve("rehearsal"));
     }
@@ -120,6 +117,7 @@ public final class Workshop {
                 shuffleFiles.remove(bundle);
             }
         });
+        children.forget(latest::isClosed);
         try {
             jobs.forget(latest::isClosed);
         } catch (IOException e) {
@@ -158,7 +156,7 @@ public final class Workshop {
         private final Bundle bundle;
         private final Progress progress = new Progress();
         private final long startNanos = System.nanoTime();
-        private final ChildComputer child;
+        private final IsolatingComputer computer;
         private final KernelComputer inThisJvm = new KernelComputer(store, jobs, settings.compress());
         private final BundleRun tasks;
         private final AtomicReference<Thread> worker = new AtomicReference<>();
@@ -166,8 +164,12 @@ public final class Workshop {
         Watch(Assignment assignment, Bundle bundle) {
             this.assignment = assignment;
             this.bundle = bundle;
-            this.child = new ChildComputer(settings, jobs, scratch.resolve("child-" + assignment.id()));
-            Computer computer = bundle.probation() ? child : inThisJvm;
+            this.computer = new IsolatingComputer(
+                    inThisJvm,
+                    children,
+                    jobs.of(bundle.job()),
+                    assignment.machine().cores(),
+                    bundle.probation());
             this.tasks = new BundleRun(assignment, blocks, computer, progress, Workshop.this::isSilent);
             progress.start(bundle.tasks().get(0));
         }
@@ -182,7 +184,7 @@ public final class Workshop {
             } finally {
                 if (!work.isDone()) {
                     progress.cancel();
-                    child.kill();
+                    computer.killChild();
                     interruptWorker();
                     abandoned.put(work, 0);
                 }
@@ -197,8 +199,7 @@ public final class Workshop {
 
         private Report work() throws IOException {
             worker.set(Thread.currentThread());
-            try (child;
-                    inThisJvm) {
+            try (inThisJvm) {
                 return tasks.run();
             } finally {
                 synchronized (this) {
@@ -232,7 +233,10 @@ public final class Workshop {
                     wasWaiting = waiting;
                 }
             }
-            return only(new Outcome.Fruitless(hang(wasWaiting)));
+            return only(
+                    wasWaiting || computer.confirmHang()
+                            ? new Outcome.Fruitless(hang(wasWaiting))
+                            : new Outcome.Suspect(progress.task()));
         }
 
         private long limitSeconds(boolean waitingForSite) {
@@ -240,7 +244,8 @@ public final class Workshop {
         }
 
         private boolean isWaitingForSite() {
-            return progress.isWaitingForSite() || child.isWaitingForSite();
+            return progress.isWaitingForSite()
+                    || computer.child().filter(ChildComputer::isWaitingForSite).isPresent();
         }
 
         private Attempt hang(boolean waitingForSite) {
@@ -249,20 +254,11 @@ public final class Workshop {
             if (waitingForSite) {
                 return order.trouble("the store or the machine itself made " + what);
             }
-            Thread stuck = worker.get();
-            String trace = stuck == null || bundle.probation()
-                    ? ""
-                    : Arrays.stream(stuck.getStackTrace())
-                            .map(frame -> "\n\tat " + frame)
-                            .collect(Collectors.joining());
             return order.failure(
                     FailureKind.FAILURE_KIND_HANG,
                     jobs.describeInput(order),
-                    "The task made " + what + "."
-                            + progress.explainHang()
-                                    .or(child::explainHang)
-                                    .map(text -> "\n" + text)
-                                    .orElse(trace));
+                    "The task made " + what + ".\n"
+                            + computer.child().map(ChildComputer::explainHang).orElse(""));
         }
 
         private Report brokeDown(Throwable cause) {

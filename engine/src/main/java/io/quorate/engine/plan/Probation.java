@@ -5,7 +5,7 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.Map;
 
-/** The tasks of one job that may harm the JVM that they run in, and so get one of their own. */
+/** The tasks of one job that get a fresh JVM: they may harm the one that they run in, or their failure is unconfirmed. */
 final class Probation {
     private static final int KILLS_TO_CONVICT = 3;
 

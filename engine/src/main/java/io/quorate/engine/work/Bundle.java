@@ -11,7 +11,7 @@ import java.util.Map;
  * @param upstream what they read; empty for maps
  * @param replaced the outputs that some of them replace, by task
  * @param afresh whether an earlier attempt is in doubt, so that nothing kept from it may be used
- * @param probation whether they run in a child JVM, because one of them may have killed a JVM before
+ * @param probation whether they run in a fresh child JVM, because one of them failed or may have killed a JVM before
  * @param timeBoxMillis after which no further task starts, so that finished ones are reported soon
  */
 public record Bundle(

@@ -43,6 +43,6 @@ public sealed interface Outcome extends Serializable {
         }
     }
 
-    /** The task ran out of a heap that it shared, so the fault may be another's. */
+    /** The task failed in a JVM that was not fresh, so the fault may be another's. It runs again on probation. */
     record Suspect(int task) implements Outcome {}
 }

@@ -1,0 +1,121 @@
+package io.quorate.engine.machine;
+
+import io.quorate.engine.machine.LocalJobs.LocalJob;
+import io.quorate.engine.shuffle.PieceSink;
+import io.quorate.kernel.PieceSource;
+import io.quorate.protocol.wire.FailureKind;
+import io.quorate.protocol.wire.TaskResult;
+import java.io.IOException;
+import java.util.Optional;
+
+/**
+ * Chooses the JVM for each task of one bundle, so that no job changes another's result or causes its failure.
+ *
+ * <ul>
+ *   <li>A task runs in this JVM only if its job passed the {@link CodeScan} and has never failed here. Any other task
+ *       runs in a child JVM that serves only its job.
+ *   <li>A failure counts only once it has happened in a fresh JVM. Until then it is {@link Unconfirmed}, and the
+ *       task runs again on probation: as the first task of a new child.
+ * </ul>
+ */
+final class IsolatingComputer implements Computer {
+    // On sixteen cores, three steps lead from the usual heap to the largest.
+    private static final int HEAP_GROWTH = 4;
+    // Of a child's heap. The rest is for the job, and for the young generation of the collector.
+    private static final double KERNEL_SHARE = 0.4;
+
+    private final Computer inThisJvm;
+    private final ChildPool children;
+    private final LocalJob job;
+    private final int cores;
+    private final boolean probation;
+    private boolean needsFreshJvm;
+    /** Null unless a task is running in a child. */
+    private volatile ChildComputer child;
+
+    IsolatingComputer(Computer inThisJvm, ChildPool children, LocalJob job, int cores, boolean probation) {
+        this.inThisJvm = inThisJvm;
+        this.children = children;
+        this.job = job;
+        this.cores = cores;
+        this.needsFreshJvm = probation;
+        this.probation = probation;
+    }
+
+    @Override
+    public Ending compute(TaskOrder order, PieceSource input, PieceSink output, Progress progress) throws IOException {
+        progress.waitForSite();
+        if (probation || !job.mayShareJvm()) {
+            return computeInChild(order, input, output, progress);
+        }
+        Ending ending = inThisJvm.compute(order, input, output, progress);
+        if (failureIn(ending).isEmpty()) {
+            return ending;
+        }
+        job.stopSharingJvm();
+        return new Unconfirmed();
+    }
+
+    private Ending computeInChild(TaskOrder order, PieceSource input, PieceSink output, Progress progress)
+            throws IOException {
+        job.fetchFiles();
+        long heapBytes = Math.max(job.childHeapBytes.get(), ChildPool.usualHeapBytes(cores));
+        ChildComputer taken = children.take(order.job().serial(), heapBytes, needsFreshJvm, cores, progress);
+        try {
+            setChild(taken);
+            needsFreshJvm = false;
+            Ending ending =
+                    taken.compute(order.withMemoryAtMost((long) (heapBytes * KERNEL_SHARE)), input, output, progress);
+            return failureIn(ending).map(failure -> isConfirmed(failure, taken)).orElse(true)
+                    ? ending
+                    : new Unconfirmed();
+        } finally {
+            setChild(null);
+            children.giveBack(taken);
+        }
+    }
+
+    private boolean isConfirmed(TaskResult failure, ChildComputer where) {
+        if (failure.getFailure() == FailureKind.FAILURE_KIND_OUT_OF_MEMORY
+                && where.heapBytes() < ChildPool.largestHeapBytes()) {
+            job.childHeapBytes.accumulateAndGet(
+                    Math.min(ChildPool.largestHeapBytes(), where.heapBytes() * HEAP_GROWTH), Math::max);
+            return false;
+        }
+        // The digest of such a failure names the lines that threw. One confirmation serves all tasks that fail alike,
+        // or a job with one bug would start a JVM for each of its tasks.
+        if (where.isOnFirstTask() && ChildComputer.survives(failure.getFailure())) {
+            job.confirmedFailures.add(failure.getDigest());
+        }
+        return where.isOnFirstTask() || job.confirmedFailures.contains(failure.getDigest());
+    }
+
+    private static Optional<TaskResult> failureIn(Ending ending) {
+        if (ending instanceof Killed killed) {
+            return Optional.of(killed.attempt().getResult());
+        }
+        return ending instanceof NoOutput none && none.attempt().hasResult()
+                ? Optional.of(none.attempt().getResult())
+                : Optional.empty();
+    }
+
+    /** The watching thread has found the current task hanging. Returns whether that counts as the job's failure. */
+    boolean confirmHang() {
+        job.stopSharingJvm();
+        return child().filter(ChildComputer::isOnFirstTask).isPresent();
+    }
+
+    /** May be called from any thread. */
+    Optional<ChildComputer> child() {
+        return Optional.ofNullable(child);
+    }
+
+    /** May be called from any thread. It never reaches a child that has gone on to another bundle. */
+    synchronized void killChild() {
+        child().ifPresent(ChildComputer::kill);
+    }
+
+    private synchronized void setChild(ChildComputer next) {
+        child = next;
+    }
+}
