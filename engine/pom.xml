@@ -39,6 +39,11 @@
       <version>${spark.version}</version>
       <scope>runtime</scope>
     </dependency>
+    <dependency>
+      <groupId>io.quorate</groupId>
+      <artifactId>quorate-jobs</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 
   <build>

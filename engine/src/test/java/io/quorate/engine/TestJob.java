@@ -3,6 +3,7 @@ package io.quorate.engine;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import io.quorate.engine.scripted.Neighbours;
 import io.quorate.engine.scripted.ScriptedJob;
 import io.quorate.protocol.model.Digests;
 import io.quorate.protocol.model.TaskLayout;
@@ -29,8 +30,12 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipOutputStream;
+import org.objectweb.asm.ClassReader;
+import org.objectweb.asm.ClassVisitor;
+import org.objectweb.asm.ClassWriter;
+import org.objectweb.asm.Opcodes;
 
-/** A {@link ScriptedJob} in a rig, with one map for each file. */
+/** A job in a rig, with one map for each file. It is a {@link ScriptedJob} unless its specification names another. */
 final class TestJob {
     final String id;
     final TaskLayout layout;
@@ -53,10 +58,11 @@ final class TestJob {
         for (int file = 0; file < files.size(); file++) {
             Files.writeString(input(file), files.get(file));
         }
+        String className = extras.getClassName().isEmpty() ? ScriptedJob.class.getName() : extras.getClassName();
         Specification specification = extras.setDataset(id)
                 .setManifestDigest(rig.survey("in/" + id).getManifestDigest())
-                .setCodeDigest(rig.blob(jar()))
-                .setClassName(ScriptedJob.class.getName())
+                .setCodeDigest(rig.blob(jar(className)))
+                .setClassName(className)
                 .setSplitBytes(1L << 40)
                 .setMaps(files.size())
                 .addPartitions(partitions)
@@ -81,17 +87,34 @@ final class TestJob {
                 .toList();
     }
 
-    private static ByteString jar() throws IOException {
-        String entry = ScriptedJob.class.getName().replace('.', '/') + ".class";
+    private static ByteString jar(String className) throws IOException {
+        Class<?> host = className.equals(ScriptedJob.class.getName()) ? ScriptedJob.class : Neighbours.class;
         ByteString.Output bytes = ByteString.newOutput();
-        try (ZipOutputStream zip = new ZipOutputStream(bytes);
-                InputStream code = ScriptedJob.class.getClassLoader().getResourceAsStream(entry)) {
-            ZipEntry timeless = new ZipEntry(entry);
-            timeless.setTime(0);
-            zip.putNextEntry(timeless);
-            code.transferTo(zip);
+        try (ZipOutputStream zip = new ZipOutputStream(bytes)) {
+            for (Class<?> member : host.getNestMembers()) {
+                ZipEntry timeless = new ZipEntry(member.getName().replace('.', '/') + ".class");
+                timeless.setTime(0);
+                zip.putNextEntry(timeless);
+                try (InputStream code = host.getClassLoader().getResourceAsStream(timeless.getName())) {
+                    zip.write(withoutSiblings(code));
+                }
+            }
         }
         return bytes.toByteString();
+    }
+
+    /** A nested class names all its siblings, and the code scan would judge it by the worst of them. */
+    private static byte[] withoutSiblings(InputStream classFile) throws IOException {
+        ClassWriter writer = new ClassWriter(0);
+        ClassVisitor filter = new ClassVisitor(Opcodes.ASM9, writer) {
+            @Override
+            public void visitNestHost(String host) {}
+
+            @Override
+            public void visitInnerClass(String name, String outer, String simpleName, int access) {}
+        };
+        new ClassReader(classFile).accept(filter, 0);
+        return writer.toByteArray();
     }
 
     Path input(int file) {

@@ -8,9 +8,11 @@ import io.quorate.api.Values;
 
 /** Adds up values that are varints. */
 final class Counts implements Combiner {
-    static final Bytes ONE = new BytesBuilder().appendVarint(1);
-
     private final BytesReader reader = new BytesReader();
+
+    static Bytes one() {
+        return new BytesBuilder().appendVarint(1);
+    }
 
     long sum(Values values) {
         long sum = 0;

@@ -30,9 +30,10 @@ final class ReportParser {
 
     private static final long NEW = ",NEW,".chars().asLongStream().reduce(0, (word, next) -> word << 8 | next);
     private static final long CXL = ",CXL,".chars().asLongStream().reduce(0, (word, next) -> word << 8 | next);
-    private static final long[] POWERS_OF_TEN = {1, 10, 100, 1_000, 10_000, 100_000, 1_000_000, 10_000_000, 100_000_000
-    };
     private static final int INVALID = -1;
+
+    /** Not static: sites keep a job's compiled classes for the next night only if all static fields are constants. */
+    private final long[] powersOfTen = {1, 10, 100, 1_000, 10_000, 100_000, 1_000_000, 10_000_000, 100_000_000};
 
     private long uetrHigh;
     private long uetrLow;
@@ -129,10 +130,10 @@ final class ReportParser {
         return end > AMOUNT && end <= latestEnd && line.byteAt(AMOUNT) != '0' ? end : INVALID;
     }
 
-    private static long appendDigits(long value, long word, int digits) {
+    private long appendDigits(long value, long word, int digits) {
         // In two steps, since Java takes a shift by 64 for a shift by 0.
         int halfShift = 4 * (Long.BYTES - digits);
-        return value * POWERS_OF_TEN[digits] + Words.parseDecimal(word >>> halfShift >>> halfShift);
+        return value * powersOfTen[digits] + Words.parseDecimal(word >>> halfShift >>> halfShift);
     }
 
     private static int countCommas(Bytes line, int start) {

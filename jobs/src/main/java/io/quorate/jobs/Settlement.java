@@ -33,8 +33,6 @@ public final class Settlement implements Job {
     private static final int PARTITIONS_PER_SUBTOTAL = 16;
 
     private static final long ODD_MULTIPLIER = 0x9E3779B97F4A7C15L;
-    /** After every set, as "REJECTED" is after every date. */
-    private static final Bytes REJECTED = Bytes.of(new byte[] {(byte) 0xFF});
 
     /** It exists only if a line was rejected, since a standby can skip more work in a job without counters. */
     private static final String REJECTED_COUNTER = "rejected lines";
@@ -51,9 +49,18 @@ public final class Settlement implements Job {
                 .writtenAs(Format.KEY_LINES);
     }
 
+    /** After every set, as "REJECTED" is after every date. */
+    private static Bytes rejectedKey() {
+        return Bytes.of(new byte[] {(byte) 0xFF});
+    }
+
+    private static boolean isRejectedKey(Bytes key) {
+        return key.length() == 1;
+    }
+
     /** A key's first word already depends on all the others, so one more product spreads it as well as a hash. */
     private static int partition(Bytes key, int partitions) {
-        return key.length() == REJECTED.length()
+        return isRejectedKey(key)
                 ? 0
                 : (int) ((((key.longAt(0) * ODD_MULTIPLIER) >>> 32) * partitions) >>> 32);
     }
@@ -96,7 +103,7 @@ public final class Settlement implements Job {
         @Override
         public void finish(Context context) {
             if (rejected > 0) {
-                context.emit(REJECTED, value.clear().appendVarint(rejected));
+                context.emit(rejectedKey(), value.clear().appendVarint(rejected));
             }
         }
     }
@@ -108,8 +115,8 @@ public final class Settlement implements Job {
 
         @Override
         public void reduce(Bytes key, Values values, Context context) {
-            if (key.length() == REJECTED.length()) {
-                context.emit(REJECTED, new BytesBuilder().appendVarint(new Counts().sum(values)));
+            if (isRejectedKey(key)) {
+                context.emit(rejectedKey(), new BytesBuilder().appendVarint(new Counts().sum(values)));
                 return;
             }
             totals.add(key.longAt(SET_OFFSET), key.longAt(SET_OFFSET + Long.BYTES), Reports.merge(values));
@@ -131,7 +138,7 @@ public final class Settlement implements Job {
         @Override
         public void reduce(Bytes key, Values values, Context context) {
             value.clear();
-            if (key.length() == REJECTED.length()) {
+            if (isRejectedKey(key)) {
                 value.appendVarint(new Counts().sum(values));
             } else {
                 totals.writeSum(values, value);
@@ -148,7 +155,7 @@ public final class Settlement implements Job {
         @Override
         public void reduce(Bytes key, Values values, Context context) {
             line.clear();
-            if (key.length() == REJECTED.length()) {
+            if (isRejectedKey(key)) {
                 long rejected = new Counts().sum(values);
                 context.counter(REJECTED_COUNTER).add(rejected);
                 line.append(Bytes.of("REJECTED,")).appendDecimal(rejected);

@@ -1,7 +1,9 @@
 package io.quorate.jobs;
 
+import io.quorate.api.Bytes;
 import io.quorate.api.Format;
 import io.quorate.api.Job;
+import io.quorate.api.Mapper;
 import io.quorate.api.Parameters;
 import io.quorate.api.Plan;
 import io.quorate.api.Reducer;
@@ -11,18 +13,24 @@ import io.quorate.api.Round;
 public final class Sort implements Job {
     @Override
     public Plan plan(Parameters parameters) {
-        return Plan.map(() -> (line, context) -> context.emit(line, Counts.ONE))
+        return Plan.map(Sort::counter)
                 .longestLine(Plan.MAX_LINE_BYTES)
                 .reduce(Round.of(Sort::repeater).combinedBy(Counts::new).partitionedByRange())
                 .writtenAs(Format.KEY_LINES);
     }
 
+    private static Mapper counter() {
+        Bytes one = Counts.one();
+        return (line, context) -> context.emit(line, one);
+    }
+
     /** Equal lines travel as one, with their count. */
     private static Reducer repeater() {
         Counts counts = new Counts();
+        Bytes one = Counts.one();
         return (line, values, context) -> {
             for (long left = counts.sum(values); left > 0; left--) {
-                context.emit(line, Counts.ONE);
+                context.emit(line, one);
             }
         };
     }

@@ -20,11 +20,12 @@ public final class WordCount implements Job {
 
     private static Mapper splitter() {
         Bytes word = new Bytes();
+        Bytes one = Counts.one();
         return (line, context) -> {
             for (int start = 0, end = 0; start < line.length(); start = ++end) {
                 end = findSpace(line, start);
                 if (end > start) {
-                    context.emit(word.viewPart(line, start, end), Counts.ONE);
+                    context.emit(word.viewPart(line, start, end), one);
                 }
             }
         };

@@ -1,0 +1,144 @@
+package io.quorate.engine;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.quorate.api.Job;
+import io.quorate.engine.scripted.Neighbours;
+import io.quorate.protocol.wire.FailureKind;
+import io.quorate.protocol.wire.Specification;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** No job changes another's result or causes its failure, on one real engine. */
+class IsolationTest {
+    private static Rig rig;
+
+    private final List<TestJob> opened = new ArrayList<>();
+
+    @BeforeAll
+    static void start(@TempDir Path folder) throws Exception {
+        rig = new Rig(folder, List.of("-Xmx512m"), "cores=2").start();
+    }
+
+    @AfterAll
+    static void stop() throws IOException {
+        rig.close();
+    }
+
+    @AfterEach
+    void childJvmsEndWithTheirJobs() throws Exception {
+        opened.forEach(TestJob::close);
+        Rig.eventually(() -> rig.process().children().findAny().isEmpty());
+    }
+
+    private TestJob open(String id, Class<? extends Job> code, String... files) throws IOException {
+        TestJob job = new TestJob(
+                rig, id, 1, List.of(files), Specification.newBuilder().setClassName(code.getName()));
+        opened.add(job);
+        return job;
+    }
+
+    private TestJob run(String id, Class<? extends Job> code, String... files) throws IOException {
+        TestJob job = open(id, code, files);
+        // One after another, so that each finds what the one before has left.
+        for (int task : job.all()) {
+            assertThat(job.run(task, false).getResult().getFailure())
+                    .as(job.latest.get(task).getDetail())
+                    .isEqualTo(FailureKind.FAILURE_KIND_NONE);
+        }
+        return job;
+    }
+
+    @Test
+    void aJobThatSetsTheDefaultsChangesNeitherALaterJobNorItsOwnLaterTasks() throws Exception {
+        assertThat(run("sets", Neighbours.SetsDefaults.class, "a", "b", "c").result())
+                .isEqualTo("UTC Asia/Tokyo yes\t1\n");
+        assertThat(run("later", Neighbours.ReadsDefaults.class, "a").result()).isEqualTo("UTC en_US\t1\n");
+    }
+
+    @Test
+    void aJobThatSetsTheDefaultsAndRestoresThemChangesNoJobBesideIt() throws Exception {
+        Path flag = rig.folder.resolve("defaults-are-set");
+        TestJob meddler = open("restores", Neighbours.SetsDefaults.class, flag.toString());
+        meddler.ask(meddler.all(), false);
+        Rig.eventually(() -> Files.exists(flag));
+
+        String beside = run("beside", Neighbours.ReadsDefaults.class, "a").result();
+        Files.delete(flag);
+        meddler.await(meddler.all());
+
+        assertThat(beside).isEqualTo("UTC en_US\t1\n");
+        assertThat(meddler.result()).isEqualTo("UTC Asia/Tokyo yes\t1\n");
+    }
+
+    @Test
+    void aJobFindsNoPropertyOrFileOfAnotherAndMayUseItsStandardStreams() throws Exception {
+        for (String id : List.of("first-traces", "second-traces")) {
+            assertThat(run(id, Neighbours.LeavesTraces.class, "a").result())
+                    .isEqualTo("null -1 false false false\t1\n");
+        }
+    }
+
+    @Test
+    void aJobFindsNothingThatAnEarlierOneKeptOfItsInput() throws Exception {
+        for (String day : List.of("monday", "tuesday")) {
+            assertThat(run(day, Neighbours.Remembers.class, day).result()).isEqualTo("[" + day + "]\t1\n");
+        }
+        assertThat(rig.process().children()).isEmpty();
+    }
+
+    @Test
+    void aNeighbourThatFillsTheHeapNeitherFailsAJobNorChangesItsResult() throws Exception {
+        TestJob neighbour = run("fills", Neighbours.FillsTheHeap.class, "a");
+        assertThat(rig.process().children()).isEmpty();
+
+        assertThat(run("catches", Neighbours.CatchesErrors.class, "a").result()).isEqualTo("a\t1\n");
+        assertThat(run("crowded", Neighbours.NeedsTable.class, "a", "b").result())
+                .isEqualTo("a\t1\nb\t1\n");
+        neighbour.close();
+        assertThat(run("next-id", Neighbours.NeedsTable.class, "c").result()).isEqualTo("c\t1\n");
+    }
+
+    @Test
+    void aFailureThatAFreshJvmDoesNotRepeatIsNeverReported() throws Exception {
+        assertThat(run("stale", Neighbours.FailsOnItsSecondLine.class, "a", "b", "c")
+                        .result())
+                .isEqualTo("a\t1\nb\t1\nc\t1\n");
+    }
+
+    @Test
+    void aJobThatFailsOnEveryTaskStartsOneJvmForEachCoreAtMost() throws Exception {
+        TestJob job = open(
+                "hopeless",
+                Neighbours.AlwaysFails.class,
+                Collections.nCopies(100, "a").toArray(String[]::new));
+        job.run(job.round(0));
+
+        assertThat(job.attempts())
+                .allMatch(attempt -> attempt.getResult().getFailure() == FailureKind.FAILURE_KIND_EXCEPTION);
+        assertThat(job.attempts().stream()
+                        .map(attempt -> attempt.getDetail().replaceFirst("(?s).*in process (\\d+),.*", "$1"))
+                        .distinct())
+                .hasSizeLessThanOrEqualTo(2)
+                .doesNotContain(Long.toString(rig.process().pid()));
+    }
+
+    /** This engine has 1 GiB for children, and each of these holds over 200 MiB when idle, and may use 490 when busy. */
+    @Test
+    void theIdleChildrenOfManyOpenJobsDoNotPileUp() throws Exception {
+        for (int job = 0; job < 5; job++) {
+            open("large-" + job, Neighbours.CatchesErrors.class, "a").run(0, false);
+        }
+
+        assertThat(rig.process().children()).hasSizeLessThanOrEqualTo(3);
+    }
+}

@@ -1,0 +1,150 @@
+package io.quorate.engine.scripted;
+
+import io.quorate.api.Bytes;
+import io.quorate.api.Job;
+import io.quorate.api.Parameters;
+import io.quorate.api.Plan;
+import io.quorate.api.Reducer;
+import io.quorate.api.Round;
+import java.io.FileDescriptor;
+import java.io.FileOutputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Set;
+import java.util.TimeZone;
+import java.util.TreeSet;
+
+/** Jobs that would affect each other if they shared a JVM or their classes. */
+public final class Neighbours {
+    private Neighbours() {}
+
+    /** Its result is the set of its answers to the lines of the input. */
+    public abstract static class Answering implements Job {
+        abstract String answer(String line) throws Exception;
+
+        @Override
+        public Plan plan(Parameters parameters) {
+            Reducer distinct = (key, values, context) -> context.emit(key, Bytes.of("1"));
+            return Plan.map(() -> (line, context) -> context.emit(Bytes.of(answer(line.toString())), Bytes.of("1")))
+                    .reduce(Round.of(() -> distinct))
+                    .reduce(Round.of(() -> distinct).inPartitions(1));
+        }
+    }
+
+    public static final class ReadsDefaults extends Answering {
+        @Override
+        String answer(String line) {
+            return TimeZone.getDefault().getID() + " " + Locale.getDefault();
+        }
+    }
+
+    /** A line that names a file makes it keep its defaults until that file is gone, and then restore them. */
+    public static final class SetsDefaults extends Answering {
+        static {
+            System.setProperty("initialised", "yes");
+        }
+
+        @Override
+        String answer(String line) throws Exception {
+            String before = TimeZone.getDefault().getID();
+            TimeZone.setDefault(TimeZone.getTimeZone("Asia/Tokyo"));
+            Locale.setDefault(Locale.FRANCE);
+            String answer = before + " " + TimeZone.getDefault().getID() + " " + System.getProperty("initialised");
+            if (line.startsWith("/")) {
+                Path flag = Files.createFile(Path.of(line));
+                while (Files.exists(flag)) {
+                    Thread.sleep(10);
+                }
+                TimeZone.setDefault(TimeZone.getTimeZone(before));
+                Locale.setDefault(Locale.US);
+            }
+            return answer;
+        }
+    }
+
+    /** Says what it finds of an earlier job's traces, and leaves its own. */
+    public static final class LeavesTraces extends Answering {
+        @Override
+        String answer(String line) throws Exception {
+            new FileOutputStream(FileDescriptor.out).write(new byte[100]);
+            String found = System.setProperty("trace", line) + " " + System.in.read();
+            for (String folder : List.of("", System.getProperty("java.io.tmpdir"), System.getProperty("user.home"))) {
+                Path trace = Path.of(folder).resolve("quorate-test-trace-" + found.length());
+                found += " " + Files.exists(trace);
+                Files.writeString(trace, line).toFile().deleteOnExit();
+            }
+            return found;
+        }
+    }
+
+    public static final class Remembers extends Answering {
+        private static final Set<String> SEEN = new TreeSet<>();
+
+        @Override
+        String answer(String line) {
+            SEEN.add(line);
+            return SEEN.toString();
+        }
+    }
+
+    /** Holds 260 MiB for as long as it is open. */
+    public static final class FillsTheHeap extends Answering {
+        private final List<byte[]> held = new ArrayList<>();
+
+        @Override
+        String answer(String line) {
+            while (held.size() < 260) {
+                held.add(new byte[1 << 20]);
+            }
+            return line;
+        }
+    }
+
+    /** Its only static field is a constant, so its classes may be kept for the next job. */
+    static final class Table {
+        static final int SIZE = new byte[200 << 20].length;
+
+        private Table() {}
+    }
+
+    public static final class NeedsTable extends Answering {
+        @Override
+        String answer(String line) {
+            return Table.SIZE > 0 ? line : "";
+        }
+    }
+
+    public static final class CatchesErrors extends Answering {
+        @Override
+        String answer(String line) {
+            try {
+                return Table.SIZE > 0 ? line : "";
+            } catch (OutOfMemoryError | NoClassDefFoundError e) {
+                return "no table";
+            }
+        }
+    }
+
+    public static final class FailsOnItsSecondLine extends Answering {
+        private static int lines;
+
+        @Override
+        String answer(String line) {
+            if (++lines > 1) {
+                throw new IllegalStateException("this JVM is not fresh");
+            }
+            return line;
+        }
+    }
+
+    public static final class AlwaysFails extends Answering {
+        @Override
+        String answer(String line) {
+            throw new IllegalStateException(
+                    "in process " + ProcessHandle.current().pid() + ",");
+        }
+    }
+}
