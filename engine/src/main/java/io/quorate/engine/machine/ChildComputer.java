@@ -154,6 +154,9 @@ final class ChildComputer implements Computer, Closeable {
         command.addAll(List.of("-Duser.dir=" + work, "-Duser.home=" + work, "-Djava.io.tmpdir=" + temporary));
         command.addAll(List.of("-Xms64m", "-Xmx" + heapBytes / 1024 + "k", "-XX:+UseSerialGC"));
         command.addAll(List.of("-XX:-UsePerfData", "-XX:-CreateCoredumpOnCrash", "-XX:+ExitOnOutOfMemoryError"));
+        // Log4j's full implementation takes half of a child's start, and a child only ever logs a warning.
+        command.add("-Dlog4j2.loggerContextFactory=org.apache.logging.log4j.simple.SimpleLoggerContextFactory");
+        command.add("-Dlog4j2.simplelogLevel=WARN");
         command.add("-XX:OnOutOfMemoryError=: > ../" + OUT_OF_MEMORY);
         command.add("-XX:ErrorFile=" + scratch.resolve("crash.log"));
         command.addAll(List.of("-cp", absoluteClassPath(), ChildMain.class.getName(), scratch.toString()));

@@ -19,6 +19,12 @@ import java.util.function.IntPredicate;
  * with what it holds. A task that finds no room ends idle children, longest idle first, and then waits. Thread-safe.
  */
 final class ChildPool {
+    /**
+     * The executor's whole heap. A task that lacks memory with so much to itself has only itself to blame. It is read
+     * once, because the JVM's answer changes as the collector resizes its spaces.
+     */
+    static final long LARGEST_HEAP_BYTES = Runtime.getRuntime().maxMemory();
+
     // With half of it for sorting, this is enough for any input.
     private static final long LEAST_HEAP_BYTES = 256L << 20;
     // With a busy child on every core, half of the memory is left for the idle children of jobs that await their turn.
@@ -41,13 +47,8 @@ final class ChildPool {
         this.scratch = scratch;
     }
 
-    /** The executor's whole heap. A task that lacks memory with so much to itself has only itself to blame. */
-    static long largestHeapBytes() {
-        return Runtime.getRuntime().maxMemory();
-    }
-
     static long usualHeapBytes(int cores) {
-        return Math.max(LEAST_HEAP_BYTES, largestHeapBytes() / HEAPS_PER_CORE / cores);
+        return Math.max(LEAST_HEAP_BYTES, LARGEST_HEAP_BYTES / HEAPS_PER_CORE / cores);
     }
 
     /** Returns an idle child of the job unless a fresh one is wanted, or else one that has not started yet. */

@@ -3,10 +3,13 @@ package io.quorate.engine.machine;
 import io.quorate.engine.machine.LocalJobs.LocalJob;
 import io.quorate.engine.shuffle.PieceSink;
 import io.quorate.kernel.PieceSource;
+import io.quorate.protocol.wire.Attempt;
 import io.quorate.protocol.wire.FailureKind;
 import io.quorate.protocol.wire.TaskResult;
 import java.io.IOException;
 import java.util.Optional;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Chooses the JVM for each task of one bundle, so that no job changes another's result or causes its failure.
@@ -19,6 +22,8 @@ import java.util.Optional;
  * </ul>
  */
 final class IsolatingComputer implements Computer {
+    private static final Logger LOG = LoggerFactory.getLogger(IsolatingComputer.class);
+
     // On sixteen cores, three steps lead from the usual heap to the largest.
     private static final int HEAP_GROWTH = 4;
     // Of a child's heap. The rest is for the job, and for the young generation of the collector.
@@ -53,7 +58,7 @@ final class IsolatingComputer implements Computer {
             return ending;
         }
         job.stopSharingJvm();
-        return new Unconfirmed();
+        return unconfirmed(order, ending);
     }
 
     private Ending computeInChild(TaskOrder order, PieceSource input, PieceSink output, Progress progress)
@@ -66,9 +71,11 @@ final class IsolatingComputer implements Computer {
             needsFreshJvm = false;
             Ending ending =
                     taken.compute(order.withMemoryAtMost((long) (heapBytes * KERNEL_SHARE)), input, output, progress);
-            return failureIn(ending).map(failure -> isConfirmed(failure, taken)).orElse(true)
+            return failureIn(ending)
+                            .map(failure -> isConfirmed(failure.getResult(), taken))
+                            .orElse(true)
                     ? ending
-                    : new Unconfirmed();
+                    : unconfirmed(order, ending);
         } finally {
             setChild(null);
             children.giveBack(taken);
@@ -77,9 +84,9 @@ final class IsolatingComputer implements Computer {
 
     private boolean isConfirmed(TaskResult failure, ChildComputer where) {
         if (failure.getFailure() == FailureKind.FAILURE_KIND_OUT_OF_MEMORY
-                && where.heapBytes() < ChildPool.largestHeapBytes()) {
+                && where.heapBytes() < ChildPool.LARGEST_HEAP_BYTES) {
             job.childHeapBytes.accumulateAndGet(
-                    Math.min(ChildPool.largestHeapBytes(), where.heapBytes() * HEAP_GROWTH), Math::max);
+                    Math.min(ChildPool.LARGEST_HEAP_BYTES, where.heapBytes() * HEAP_GROWTH), Math::max);
             return false;
         }
         // The digest of such a failure names the lines that threw. One confirmation serves all tasks that fail alike,
@@ -90,12 +97,21 @@ final class IsolatingComputer implements Computer {
         return where.isOnFirstTask() || job.confirmedFailures.contains(failure.getDigest());
     }
 
-    private static Optional<TaskResult> failureIn(Ending ending) {
+    private static Ending unconfirmed(TaskOrder order, Ending ending) {
+        LOG.info(
+                "{} of job {} failed, and runs again in a fresh JVM: {}",
+                order.job().layout().describe(order.task()),
+                order.job().id(),
+                failureIn(ending).orElseThrow().getDetail().lines().findFirst().orElse(""));
+        return new Unconfirmed();
+    }
+
+    private static Optional<Attempt> failureIn(Ending ending) {
         if (ending instanceof Killed killed) {
-            return Optional.of(killed.attempt().getResult());
+            return Optional.of(killed.attempt());
         }
-        return ending instanceof NoOutput none && none.attempt().hasResult()
-                ? Optional.of(none.attempt().getResult())
+        return ending instanceof NoOutput none
+                ? Optional.of(none.attempt()).filter(Attempt::hasResult)
                 : Optional.empty();
     }
 
