@@ -51,6 +51,7 @@ on which every vote rests; [catch-up](catch-up.md), where our first rule was uns
 |---|---|
 | [baseline](baseline.md) | What is the first working version, against which gains are measured? |
 | [site-engine](site-engine.md) | Why Spark, and how much of it? |
+| [isolating-jobs](isolating-jobs.md) | How is a job kept from changing another's result, or causing its failure? |
 | [without-sparks-scheduler](without-sparks-scheduler.md) | What did Spark's scheduler cost, and what does going without it? |
 | [sort-and-segments](sort-and-segments.md) | How are records sorted, merged and laid out? |
 | [kernel-speed](kernel-speed.md) | Where did a task's CPU go, step by step? |

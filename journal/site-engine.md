@@ -121,7 +121,7 @@ receipt. Voting cannot see an error that every site makes.
 | jobs with the same jar, class and parameters, and no shipped file | chosen: right for all that a job can learn before its input |
 
 What tasks derive from their *input* and keep in static fields can still reach a later job. It reaches the other tasks of the same
-job too, so such a job was never deterministic.
+job too, so such a job was never deterministic. (That was not enough: see [isolating-jobs.md](isolating-jobs.md).)
 
 **A job that left its thread interrupted stalled for ever.** The next read or write of the store closed its channel, which counted
 as the machine's trouble, and each site stepped aside in turn. The flag is now cleared before every call to the store; cancelling

@@ -110,6 +110,8 @@ class CodeScanTest {
             List.of().parallelStream()                                               # parallelStream
             new FileReader("left-by-another")                                        # FileReader
             Files.writeString(context.pathOfFile("a"), "")                           # writeString
+            new ByteArrayOutputStream() {}                                           # ByteArrayOutputStream
+            Map<?, ?> all = java.security.MessageDigest.getInstance("").getProvider() # getProvider
             line.array()                                                             # array
             new Object() { protected void finalize() {} }                            # finalizer
             try { line.hash(); } catch (Throwable e) {}                              # after an Error
