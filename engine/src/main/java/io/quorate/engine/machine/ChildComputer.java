@@ -34,6 +34,12 @@ final class ChildComputer implements Computer, Closeable {
     private static final String REDIRECT = "exec \"$@\" 3<&0 4>&1 </dev/null >&2";
     // The JVM creates this file when its heap is full, and then exits, so that no job can catch the error and go on.
     private static final String OUT_OF_MEMORY = "out-of-memory";
+    // Twenty times the JVM's thresholds. Every child compiles for itself, so only code that stays hot is worth it.
+    private static final List<String> LATE_COMPILATION = List.of(
+            "-XX:Tier4InvocationThreshold=100000",
+            "-XX:Tier4MinInvocationThreshold=12000",
+            "-XX:Tier4CompileThreshold=300000",
+            "-XX:Tier4BackEdgeThreshold=800000");
     private static final Pattern RESIDENT_KIB = Pattern.compile("RssAnon:\\s*(\\d+)");
     // What SIGHUP, SIGINT, SIGKILL and SIGTERM leave. Operators send these; jobs hardly ever do.
     private static final Set<Integer> EXIT_CODES_OF_SIGNALS = Set.of(129, 130, 137, 143);
@@ -157,6 +163,7 @@ final class ChildComputer implements Computer, Closeable {
         // Log4j's full implementation takes half of a child's start, and a child only ever logs a warning.
         command.add("-Dlog4j2.loggerContextFactory=org.apache.logging.log4j.simple.SimpleLoggerContextFactory");
         command.add("-Dlog4j2.simplelogLevel=WARN");
+        command.addAll(LATE_COMPILATION);
         command.add("-XX:OnOutOfMemoryError=: > ../" + OUT_OF_MEMORY);
         command.add("-XX:ErrorFile=" + scratch.resolve("crash.log"));
         command.addAll(List.of("-cp", absoluteClassPath(), ChildMain.class.getName(), scratch.toString()));
