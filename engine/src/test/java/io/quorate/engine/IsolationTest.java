@@ -38,6 +38,8 @@ class IsolationTest {
     void childJvmsEndWithTheirJobs() throws Exception {
         opened.forEach(TestJob::close);
         Rig.eventually(() -> rig.process().children().findAny().isEmpty());
+        // A machine deletes a job's folder as it lets go of the job's memory.
+        Rig.eventually(() -> rig.files("code.jar").isEmpty());
     }
 
     private TestJob open(String id, Class<? extends Job> code, String... files) throws IOException {
@@ -97,15 +99,21 @@ class IsolationTest {
     }
 
     @Test
-    void aNeighbourThatFillsTheHeapNeitherFailsAJobNorChangesItsResult() throws Exception {
+    void aNeighbourThatFillsTheHeapFailsNoJobThroughItsClassInitialiser() throws Exception {
         TestJob neighbour = run("fills", Neighbours.FillsTheHeap.class, "a");
         assertThat(rig.process().children()).isEmpty();
 
-        assertThat(run("catches", Neighbours.CatchesErrors.class, "a").result()).isEqualTo("a\t1\n");
         assertThat(run("crowded", Neighbours.NeedsTable.class, "a", "b").result())
                 .isEqualTo("a\t1\nb\t1\n");
         neighbour.close();
         assertThat(run("next-id", Neighbours.NeedsTable.class, "c").result()).isEqualTo("c\t1\n");
+    }
+
+    @Test
+    void aNeighbourThatFillsTheHeapChangesNoJobThatCatchesErrors() throws Exception {
+        run("fills-too", Neighbours.FillsTheHeap.class, "a");
+
+        assertThat(run("catches", Neighbours.CatchesErrors.class, "a").result()).isEqualTo("a\t1\n");
     }
 
     @Test

@@ -53,7 +53,7 @@ final class ChildComputer implements Computer, Closeable {
     private final long heapBytes;
     private volatile Process child;
     private volatile boolean killed;
-    private volatile long tasksStarted;
+    private volatile boolean onFirstTask = true;
     private volatile long idleBytes;
     private ChildPipe pipe;
 
@@ -85,7 +85,7 @@ final class ChildComputer implements Computer, Closeable {
 
     /** Whether the task that runs, or that ran last, found the JVM fresh. */
     boolean isOnFirstTask() {
-        return tasksStarted == 1;
+        return onFirstTask;
     }
 
     boolean isAlive() {
@@ -101,12 +101,12 @@ final class ChildComputer implements Computer, Closeable {
                 // So that a death can be reported with the name of the file.
                 jobs.of(order.job()).input();
             }
-            if (child == null) {
+            onFirstTask = child == null;
+            if (onFirstTask) {
                 start();
             }
             progress.returnToJob();
             progress.tick();
-            tasksStarted++;
             Ending ending = exchange(order, input, output, progress);
             idleBytes = residentBytes();
             reusable = ending instanceof Success
