@@ -140,7 +140,7 @@ class IsolationTest {
                 .doesNotContain(Long.toString(rig.process().pid()));
     }
 
-    /** This engine has 1 GiB for children, and each of these holds over 200 MiB when idle, and may use 490 when busy. */
+    /** This engine has 1 GiB for children, and each of these holds over 250 MiB when idle, and may use 490 when busy. */
     @Test
     void theIdleChildrenOfManyOpenJobsDoNotPileUp() throws Exception {
         for (int job = 0; job < 5; job++) {

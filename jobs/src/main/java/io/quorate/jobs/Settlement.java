@@ -60,9 +60,7 @@ public final class Settlement implements Job {
 
     /** A key's first word already depends on all the others, so one more product spreads it as well as a hash. */
     private static int partition(Bytes key, int partitions) {
-        return isRejectedKey(key)
-                ? 0
-                : (int) ((((key.longAt(0) * ODD_MULTIPLIER) >>> 32) * partitions) >>> 32);
+        return isRejectedKey(key) ? 0 : (int) ((((key.longAt(0) * ODD_MULTIPLIER) >>> 32) * partitions) >>> 32);
     }
 
     /** However often a line was sent again, a map hands on one record for it. */

@@ -90,13 +90,13 @@ public final class Neighbours {
         }
     }
 
-    /** Holds 260 MiB for as long as it is open. */
+    /** Holds 280 MiB for as long as it is open. */
     public static final class FillsTheHeap extends Answering {
         private final List<byte[]> held = new ArrayList<>();
 
         @Override
         String answer(String line) {
-            while (held.size() < 260) {
+            while (held.size() < 280) {
                 held.add(new byte[1 << 20]);
             }
             return line;
@@ -105,7 +105,7 @@ public final class Neighbours {
 
     /** Its only static field is a constant, so its classes may be kept for the next job. */
     static final class Table {
-        static final int SIZE = new byte[200 << 20].length;
+        static final int SIZE = new byte[250 << 20].length;
 
         private Table() {}
     }
