@@ -12,6 +12,7 @@ import io.quorate.transport.wire.Examination;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 
@@ -157,11 +158,21 @@ final class Diagnosis {
 
     private void engine(String site, SiteView view) {
         String log = "there, read engine/engine.log in the state folder";
+        Optional<MachineView> failing = view.getMachinesList().stream()
+                .filter(machine -> !machine.getProblem().isEmpty())
+                .findFirst();
+        failing.ifPresent(machine -> add(
+                "engine",
+                "machine " + machine.getName() + " of site " + site + " cannot run a task: " + machine.getProblem(),
+                "mend that on the machine; it returns to work by itself. `quorate sites` lists all such machines"));
         if (view.getCaughtUp() && !view.getImpediment().isEmpty()) {
             add(
                     "engine",
                     "site " + site + " cannot compute: " + view.getImpediment(),
-                    log + " (a SaslException means a wrong engine.secret_file), and run `quorate site check`");
+                    failing.isPresent()
+                            ? "mend its machines"
+                            : log
+                                    + " (a SaslException means a wrong engine.secret_file), and run `quorate site check`");
         } else if (view.getCaughtUp() && view.getMachinesList().stream().noneMatch(MachineView::getAlive)) {
             add(
                     "engine",

@@ -41,13 +41,14 @@ final class SitesCommand extends Subcommand {
             String state = answered ? stateOf(view) : "unreachable";
             List<String> remarks =
                     answered ? remarks(view) : List.of(report.unreachable().get(site));
-            long alive = view.getMachinesList().stream()
-                    .filter(MachineView::getAlive)
+            long working = view.getMachinesList().stream()
+                    .filter(machine ->
+                            machine.getAlive() && machine.getProblem().isEmpty())
                     .count();
             table.row(
                     site,
                     state,
-                    answered ? alive + "/" + view.getMachinesCount() : "",
+                    answered ? working + "/" + view.getMachinesCount() : "",
                     Untrusted.line(view.getJavaVersion()));
             remarks.forEach(remark -> notes.add(site + ": " + remark));
             documents.add(document(site, state, view, remarks));
@@ -65,7 +66,10 @@ final class SitesCommand extends Subcommand {
         if (!view.getCaughtUp()) {
             return "catching up";
         }
-        return view.getCustody().getRestoring().isEmpty() ? "ready" : "restoring";
+        if (!view.getCustody().getRestoring().isEmpty()) {
+            return "restoring";
+        }
+        return view.getImpediment().isEmpty() ? "ready" : "not ready";
     }
 
     private static List<String> warnings(SitesReport report) {
@@ -96,6 +100,9 @@ final class SitesCommand extends Subcommand {
         }
         remarks.addAll(first(view.getCustody().getGivenUpList()));
         for (MachineView machine : first(view.getMachinesList())) {
+            if (!machine.getProblem().isEmpty()) {
+                remarks.add("machine " + machine.getName() + " cannot run a task: " + machine.getProblem());
+            }
             if (!machine.getQuarantineReason().isEmpty()) {
                 remarks.add("machine " + machine.getName() + " is quarantined: " + machine.getQuarantineReason());
             }
@@ -134,6 +141,9 @@ final class SitesCommand extends Subcommand {
                         machine -> Json.object(
                                 "name", Untrusted.line(machine.getName()),
                                 "alive", machine.getAlive(),
+                                "problem",
+                                        Optional.of(Untrusted.line(machine.getProblem()))
+                                                .filter(text -> !text.isEmpty()),
                                 "quarantined", !machine.getQuarantineReason().isEmpty(),
                                 "reason",
                                         Optional.of(Untrusted.line(machine.getQuarantineReason()))

@@ -1,6 +1,7 @@
 package io.quorate.engine;
 
 import io.quorate.engine.ControlServer.Connection;
+import io.quorate.engine.plan.MachineHealth;
 import io.quorate.engine.plan.Planner;
 import io.quorate.engine.plan.Rehearsals;
 import io.quorate.engine.spark.SparkHost;
@@ -8,13 +9,16 @@ import io.quorate.engine.work.Assignment;
 import io.quorate.engine.work.Machine;
 import io.quorate.engine.work.OpenedJob;
 import io.quorate.engine.work.Orders;
+import io.quorate.engine.work.Probe;
 import io.quorate.engine.work.Report;
 import io.quorate.protocol.wire.EngineCommand;
 import io.quorate.protocol.wire.EngineEvent;
+import io.quorate.protocol.wire.MachineProblems;
 import io.quorate.protocol.wire.RunTasks;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.BlockingQueue;
@@ -32,12 +36,16 @@ final class Engine implements ControlServer.Listener, SparkHost.Listener {
     private final Settings settings;
     private final Milestones milestones = new Milestones();
     private final Planner planner = new Planner();
+    private final MachineHealth health = new MachineHealth();
     private final BlockingQueue<Runnable> inbox = new LinkedBlockingQueue<>();
     private final Markers markers;
     private final Locator locator;
     private final SparkHost spark;
     private final Rehearsals rehearsals;
     private Optional<Connection> coordinator = Optional.empty();
+    private List<String> quarantined = List.of();
+    private List<String> avoided = List.of();
+    private Map<String, String> announcedProblems = Map.of();
     private volatile Orders orders = Orders.NONE;
 
     Engine(Settings settings, WorkDirectory work) throws IOException {
@@ -68,12 +76,40 @@ final class Engine implements ControlServer.Listener, SparkHost.Listener {
             long now = System.nanoTime();
             if (now - tickAt >= 0) {
                 planner.tick();
+                health.tick();
                 tickAt = now + TICK_NANOS;
             }
+            perform(health.step());
+            applyHealth();
             perform(planner.step(true));
             if (planner.isIdle()) {
                 rehearsals.takeDue().forEach(spark::launch);
             }
+        }
+    }
+
+    private void perform(MachineHealth.Step step) {
+        step.probes().forEach(spark::launch);
+        for (Machine machine : step.restarts()) {
+            LOG.warn("Restarting the executor of machine {}, which cannot run a task", machine.name());
+            spark.restart(machine.executor());
+        }
+    }
+
+    /** Must come before each step of the planner, so that a machine with a problem never seems well in between. */
+    private void applyHealth() {
+        List<String> toAvoid = health.toAvoid(quarantined);
+        if (!toAvoid.equals(avoided)) {
+            avoided = toAvoid;
+            planner.quarantine(avoided);
+        }
+        if (!health.problems().equals(announcedProblems)) {
+            announcedProblems = health.problems();
+            LOG.warn("Machines that cannot run a task: {}", announcedProblems);
+            EngineEvent event = EngineEvent.newBuilder()
+                    .setMachineProblems(MachineProblems.newBuilder().putAllByName(announcedProblems))
+                    .build();
+            coordinator.ifPresent(connection -> connection.send(event));
         }
     }
 
@@ -113,9 +149,12 @@ final class Engine implements ControlServer.Listener, SparkHost.Listener {
     @Override
     public void connected(Connection connection) {
         inbox.add(() -> {
+            applyHealth();
             perform(planner.step(false));
             coordinator.ifPresent(Connection::close);
             coordinator = Optional.of(connection);
+            announcedProblems = Map.of();
+            applyHealth();
             planner.announceMachines();
             perform(planner.step(false));
         });
@@ -140,7 +179,7 @@ final class Engine implements ControlServer.Listener, SparkHost.Listener {
             case CLOSE_JOB -> closeJobs(command.getCloseJob()::equals);
             case KEEP_JOBS ->
                 closeJobs(Predicate.not(Set.copyOf(command.getKeepJobs().getIdsList())::contains));
-            case QUARANTINE -> planner.quarantine(command.getQuarantine().getNamesList());
+            case QUARANTINE -> quarantined = command.getQuarantine().getNamesList();
             case SURVEY -> planner.survey(command.getSurvey());
             case PING ->
                 connection.send(
@@ -175,9 +214,21 @@ final class Engine implements ControlServer.Listener, SparkHost.Listener {
     @Override
     public void heardFrom(Machine machine) {
         inbox.add(() -> {
+            health.heardFrom(machine);
+            admitIfJudged(machine);
+        });
+    }
+
+    private void admitIfJudged(Machine machine) {
+        if (health.isJudged(machine)) {
             rehearsals.heardFrom(machine);
             planner.heardFrom(machine);
-        });
+        }
+    }
+
+    @Override
+    public void progressed(String executor) {
+        inbox.add(() -> health.progressed(executor));
     }
 
     @Override
@@ -188,6 +239,7 @@ final class Engine implements ControlServer.Listener, SparkHost.Listener {
     @Override
     public void executorRemoved(String executor) {
         inbox.add(() -> {
+            health.executorRemoved(executor);
             planner.executorRemoved(executor);
             rehearsals.executorRemoved(executor);
         });
@@ -196,6 +248,13 @@ final class Engine implements ControlServer.Listener, SparkHost.Listener {
     @Override
     public void ended(Assignment assignment, Report report) {
         inbox.add(() -> {
+            health.ended(assignment, report);
+            if (assignment.work() instanceof Probe) {
+                if (report instanceof Report.Probed) {
+                    admitIfJudged(assignment.machine());
+                }
+                return;
+            }
             if (!(report instanceof Report.Lost)) {
                 markers.clear(assignment);
             }

@@ -62,6 +62,8 @@ final class Markers {
             String tasks = bundle.tasks().stream().map(Objects::toString).collect(Collectors.joining(" "));
             markers.put(fileOf(assignment), new Marker(bundle.job().id(), bundle.tasks()));
             try {
+                // A cleaner of temporary files removes the folder while it is empty.
+                folder.toFile().mkdirs();
                 Files.writeString(fileOf(assignment), bundle.job().id() + " " + tasks);
             } catch (IOException e) {
                 LOG.warn("Cannot note which tasks are running: {}", e.toString());

@@ -23,6 +23,9 @@ public interface TaskHook {
     Session begin(String machine, String jobId, int task, int round, int index, int tasksInRound, boolean lastRound)
             throws IOException;
 
+    /** Called before a machine checks that it can write to its scratch folder, and may throw as a full disk would. */
+    default void beforeProbe() throws IOException {}
+
     /** One attempt. The kernel gets it as its {@link Tamper}. */
     interface Session extends Tamper, AutoCloseable {
         Session NONE = new Session() {};

@@ -76,7 +76,7 @@ final class Draft implements AutoCloseable {
     }
 
     private static void beforeWrite(String destination) throws IOException {
-        for (StoreHook hook : StoreHook.INSTALLED) {
+        for (StoreHook hook : StoreHooks.INSTALLED) {
             hook.beforeWrite(destination);
         }
     }

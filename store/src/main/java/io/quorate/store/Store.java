@@ -81,7 +81,8 @@ public final class Store implements Closeable {
     /** Throws unless a file can be written, synced, renamed, read back and deleted. */
     public void probe() throws IOException {
         ByteString bytes = ByteString.copyFromUtf8(UUID.randomUUID().toString());
-        String path = StorePaths.DRAFTS + "/probe-" + bytes.toStringUtf8();
+        // It goes where a task's part goes, under a name that no job can have.
+        String path = StorePaths.OUTPUTS + "/.probe-" + bytes.toStringUtf8();
         Draft.write(volume, path, bytes.toByteArray());
         ByteString found = volume.read(path, 0, bytes.size());
         volume.delete(path);

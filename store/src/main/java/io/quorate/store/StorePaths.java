@@ -13,7 +13,7 @@ public final class StorePaths {
     static final String DRAFTS = "drafts";
     static final String BLOBS = "blobs";
     static final String INDEXES = "indexes";
-    private static final String OUTPUTS = "outputs";
+    static final String OUTPUTS = "outputs";
     static final String HASHED = "hashed";
     static final String REPAIRS = "repairs";
     static final String UPLOADS = "uploads";

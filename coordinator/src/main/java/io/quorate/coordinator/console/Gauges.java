@@ -83,6 +83,8 @@ final class Gauges {
                         "Names on which this site abstains, since it may have voted before its journal was lost")
                 .add(site.doubts());
         family("machines.alive", "This site's live machines").add(count(site.machines(), SiteReport.Machine::alive));
+        family("machines.failing", "This site's live machines that cannot run a test job")
+                .add(count(site.machines(), each -> each.problem().isPresent()));
         family("machines.quarantined", "This site's machines in quarantine")
                 .add(count(site.machines(), each -> each.quarantineReason().isPresent()));
         site.datasets()

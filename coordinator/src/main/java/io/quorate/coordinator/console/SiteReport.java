@@ -38,7 +38,7 @@ record SiteReport(
 
     record Member(String name, boolean silent, Optional<String> absence, int demerits, Optional<String> lastDemerit) {}
 
-    record Machine(String name, boolean alive, Optional<String> quarantineReason) {}
+    record Machine(String name, boolean alive, Optional<String> quarantineReason, Optional<String> problem) {}
 
     record Dataset(String name, long files, long bytes, List<String> holders, Optional<String> problem) {}
 
@@ -64,7 +64,10 @@ record SiteReport(
                         .toList(),
                 view.getMachinesList().stream()
                         .map(each -> new Machine(
-                                each.getName(), each.getAlive(), Texts.unlessEmpty(each.getQuarantineReason())))
+                                each.getName(),
+                                each.getAlive(),
+                                Texts.unlessEmpty(each.getQuarantineReason()),
+                                Texts.unlessEmpty(each.getProblem())))
                         .toList(),
                 view.getCustody().getDatasetsList().stream()
                         .map(each -> dataset(each, chronicle))
@@ -119,6 +122,12 @@ record SiteReport(
     private static List<Advice> concerns(SiteView view, Federation federation) {
         List<Advice> concerns = new ArrayList<>();
         whyNotReady(view).ifPresent(why -> concerns.add(new Advice(Texts.sentence("this site is not ready: " + why))));
+        view.getMachinesList().stream()
+                .filter(machine ->
+                        view.getImpediment().isEmpty() && !machine.getProblem().isEmpty())
+                .findFirst()
+                .ifPresent(machine -> concerns.add(new Advice(Texts.sentence(
+                        "machine " + machine.getName() + " cannot run a task: " + machine.getProblem()))));
         absences(view, federation).ifPresent(concerns::add);
         view.getDoubtsList().stream()
                 .findFirst()

@@ -8,6 +8,8 @@ import io.quorate.protocol.core.SteadyClock;
 import io.quorate.protocol.site.Event;
 import io.quorate.protocol.wire.EngineCommand;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -107,10 +109,12 @@ public final class EngineSupervisor {
     private Optional<String> watch(EngineProcess process) throws InterruptedException {
         EngineWatch watch = new EngineWatch(nowMillis());
         long nextPingMillis = 0;
+        Path control = settings.scratch().resolve("control");
+        boolean wasAttached = false;
         while (!stopsWithin(TICK_MILLIS)) {
             long now = nowMillis();
             if (connection.map(EngineConnection::isOver).orElse(true)) {
-                connection = EngineConnection.open(settings.scratch().resolve("control"), process.pid(), core);
+                connection = EngineConnection.open(control, process.pid(), core);
                 connection.ifPresent(EngineConnection::start);
             }
             if (attached().isPresent() && now < nextPingMillis) {
@@ -118,6 +122,16 @@ public final class EngineSupervisor {
             }
             if (!process.isRunning()) {
                 return Optional.of(process.describeExit());
+            }
+            // Without that file it could not be reached again, and a sandbox cannot see a folder that is made anew.
+            wasAttached |= attached().isPresent();
+            if (wasAttached
+                    && (!Files.exists(control)
+                            || settings.sandbox()
+                                    .filter(Sandbox::hasLostAFolder)
+                                    .isPresent())) {
+                return Optional.of(
+                        "the engine's temporary files were deleted, from " + settings.scratch() + " or its sandbox");
             }
             if (attached().filter(EngineConnection::wasHeard).isPresent()) {
                 watch.heard(now);

@@ -47,6 +47,10 @@ public record Sandbox(List<Path> readable, List<Path> writable, List<Path> hidde
         }
     }
 
+    boolean hasLostAFolder() {
+        return !Files.exists(temporary) || !writable.stream().allMatch(Files::exists);
+    }
+
     /** Only while no engine runs. */
     void emptyTemporary() throws IOException {
         if (Files.exists(temporary)) {

@@ -15,7 +15,7 @@ import io.quorate.protocol.wire.JobResult;
 import io.quorate.protocol.wire.Proposal;
 import io.quorate.store.Blobs;
 import io.quorate.store.Outputs;
-import io.quorate.store.StoreHook;
+import io.quorate.store.StoreHooks;
 import io.quorate.transport.wire.DownloadPiece;
 import io.quorate.transport.wire.DownloadRequest;
 import io.quorate.transport.wire.PartOfJob;
@@ -63,7 +63,7 @@ final class Downloads {
                     "this site has no good copy of part %s of job %s".formatted(wanted.getIndex(), jobId));
         }
         return new DownloadCall(
-                reply, outputs.open(copy.get()), StoreHook.INSTALLED, () -> worker.reportBadCopy(jobId));
+                reply, outputs.open(copy.get()), StoreHooks.INSTALLED, () -> worker.reportBadCopy(jobId));
     }
 
     private JobResult resultOf(String jobId) throws InvalidProtocolBufferException {

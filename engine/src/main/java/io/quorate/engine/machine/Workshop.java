@@ -7,6 +7,7 @@ import io.quorate.engine.work.Bundle;
 import io.quorate.engine.work.Machine;
 import io.quorate.engine.work.Orders;
 import io.quorate.engine.work.Outcome;
+import io.quorate.engine.work.Probe;
 import io.quorate.engine.work.Report;
 import io.quorate.engine.work.Scene;
 import io.quorate.engine.work.SurveyStep;
@@ -26,6 +27,8 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
 import org.slf4j.Logger;
@@ -56,6 +59,9 @@ public final class Workshop {
     private final Store store;
     private final Surveyor surveyor;
     private final Rehearsal rehearsal;
+    private final Prober prober;
+    private final AtomicInteger surveySteps = new AtomicInteger();
+    private final AtomicBoolean progressed = new AtomicBoolean();
     private final ExecutorService threads = Executors.newCachedThreadPool(new TaskThreads());
     /** The serial of the job, by bundle, for every bundle that has ended here and may have a file. */
     private final Map<Long, Integer> shuffleFiles = new ConcurrentHashMap<>();
@@ -76,6 +82,7 @@ public final class Workshop {
         this.children = new ChildPool(settings, jobs, scratch);
         this.surveyor = new Surveyor(store);
         this.rehearsal = new Rehearsal(blocks, scratch.resolve("rehearsal"));
+        this.prober = new Prober(store, blocks, scratch.resolve("probe"));
     }
 
     /**
@@ -86,7 +93,15 @@ public final class Workshop {
     public Report perform(Assignment assignment, BooleanSupplier isUnwanted) throws InterruptedException {
         cores = assignment.machine().cores();
         if (assignment.work() instanceof SurveyStep step) {
-            return surveyor.perform(step);
+            surveySteps.incrementAndGet();
+            try {
+                return surveyor.perform(step);
+            } finally {
+                surveySteps.decrementAndGet();
+            }
+        }
+        if (assignment.work() instanceof Probe) {
+            return prober.probe(assignment.machine());
         }
         if (assignment.work() instanceof Audit audit) {
             return Auditor.audit(blocks, audit);
@@ -134,6 +149,16 @@ public final class Workshop {
                 .filter(pulses -> pulses >= GRACE_PULSES)
                 .count();
         return runaways > 2L * cores || (runaways > 0 && shuffleFiles.isEmpty() && running.isEmpty());
+    }
+
+    /** Whether a core is held by work that may rightly take long: a task under its time limit, or a survey. */
+    public boolean isBusy() {
+        return !running.isEmpty() || surveySteps.get() > 0;
+    }
+
+    /** Whether any task has made progress since this was last asked. */
+    public boolean takeProgress() {
+        return progressed.getAndSet(false);
     }
 
     /** By assignment, each task that has run so far past its bundle's time box that the rest should not wait for it. */
@@ -229,6 +254,9 @@ public final class Workshop {
                     // The time that the store took is not held against the job once it has answered.
                     boolean waiting = isWaitingForSite();
                     boolean moved = progress.hasMovedSinceLastAsked() || waiting != wasWaiting;
+                    if (moved) {
+                        progressed.set(true);
+                    }
                     stillMillis = moved ? 0 : stillMillis + WATCH_MILLIS;
                     wasWaiting = waiting;
                 }

@@ -3,10 +3,12 @@ package io.quorate.engine.spark;
 import com.google.common.util.concurrent.ThreadFactoryBuilder;
 import io.quorate.engine.machine.Workshop;
 import io.quorate.engine.work.Assignment;
+import io.quorate.engine.work.Probe;
 import io.quorate.engine.work.Report;
 import java.io.Serializable;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
@@ -43,6 +45,8 @@ final class Desk implements ThreadSafeRpcEndpoint {
     private final Editions editions;
     private final Set<Long> wanted = ConcurrentHashMap.newKeySet();
 
+    private final Executor besideTheCores = Executors.newSingleThreadExecutor(
+            new ThreadFactoryBuilder().setNameFormat("probe").setDaemon(true).build());
     /** Null until the first assignment, which says how many the driver uses. */
     private ExecutorService cores;
 
@@ -83,7 +87,10 @@ final class Desk implements ThreadSafeRpcEndpoint {
                             .build());
         }
         wanted.add(assignment.id());
-        cores.execute(() -> {
+        // A probe must not wait behind real work. Without any, it needs a core, which shows that the cores are not
+        // stuck.
+        Executor threads = assignment.work() instanceof Probe && workshop.isBusy() ? besideTheCores : cores;
+        threads.execute(() -> {
             reply(caller, perform(parcel));
             wanted.remove(assignment.id());
         });

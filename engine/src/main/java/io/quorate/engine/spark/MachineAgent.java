@@ -30,8 +30,17 @@ final class MachineAgent implements ExecutorPlugin {
     /** Comes before the first pulse. The answer says nothing. */
     record Ready(String executor, RpcEndpointRef desk) implements Serializable {}
 
-    /** Answered with {@link Orders}. */
-    record Pulse(String executor, String name, String host, int blockPort, Map<Long, Integer> overrunningTasks)
+    /** The answer to a pulse if the driver wants a new executor in place of this one. */
+    record Restart() implements Serializable {}
+
+    /** Answered with {@link Orders} or {@link Restart}. */
+    record Pulse(
+            String executor,
+            String name,
+            String host,
+            int blockPort,
+            Map<Long, Integer> overrunningTasks,
+            boolean progressed)
             implements Serializable {}
 
     private final ExecutorFolders folders = new ExecutorFolders();
@@ -74,9 +83,18 @@ final class MachineAgent implements ExecutorPlugin {
 
     private void beat(PluginContext context, String name, SparkBlocks blocks, Workshop workshop) {
         try {
-            Pulse pulse =
-                    new Pulse(context.executorID(), name, blocks.host(), blocks.port(), workshop.overrunningTasks());
-            workshop.obey((Orders) context.ask(pulse));
+            Pulse pulse = new Pulse(
+                    context.executorID(),
+                    name,
+                    blocks.host(),
+                    blocks.port(),
+                    workshop.overrunningTasks(),
+                    workshop.takeProgress());
+            Object answer = context.ask(pulse);
+            if (answer instanceof Restart) {
+                Runtime.getRuntime().halt(EXIT_CODE);
+            }
+            workshop.obey((Orders) answer);
         } catch (Exception | OutOfMemoryError e) {
             // Spark ends an executor whose driver is really gone, and a task that fills the heap will end too.
             LOG.debug("A pulse was not answered", e);

@@ -17,11 +17,13 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
+import java.util.function.Supplier;
 import org.apache.spark.SparkEnv;
 import org.apache.spark.network.buffer.ManagedBuffer;
 import org.apache.spark.network.shuffle.BlockFetchingListener;
 import org.apache.spark.storage.BlockManager;
 import org.apache.spark.storage.ShuffleBlockId;
+import scala.Option;
 
 /**
  * Keeps bundles as ordinary Spark shuffle files, and fetches their blocks through Spark's transfer
@@ -69,13 +71,30 @@ final class SparkBlocks implements BlockStore {
                 .toList();
     }
 
+    /**
+     * Spark makes each of its folders once, and assumes that it stays. A cleaner of temporary files removes those that
+     * are empty. A folder that cannot be made again is reported by the write that needs it.
+     */
+    static void restoreFolders(BlockManager manager) {
+        Arrays.stream(manager.diskBlockManager().localDirs()).forEach(File::mkdirs);
+    }
+
+    private File toWrite(Supplier<File> placed) {
+        restoreFolders(manager);
+        File file = placed.get();
+        file.getParentFile().mkdirs();
+        return file;
+    }
+
     @Override
     public Path draft(int job, long bundle) {
-        return resolver.createTempFile(resolver.getDataFile(job, bundle)).toPath();
+        return resolver.createTempFile(toWrite(() -> resolver.getDataFile(job, bundle)))
+                .toPath();
     }
 
     @Override
     public void publish(int job, long bundle, Path draft, long[] blockLengths) {
+        toWrite(() -> resolver.getIndexFile(job, bundle, Option.empty()));
         resolver.writeMetadataFileAndCommit(job, bundle, blockLengths, new long[0], draft.toFile());
         resolver.catalogue.add(job, bundle, resolver.getDataFile(job, bundle).toPath(), blockLengths);
     }
@@ -83,6 +102,7 @@ final class SparkBlocks implements BlockStore {
     @Override
     public void delete(int job, long bundle) {
         resolver.catalogue.remove(bundle);
+        restoreFolders(manager);
         resolver.removeDataByMap(job, bundle);
     }
 
@@ -171,7 +191,10 @@ final class SparkBlocks implements BlockStore {
         };
         Downloads downloads = new Downloads(
                 memoryBytes,
-                () -> manager.diskBlockManager().createTempLocalBlock()._2().toPath());
+                () -> toWrite(() -> manager.diskBlockManager()
+                                .createTempLocalBlock()
+                                ._2())
+                        .toPath());
         diallers.execute(() -> manager.blockTransferService()
                 .fetchBlocks(holder.host(), holder.blockPort(), holder.executor(), ids, listener, downloads));
     }

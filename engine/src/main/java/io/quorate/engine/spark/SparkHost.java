@@ -10,6 +10,7 @@ import io.quorate.engine.work.Orders;
 import io.quorate.engine.work.Report;
 import java.nio.file.Path;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
@@ -49,6 +50,9 @@ public final class SparkHost {
     public interface Listener {
         void heardFrom(Machine machine);
 
+        /** A task on this executor has made progress since its last pulse. */
+        void progressed(String executor);
+
         void overran(long assignmentId, int task);
 
         void executorRemoved(String executor);
@@ -67,6 +71,7 @@ public final class SparkHost {
     private final Listener listener;
     private final SparkContext context;
     private final Map<String, RpcEndpointRef> desks = new ConcurrentHashMap<>();
+    private final Set<String> toRestart = ConcurrentHashMap.newKeySet();
     private final Map<Round, Shared> editions = new ConcurrentHashMap<>();
 
     public SparkHost(Settings settings, Path scratch, Listener listener) {
@@ -120,9 +125,14 @@ public final class SparkHost {
                 new Round(bundle.job().serial(), bundle.round()),
                 (round, last) -> last != null && last.edition().equals(edition)
                         ? last
-                        : new Shared(edition, context.broadcast(edition, ClassTag.apply(Edition.class))));
+                        : new Shared(edition, broadcast(edition)));
         Assignment bare = new Assignment(assignment.id(), assignment.machine(), bundle.withUpstream(Edition.EMPTY));
         return new Parcel(bare, shared.broadcast());
+    }
+
+    private Broadcast<Edition> broadcast(Edition edition) {
+        SparkBlocks.restoreFolders(context.env().blockManager());
+        return context.broadcast(edition, ClassTag.apply(Edition.class));
     }
 
     /** Nobody waits for this assignment any more, so its machine should drop it if it ever wakes. */
@@ -131,6 +141,11 @@ public final class SparkHost {
         if (desk != null) {
             desk.send(new Desk.Cancel(assignment.id()));
         }
+    }
+
+    /** The executor ends at its next pulse. Its cluster starts another; an embedded one takes the engine with it. */
+    public void restart(String executor) {
+        toRestart.add(executor);
     }
 
     public void forgetClosedJobs(Orders orders) {
@@ -170,7 +185,10 @@ public final class SparkHost {
                 listener.heardFrom(machines.computeIfAbsent(pulse.executor(), executor -> introduce(pulse, offered)));
             }
             pulse.overrunningTasks().forEach(listener::overran);
-            return listener.orders();
+            if (pulse.progressed()) {
+                listener.progressed(pulse.executor());
+            }
+            return toRestart.contains(pulse.executor()) ? new MachineAgent.Restart() : listener.orders();
         }
 
         private Machine introduce(Pulse pulse, int offeredCores) {
@@ -189,6 +207,7 @@ public final class SparkHost {
         public void onExecutorRemoved(SparkListenerExecutorRemoved removed) {
             LOG.info("Executor {} is gone: {}", removed.executorId(), removed.reason());
             cores.remove(removed.executorId());
+            toRestart.remove(removed.executorId());
             desks.remove(removed.executorId());
             machines.remove(removed.executorId());
             listener.executorRemoved(removed.executorId());

@@ -27,6 +27,18 @@ public sealed interface Report extends Serializable {
      */
     record Audited(List<Integer> damaged, boolean altered, String description) implements Report {}
 
+    /** @param description what is wrong, in words that follow the machine's name; empty if the probe passed */
+    record Probed(Finding finding, String description) implements Report {
+        public enum Finding {
+            PASSED,
+            FAILED,
+            /** A new executor would not even start. */
+            SCRATCH_UNWRITABLE,
+            /** The executor relies on files that are gone, such as jobs' jars, so only a new one is safe. */
+            SCRATCH_DELETED
+        }
+    }
+
     /** The known files, by path, need not be read again. */
     record Listed(List<StoredFile> files, long epochMillis, Map<String, ManifestFile> known) implements Report {}
 

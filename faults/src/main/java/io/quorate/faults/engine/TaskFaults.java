@@ -12,6 +12,13 @@ public final class TaskFaults implements TaskHook {
     private final Optional<Node> node = Node.ofThisProcess();
 
     @Override
+    public void beforeProbe() throws IOException {
+        if (node.isPresent()) {
+            node.get().failIfFull(Fault.Disk.SCRATCH);
+        }
+    }
+
+    @Override
     public Session begin(
             String machine, String jobId, int task, int round, int index, int tasksInRound, boolean lastRound)
             throws IOException {

@@ -29,6 +29,7 @@ import io.quorate.protocol.wire.Scrub;
 import io.quorate.protocol.wire.SiteView;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -86,6 +87,7 @@ public final class Site implements SiteCore {
         } else if (event instanceof Event.EngineDetached detached) {
             engineAbsence = Optional.of(detached.reason());
             trust.machinesAlive(List.of());
+            trust.machineProblems(Map.of());
         } else if (event instanceof Event.EngineAttached) {
             engineAbsence = Optional.empty();
             if (started) {
@@ -120,6 +122,8 @@ public final class Site implements SiteCore {
             jobs.onMended(event.getMended());
         } else if (event.hasMachines()) {
             trust.machinesAlive(event.getMachines().getNamesList());
+        } else if (event.hasMachineProblems()) {
+            trust.machineProblems(event.getMachineProblems().getByNameMap());
         } else if (event.hasSurveyed()) {
             custody.surveyed(event.getSurveyed(), clock.millis());
         }
@@ -196,8 +200,9 @@ public final class Site implements SiteCore {
         if (engineAbsence.isPresent()) {
             return Optional.of("its engine is not running: " + engineAbsence.get());
         }
-        if (!trust.hasMachine()) {
-            return Optional.of("its engine has no machine");
+        Optional<String> noMachine = trust.whyNoMachineWorks();
+        if (noMachine.isPresent()) {
+            return noMachine;
         }
         // Its heartbeats may still get out, but it would never see a task agreed.
         boolean deaf = context.peers().size() - presence.silent().size()

@@ -9,6 +9,7 @@ import io.quorate.protocol.wire.Machines;
 import io.quorate.protocol.wire.TrustRecord;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.SortedSet;
 import java.util.TreeSet;
@@ -30,6 +31,7 @@ public final class Trust {
     private final List<Blame> demerits;
     private final List<Blame> quarantines;
     private SortedSet<String> aliveMachines = new TreeSet<>();
+    private Map<String, String> machineProblems = Map.of();
 
     public Trust(Context context, Recovered journal) {
         this.context = context;
@@ -120,8 +122,19 @@ public final class Trust {
         aliveMachines = new TreeSet<>(machines);
     }
 
-    public boolean hasMachine() {
-        return !aliveMachines.isEmpty();
+    public void machineProblems(Map<String, String> byName) {
+        machineProblems = byName;
+    }
+
+    /** Why no machine can run a task; empty if one can. */
+    public Optional<String> whyNoMachineWorks() {
+        if (aliveMachines.isEmpty()) {
+            return Optional.of("its engine has no machine");
+        }
+        String first = aliveMachines.first();
+        return machineProblems.keySet().containsAll(aliveMachines)
+                ? Optional.of("no machine can run a task; on " + first + ", " + machineProblems.get(first))
+                : Optional.empty();
     }
 
     public void tellEngine() {
@@ -138,6 +151,7 @@ public final class Trust {
                 .map(name -> MachineView.newBuilder()
                         .setName(name)
                         .setAlive(aliveMachines.contains(name))
+                        .setProblem(aliveMachines.contains(name) ? machineProblems.getOrDefault(name, "") : "")
                         .setQuarantineReason(
                                 quarantineOf(name).map(Blame::getReason).orElse(""))
                         .build())

@@ -1,0 +1,91 @@
+package io.quorate.engine.machine;
+
+import com.google.common.base.Ascii;
+import com.google.protobuf.ByteString;
+import io.quorate.engine.TaskHook;
+import io.quorate.engine.shuffle.BlockStore;
+import io.quorate.engine.work.Machine;
+import io.quorate.engine.work.Report.Probed;
+import io.quorate.engine.work.Report.Probed.Finding;
+import io.quorate.protocol.model.Digests;
+import io.quorate.protocol.wire.TaskResult;
+import io.quorate.store.Store;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Optional;
+import java.util.ServiceLoader;
+
+/**
+ * Finds out whether this machine can run a task. It runs a job of two maps and one reduce, whose answer is known. The
+ * reduce reads one shuffle file from the disk and fetches the other through the network. Then it writes a file to the
+ * site's store and reads it back. One probe runs at a time.
+ */
+final class Prober {
+    /** Far above the numbers of real bundles, and of the rehearsal's. */
+    private static final long FIRST_BUNDLE = 3L << 34;
+
+    private static final int MAPS = 2;
+    private static final String INPUT = "b\na\nc\na\nb\na\n";
+    private static final ByteString ANSWER = Digests.sha256(ByteString.copyFromUtf8("a\t3\nb\t2\nc\t1\n"));
+    // Enough for a path and an error. The description goes into heartbeats and onto one line of a terminal.
+    private static final int MAX_CAUSE_CHARACTERS = 300;
+
+    private final Optional<TaskHook> hook =
+            ServiceLoader.load(TaskHook.class, TaskHook.class.getClassLoader()).findFirst();
+    private final Store store;
+    private final BlockStore blocks;
+    private final Path folder;
+    /** Null until its files have been written. */
+    private BuiltInJob job;
+
+    Prober(Store store, BlockStore blocks, Path folder) {
+        this.store = store;
+        this.blocks = blocks;
+        this.folder = folder;
+    }
+
+    synchronized Probed probe(Machine machine) {
+        try {
+            writeToScratch();
+        } catch (IOException e) {
+            return failure(Finding.SCRATCH_UNWRITABLE, "its scratch folder cannot be written", e);
+        }
+        if (job != null && !job.hasInput()) {
+            return new Probed(Finding.SCRATCH_DELETED, "the files in its scratch folder were deleted");
+        }
+        try {
+            runJob(machine);
+        } catch (IOException | RuntimeException | LinkageError e) {
+            return failure(Finding.FAILED, "a test job failed", e);
+        }
+        try {
+            store.probe();
+        } catch (IOException | RuntimeException e) {
+            return failure(Finding.FAILED, "the store cannot be written", e);
+        }
+        return new Probed(Finding.PASSED, "");
+    }
+
+    private void writeToScratch() throws IOException {
+        if (hook.isPresent()) {
+            hook.get().beforeProbe();
+        }
+        Files.delete(Files.writeString(Files.createDirectories(folder).resolve("written"), INPUT));
+    }
+
+    private void runJob(Machine machine) throws IOException {
+        if (job == null) {
+            job = new BuiltInJob(blocks, folder, FIRST_BUNDLE, ProbeJob.class, file -> Files.writeString(file, INPUT));
+        }
+        TaskResult result = job.run(job.specification(MAPS).addPartitions(1).build(), machine, () -> false)
+                .orElseThrow();
+        if (!result.getPartSha256().equals(ANSWER)) {
+            throw new IOException("its answer was wrong");
+        }
+    }
+
+    private static Probed failure(Finding finding, String what, Throwable cause) {
+        return new Probed(finding, what + ": " + Ascii.truncate(cause.toString(), MAX_CAUSE_CHARACTERS, "..."));
+    }
+}

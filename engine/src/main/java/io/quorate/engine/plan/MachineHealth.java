@@ -1,0 +1,226 @@
+package io.quorate.engine.plan;
+
+import io.quorate.engine.work.Assignment;
+import io.quorate.engine.work.Machine;
+import io.quorate.engine.work.Orders;
+import io.quorate.engine.work.Outcome;
+import io.quorate.engine.work.Probe;
+import io.quorate.engine.work.Report;
+import io.quorate.engine.work.Report.Probed.Finding;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+
+/**
+ * Decides which machines can run a task, by having each run a {@link Probe}. A pulse shows only that a process lives.
+ *
+ * <p>An executor is probed when it joins, when one of its tasks meets trouble, and whenever no task has advanced on it
+ * for a while. It has a problem after two failed probes in a row, or one that it does not answer, and until a probe
+ * passes. If the problem lasts, the executor is restarted.
+ *
+ * <p>Time is counted in each executor's own pulses, so one that was paused is not restarted for it. This class stands above the
+ * {@link Planner}, and knows nothing of jobs. Not thread-safe.
+ */
+public final class MachineHealth {
+    private static final int PULSES_PER_SECOND = (int) (1_000 / Orders.PULSE_MILLIS);
+    // A site of over 20 machines waits one pulse for each, so that its store sees two probes a second at most.
+    static final int IDLE_PULSES = 10 * PULSES_PER_SECOND;
+    // Soon enough to notice a repair, and rare enough that a job whose tasks all fail does not keep machines probing.
+    static final int DOUBTED_PULSES = 2 * PULSES_PER_SECOND;
+    // One failure may be bad luck, such as a folder removed at that very moment, or a neighbour that filled the heap.
+    private static final int FAILURES_FOR_A_PROBLEM = 2;
+    // A probe takes well under a second, and a few in a cold JVM on a crowded host.
+    private static final int UNANSWERED_SECONDS = 30;
+    static final int UNANSWERED_PULSES = UNANSWERED_SECONDS * PULSES_PER_SECOND;
+    // A restart loses the executor's shuffle files, so a passing fault gets this long to pass. A site also restarts
+    // only
+    // one executor in this time: when all fail together, the cause is more likely the store.
+    static final int RESTART_PULSES = 60 * PULSES_PER_SECOND;
+    /** A machine has one probe at a time, and no other assignment has this ID. */
+    private static final long PROBE_ID = Long.MIN_VALUE;
+
+    /** What the shell must do now: launch these probes, and restart these executors. */
+    public record Step(List<Assignment> probes, List<Machine> restarts) {}
+
+    private static final class State {
+        final Machine machine;
+        boolean hasPassed;
+        boolean probing;
+        boolean restarting;
+        /** Another probe is wanted without the wait of an idle machine. */
+        boolean doubted = true;
+
+        int pulsesSinceProbe = DOUBTED_PULSES;
+        /** While a probe is unanswered or has failed, the pulses since a task last advanced. */
+        int stalledPulses;
+
+        int silentTicks;
+        int failures;
+        Finding finding = Finding.PASSED;
+        /** Empty if it has none. */
+        String problem = "";
+
+        State(Machine machine) {
+            this.machine = machine;
+        }
+    }
+
+    private final Map<String, State> executors = new TreeMap<>();
+    private final List<Assignment> probes = new ArrayList<>();
+    private final List<Machine> restarts = new ArrayList<>();
+    private SortedMap<String, String> problems = new TreeMap<>();
+    private int ticksUntilRestart;
+
+    /** To be called for each pulse. */
+    public void heardFrom(Machine machine) {
+        State state = executors.computeIfAbsent(machine.executor(), executor -> new State(machine));
+        state.silentTicks = 0;
+        state.pulsesSinceProbe++;
+        state.stalledPulses = state.probing || state.failures > 0 ? state.stalledPulses + 1 : 0;
+        if (state.probing && state.stalledPulses >= UNANSWERED_PULSES && state.problem.isEmpty()) {
+            setProblem(state, "it has not finished a test job in " + UNANSWERED_SECONDS + " s");
+        }
+        // A new executor could not start without its scratch folder, and the cause would no longer be reported.
+        boolean restartMayHelp = state.probing || state.finding != Finding.SCRATCH_UNWRITABLE;
+        if (state.stalledPulses >= RESTART_PULSES && restartMayHelp && ticksUntilRestart == 0 && !state.restarting) {
+            ticksUntilRestart = RESTART_PULSES;
+            restart(state);
+        }
+        int waitPulses = state.doubted ? DOUBTED_PULSES : Math.max(IDLE_PULSES, executors.size());
+        if (!state.probing && state.pulsesSinceProbe >= waitPulses) {
+            state.probing = true;
+            probes.add(new Assignment(PROBE_ID, machine, new Probe()));
+        }
+    }
+
+    /** To be called every {@link Orders#PULSE_MILLIS}. */
+    public void tick() {
+        ticksUntilRestart = Math.max(0, ticksUntilRestart - 1);
+        // The planner gives a silent machine up much sooner, but never the last ones.
+        for (State state : executors.values()) {
+            if (++state.silentTicks == UNANSWERED_PULSES) {
+                state.doubted = true;
+                setProblem(state, "it has been silent for " + UNANSWERED_SECONDS + " s");
+            }
+        }
+    }
+
+    /** Real work advances there, so the executor is not stuck. That ends no problem: a map never writes to the store. */
+    public void progressed(String executor) {
+        State state = executors.get(executor);
+        if (state != null) {
+            state.stalledPulses = 0;
+            if (!state.doubted) {
+                state.pulsesSinceProbe = 0;
+            }
+        }
+    }
+
+    /** To be called for every assignment, probe or not. */
+    public void ended(Assignment assignment, Report report) {
+        State state = executors.get(assignment.machine().executor());
+        if (state == null) {
+            return;
+        }
+        if (assignment.work() instanceof Probe) {
+            probed(
+                    state,
+                    report instanceof Report.Probed probed
+                            ? probed
+                            : new Report.Probed(Finding.FAILED, "a test job broke down; see the executor's log"));
+        } else if (report instanceof Report.Ran ran) {
+            for (Outcome outcome : ran.outcomes()) {
+                if (outcome instanceof Outcome.Computed) {
+                    progressed(state.machine.executor());
+                } else {
+                    state.doubted = true;
+                }
+            }
+        }
+    }
+
+    private void probed(State state, Report.Probed report) {
+        state.probing = false;
+        state.pulsesSinceProbe = 0;
+        state.finding = report.finding();
+        state.doubted = report.finding() != Finding.PASSED;
+        if (report.finding() == Finding.PASSED) {
+            state.hasPassed = true;
+            state.failures = 0;
+            state.stalledPulses = 0;
+            setProblem(state, "");
+        } else if (report.finding() == Finding.SCRATCH_DELETED) {
+            setProblem(state, report.description());
+            restart(state);
+        } else if (++state.failures >= FAILURES_FOR_A_PROBLEM) {
+            if (problems.isEmpty()) {
+                // The others may share the cause, and the site should learn that now.
+                executors.values().forEach(other -> other.doubted = true);
+            }
+            setProblem(state, report.description());
+        }
+    }
+
+    private void restart(State state) {
+        if (!state.restarting) {
+            state.restarting = true;
+            restarts.add(state.machine);
+        }
+    }
+
+    private void setProblem(State state, String problem) {
+        if (!problem.equals(state.problem)) {
+            state.problem = problem;
+            listProblems();
+        }
+    }
+
+    private void listProblems() {
+        problems = new TreeMap<>();
+        executors.values().stream()
+                .filter(each -> !each.problem.isEmpty())
+                .forEach(each -> problems.put(each.machine.name(), each.problem));
+    }
+
+    public void executorRemoved(String executor) {
+        executors.remove(executor);
+        listProblems();
+    }
+
+    /** Whether the executor has passed a probe or has a problem. Until then it must not count as alive. */
+    public boolean isJudged(Machine machine) {
+        State state = executors.get(machine.executor());
+        return state != null && (state.hasPassed || !state.problem.isEmpty());
+    }
+
+    /** By machine name, why it cannot run a task. The map is replaced, and never changed. */
+    public SortedMap<String, String> problems() {
+        return problems;
+    }
+
+    /** The machines that are to get no new task. A quarantined machine that works is better than one that does not. */
+    public List<String> toAvoid(List<String> quarantined) {
+        if (problems.isEmpty()) {
+            return quarantined;
+        }
+        List<String> avoided = new ArrayList<>(problems.keySet());
+        boolean anotherWorks = executors.values().stream()
+                .anyMatch(each -> each.hasPassed
+                        && !problems.containsKey(each.machine.name())
+                        && !quarantined.contains(each.machine.name()));
+        if (anotherWorks) {
+            avoided.addAll(quarantined);
+        }
+        return avoided;
+    }
+
+    /** Returns all that has become due since the last step. */
+    public Step step() {
+        Step step = new Step(List.copyOf(probes), List.copyOf(restarts));
+        probes.clear();
+        restarts.clear();
+        return step;
+    }
+}
