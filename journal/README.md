@@ -30,6 +30,7 @@ on which every vote rests; [catch-up](catch-up.md), where our first rule was uns
 | [replacing-an-output](replacing-an-output.md) | How is one map's output replaced under running reducers? |
 | [dead-and-silent-machines](dead-and-silent-machines.md) | How is a paused machine given up in seconds, and who killed a JVM? |
 | [core-thread-and-journal](core-thread-and-journal.md) | How does a coordinator never send what it could forget? |
+| [probing-machines](probing-machines.md) | Why did a live machine run no task, and how does a site know that it can compute? |
 | [when-a-site-is-ready](when-a-site-is-ready.md) | When is it safe to take the next site down? |
 
 ## Keeping data

@@ -43,6 +43,7 @@ tests:
       - {series: 'quorate_last_end_timestamp_seconds{instance="a", state="failed"}', values: 900x20}
       - {series: 'quorate_last_end_timestamp_seconds{instance="a", state="committed"}', values: -90000x20}
       - {series: 'quorate_heap_kept_ratio{instance="a"}', values: 0.6x20}
+      - {series: 'quorate_machines_failing{instance="a"}', values: 1x20}
       - {series: 'quorate_machines_quarantined{instance="a"}', values: 1x20}
       - {series: 'quorate_outputs_short{instance="a"}', values: 1x20}
       - {series: 'quorate_dataset_holders{instance="a", dataset="night"}', values: 2x20}
@@ -60,6 +61,7 @@ tests:
           - {labels: '{alertname="QuorateCoordinatorDown"}', value: 2}
           - {labels: '{alertname="QuorateSiteNotReady"}', value: 1}
           - {labels: '{alertname="QuorateHeapFilling"}', value: 1}
+          - {labels: '{alertname="QuorateMachinesFailing"}', value: 1}
           - {labels: '{alertname="QuorateMachinesInQuarantine"}', value: 1}
           - {labels: '{alertname="QuorateOutputShortOfCopies"}', value: 1}
           - {labels: '{alertname="QuorateDatasetShortOfHolders"}', value: 1}

@@ -84,6 +84,13 @@ groups:
         annotations:
           summary: "The heap at {{ $labels.instance }} is half full. Raise -Xmx in QUORATE_SITE_OPTIONS, and restart it."
 
+      - alert: QuorateMachinesFailing
+        expr: quorate_machines_failing > 0
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $value }} machines at {{ $labels.instance }} cannot run a task. `quorate sites` says why."
+
       - alert: QuorateMachinesInQuarantine
         expr: quorate_machines_quarantined > 0
         labels: {severity: ticket}

@@ -111,6 +111,28 @@ abstract class LostFiles {
         assertThat(goodCopies("full")).isGreaterThanOrEqualTo(2);
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"scratch", "store"})
+    @Order(4)
+    void anIdleSiteThatCannotRunATaskSaysWhyUntilItIsMended(String disk) {
+        Lab.awaitUntil("site d is ready", () -> isReady(3));
+        lab.run("lab fill d --only " + disk).expect(0);
+
+        Lab.awaitUntil("site d is not ready", () -> !isReady(3));
+        assertThat(lab.run("sites").expect(0).out())
+                .containsPattern("d +not ready")
+                .containsPattern("d: cannot compute: .*" + disk + ".*No space left");
+        assertThat(lab.run("doctor").out()).containsPattern("machine d1 .*" + disk + ".*No space left");
+
+        lab.run("lab heal").expect(0);
+        Lab.awaitUntil("site d is ready again", () -> isReady(3));
+    }
+
+    /** By its {@code /ready}. */
+    private boolean isReady(int site) {
+        return lab.describe().getAsJsonArray("sites").get(site).getAsJsonObject().get("ready").getAsBoolean();
+    }
+
     @Test
     @Order(5)
     void outputSurvivesOneWipeAfterAnotherByRecomputingAndThenByRescue() {

@@ -56,6 +56,7 @@ class DiagnosisTest {
         "other release, versions",
         "no machine, engine",
         "dead engine, engine",
+        "failing machine, engine",
         "full disk, store",
         "doubt, peers"
     })
@@ -72,6 +73,7 @@ class DiagnosisTest {
             case "other java" -> view.setJavaVersion("25.0.1");
             case "other release" -> examination.setRelease("0.0.1");
             case "no machine" -> view.clearMachines();
+            case "failing machine" -> view.addMachines(MachineView.newBuilder().setName("a2").setProblem("it is full"));
             case "dead engine" -> view.clearMachines().setImpediment("its engine is not running");
             default -> examination.setStoreProblem("No space left on device");
         }

@@ -167,6 +167,46 @@ class ClusterEngineTest {
     }
 
     @Test
+    void replacesAnExecutorThatLivesButRunsNothing() throws Exception {
+        TestJob job = new TestJob(rig, "stuck", 2, TestJob.ordinaryFiles(4));
+        ProcessHandle stuck = cluster.executorOf("a1");
+        ProcessHandle sound = cluster.executorOf("a2");
+        Files.createFile(rig.folder.resolve("faults/stuck-" + stuck.pid()));
+
+        runOn(job, job.round(0), "a1");
+        job.run(job.all());
+
+        job.assertRightAndNeverFailed();
+        rig.awaitMachines("a1", "a2");
+        assertThat(cluster.executorOf("a1")).isNotEqualTo(stuck);
+        assertThat(cluster.executorOf("a2")).isEqualTo(sound);
+    }
+
+    @Test
+    void worksWithoutAMachineWhoseScratchIsBrokenAndTakesItBack() throws Exception {
+        Path scratch = rig.folder.resolve("spark/a1-scratch");
+        Files.move(scratch, rig.folder.resolve("removed-scratch"));
+        Files.createFile(scratch);
+        try {
+            assertThat(rig.awaitProblems("a1").get("a1")).contains("scratch folder cannot be written", "a1-scratch");
+            TestJob without = new TestJob(rig, "without", 4, TestJob.ordinaryFiles(8));
+            without.run(without.all());
+            without.assertRightAndNeverFailed();
+            assertThat(without.attempts()).extracting(Attempt::getMachine).containsOnly("a2");
+        } finally {
+            Files.delete(scratch);
+        }
+
+        rig.awaitProblems();
+        rig.awaitMachines("a2");
+        rig.awaitMachines("a1", "a2");
+        TestJob with = new TestJob(rig, "with", 1, TestJob.ordinaryFiles(1));
+        assertThat(with.run(0, false, "a2").getMachine()).isEqualTo("a1");
+        with.run(with.all());
+        with.assertRightAndNeverFailed();
+    }
+
+    @Test
     void finishesWithoutAPausedExecutorAndTakesItBack() throws Exception {
         TestJob job = new TestJob(rig, "paused", 4, TestJob.ordinaryFiles(4));
         runOn(job, job.round(0), "a2");

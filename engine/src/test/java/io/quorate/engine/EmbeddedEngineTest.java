@@ -68,6 +68,18 @@ class EmbeddedEngineTest {
     }
 
     @Test
+    void runsAJobAfterEveryEmptyFolderWasRemoved() throws Exception {
+        Rig.removeEmptyFolders(rig.folder.resolve("work"));
+        Rig.removeEmptyFolders(rig.folder.resolve("store"));
+        TestJob job = new TestJob(rig, "cleaned", 16, TestJob.ordinaryFiles(8));
+        job.run(job.round(0));
+
+        assertThat(job.attempts()).noneMatch(Attempt::hasTrouble);
+        job.run(job.all());
+        job.assertRightAndNeverFailed();
+    }
+
+    @Test
     void keepsFinishedTasksForTheNextConnection() throws Exception {
         TestJob job = new TestJob(rig, "reattached", 4, TestJob.ordinaryFiles(4));
         job.run(job.all());

@@ -13,6 +13,7 @@ import java.util.concurrent.locks.LockSupport;
  * Faults that a test arms by creating a file named {@code <job>-<task>-<fault>}. The first attempt that
  * meets a fault uses it up, except {@code HOLD}, which keeps the task waiting until the test deletes it.
  * A file named {@code slow-store} makes the next write to the store take {@link #SLOW_STORE}.
+ * A file named {@code stuck-<pid>} stops every task and probe in that process for as long as it exists.
  */
 public final class FaultFiles implements TaskHook, StoreHook {
     static final String FOLDER_PROPERTY = "quorate.test.faults";
@@ -33,9 +34,21 @@ public final class FaultFiles implements TaskHook, StoreHook {
     }
 
     @Override
+    public void beforeProbe() {
+        waitWhileStuck();
+    }
+
+    private static void waitWhileStuck() {
+        while (Files.exists(Path.of(System.getProperty(FOLDER_PROPERTY) + "/stuck-" + ProcessHandle.current().pid()))) {
+            LockSupport.parkNanos(Duration.ofMillis(10).toNanos());
+        }
+    }
+
+    @Override
     public Session begin(
             String machine, String jobId, int task, int round, int index, int tasksInRound, boolean lastRound)
             throws IOException {
+        waitWhileStuck();
         String prefix = System.getProperty(FOLDER_PROPERTY) + "/" + jobId + "-" + task + "-";
         if (Files.exists(Path.of(prefix + "HOLD"))) {
             Files.writeString(Path.of(prefix + "HELD"), machine);

@@ -2,6 +2,7 @@ package io.quorate.engine;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.Set;
 import com.google.protobuf.ByteString;
 import io.quorate.engine.machine.MachineSettings;
 import io.quorate.protocol.wire.EngineCommand;
@@ -164,6 +165,19 @@ final class Rig implements Closeable {
                 .isPresent()) {
             await(matches);
         }
+    }
+
+    /** Waits until exactly these machines are said to have a problem, and returns the problems. */
+    Map<String, String> awaitProblems(String... machines) {
+        return await(event -> event.hasMachineProblems()
+                        && event.getMachineProblems().getByNameMap().keySet().equals(Set.of(machines)))
+                .getMachineProblems()
+                .getByNameMap();
+    }
+
+    /** As a cleaner of temporary files does. */
+    static void removeEmptyFolders(Path top) throws Exception {
+        new ProcessBuilder("find", top.toString(), "-mindepth", "1", "-type", "d", "-empty", "-delete").start().waitFor();
     }
 
     void forgetEvents() {

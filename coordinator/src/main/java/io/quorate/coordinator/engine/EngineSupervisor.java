@@ -110,7 +110,6 @@ public final class EngineSupervisor {
         EngineWatch watch = new EngineWatch(nowMillis());
         long nextPingMillis = 0;
         Path control = settings.scratch().resolve("control");
-        boolean wasAttached = false;
         while (!stopsWithin(TICK_MILLIS)) {
             long now = nowMillis();
             if (connection.map(EngineConnection::isOver).orElse(true)) {
@@ -124,8 +123,7 @@ public final class EngineSupervisor {
                 return Optional.of(process.describeExit());
             }
             // Without that file it could not be reached again, and a sandbox cannot see a folder that is made anew.
-            wasAttached |= attached().isPresent();
-            if (wasAttached
+            if (attached().isPresent()
                     && (!Files.exists(control)
                             || settings.sandbox()
                                     .filter(Sandbox::hasLostAFolder)

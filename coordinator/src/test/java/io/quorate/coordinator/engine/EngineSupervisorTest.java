@@ -2,6 +2,7 @@ package io.quorate.coordinator.engine;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.nio.file.Files;
 import com.google.common.collect.ImmutableSortedMap;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.quorate.protocol.site.Event;
@@ -55,6 +56,17 @@ class EngineSupervisorTest {
         signal("KILL", first);
 
         assertThat(events.take()).isInstanceOf(Event.EngineDetached.class);
+        assertThat(awaitAttached()).isNotEqualTo(first);
+    }
+
+    @Test
+    @Timeout(60)
+    void anEngineWhoseScratchFolderWasDeletedIsReplaced() throws Exception {
+        supervise(settings(EchoEngine.class.getName(), "2"));
+        long first = awaitAttached();
+        Files.move(folder.resolve("scratch"), folder.resolve("removed"));
+
+        assertThat(((Event.EngineDetached) events.take()).reason()).contains("deleted");
         assertThat(awaitAttached()).isNotEqualTo(first);
     }
 

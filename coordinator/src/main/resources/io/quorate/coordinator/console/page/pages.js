@@ -83,7 +83,7 @@ function trustIn(member, self) {
 
 function machinesCard({ name, machines, sparkUi }) {
   const held = machines.filter((machine) => machine.quarantineReason);
-  const used = machines.filter((machine) => machine.alive && !machine.quarantineReason);
+  const used = machines.filter((machine) => machine.alive && !machine.quarantineReason && !machine.problem);
   return card('machines', `Machines at site ${name}`,
     h('p', `${number(used.length)} in use, and ${held.length === 0 ? 'none' : number(held.length)} in quarantine. `,
       sparkUi && h('a', { href: sparkUi, rel: 'noreferrer' }, "Spark's own page has their load and logs.")),

@@ -1,0 +1,146 @@
+package io.quorate.engine.plan;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.quorate.engine.work.Assignment;
+import io.quorate.engine.work.Machine;
+import io.quorate.engine.work.Report.Probed;
+import io.quorate.engine.work.Report.Probed.Finding;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+
+class MachineHealthTest {
+    private static final Machine A1 = new Machine("0", "a1", "host1", 0, 2);
+    private static final Machine A2 = new Machine("1", "a2", "host2", 0, 2);
+    private static final int UNTIL_NOTICED = MachineHealth.IDLE_PULSES + 3 * MachineHealth.DOUBTED_PULSES;
+
+    private final MachineHealth health = new MachineHealth();
+    private final List<Machine> pulsing = new ArrayList<>(List.of(A1, A2));
+    /** What each machine's probes find. A machine that is left out never answers. */
+    private final Map<Machine, Finding> findings = new HashMap<>(Map.of(A1, Finding.PASSED, A2, Finding.PASSED));
+
+    private final Set<Machine> working = new HashSet<>();
+    private final List<Machine> probed = new ArrayList<>();
+    private final List<Machine> restarted = new ArrayList<>();
+
+    private void pass(int pulses) {
+        for (int pulse = 0; pulse < pulses; pulse++) {
+            pulsing.forEach(health::heardFrom);
+            working.forEach(machine -> health.progressed(machine.executor()));
+            health.tick();
+            MachineHealth.Step step = health.step();
+            restarted.addAll(step.restarts());
+            for (Assignment probe : step.probes()) {
+                probed.add(probe.machine());
+                if (findings.containsKey(probe.machine())) {
+                    health.ended(probe, new Probed(findings.get(probe.machine()), "the cause"));
+                }
+            }
+        }
+    }
+
+    @Test
+    void aMachineCountsOnlyOnceItHasRunAProbe() {
+        findings.remove(A2);
+        pass(3);
+
+        assertThat(health.isJudged(A1)).isTrue();
+        assertThat(health.isJudged(A2)).isFalse();
+    }
+
+    @Test
+    void anIdleMachineIsProbedAgainAndAWorkingOneIsNot() {
+        working.add(A2);
+        pass(2 * MachineHealth.IDLE_PULSES + 1);
+
+        assertThat(probed).containsExactly(A1, A2, A1, A1);
+    }
+
+    @Test
+    void oneFailedProbeIsNoProblem() {
+        findings.put(A1, Finding.FAILED);
+        pass(1);
+
+        assertThat(health.problems()).isEmpty();
+    }
+
+    @Test
+    void aBrokenMachineIsAvoidedUntilAProbePassesWhateverItsTasksDo() {
+        pass(1);
+        findings.put(A1, Finding.FAILED);
+        pass(UNTIL_NOTICED);
+        working.add(A1);
+        pass(2 * MachineHealth.RESTART_PULSES);
+
+        assertThat(health.problems()).containsExactly(Map.entry("a1", "the cause"));
+        assertThat(health.toAvoid(List.of())).containsExactly("a1");
+        assertThat(health.toAvoid(List.of("a2"))).containsExactly("a1");
+        assertThat(restarted).isEmpty();
+
+        findings.put(A1, Finding.PASSED);
+        pass(MachineHealth.DOUBTED_PULSES);
+        assertThat(health.problems()).isEmpty();
+    }
+
+    @Test
+    void aMachineThatPulsesButNeverAnswersIsReportedAndThenRestarted() {
+        pass(1);
+        findings.remove(A1);
+        pass(MachineHealth.IDLE_PULSES + MachineHealth.UNANSWERED_PULSES);
+        assertThat(health.problems()).containsOnlyKeys("a1");
+        assertThat(restarted).isEmpty();
+
+        pass(3 * MachineHealth.RESTART_PULSES);
+        assertThat(restarted).containsExactly(A1);
+    }
+
+    @Test
+    void aProbeThatWaitsBehindAdvancingTasksIsNoProblem() {
+        pass(1);
+        findings.remove(A1);
+        pass(MachineHealth.IDLE_PULSES);
+        working.add(A1);
+        pass(3 * MachineHealth.RESTART_PULSES);
+
+        assertThat(health.problems()).isEmpty();
+        assertThat(restarted).isEmpty();
+    }
+
+    @Test
+    void aFaultThatAllShareRestartsOneExecutorAtATime() {
+        findings.replaceAll((machine, finding) -> Finding.FAILED);
+        pass(MachineHealth.RESTART_PULSES + UNTIL_NOTICED);
+
+        assertThat(health.problems()).containsOnlyKeys("a1", "a2");
+        assertThat(restarted).hasSize(1);
+    }
+
+    @Test
+    void anExecutorIsRestartedOnlyOnceItsScratchCanBeWrittenAgain() {
+        findings.put(A1, Finding.SCRATCH_UNWRITABLE);
+        pass(3 * MachineHealth.RESTART_PULSES);
+        assertThat(restarted).isEmpty();
+
+        findings.put(A1, Finding.SCRATCH_DELETED);
+        pass(MachineHealth.DOUBTED_PULSES + 1);
+        assertThat(restarted).containsExactly(A1);
+    }
+
+    @Test
+    void pausedMachinesAreReportedAndKeepTheirExecutors() {
+        pass(1);
+        pulsing.clear();
+        pass(3 * MachineHealth.RESTART_PULSES);
+        assertThat(health.problems()).containsOnlyKeys("a1", "a2");
+
+        pulsing.addAll(List.of(A1, A2));
+        pass(MachineHealth.DOUBTED_PULSES);
+        assertThat(health.problems()).isEmpty();
+        assertThat(restarted).isEmpty();
+    }
+}
