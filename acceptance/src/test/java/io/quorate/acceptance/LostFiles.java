@@ -130,7 +130,12 @@ abstract class LostFiles {
 
     /** By its {@code /ready}. */
     private boolean isReady(int site) {
-        return lab.describe().getAsJsonArray("sites").get(site).getAsJsonObject().get("ready").getAsBoolean();
+        return lab.describe()
+                .getAsJsonArray("sites")
+                .get(site)
+                .getAsJsonObject()
+                .get("ready")
+                .getAsBoolean();
     }
 
     @Test

@@ -185,8 +185,11 @@ class ClusterEngineTest {
     @Test
     void worksWithoutAMachineWhoseScratchIsBrokenAndTakesItBack() throws Exception {
         Path scratch = rig.folder.resolve("spark/a1-scratch");
+        // Paused, or its rehearsal could make the folder again between the two steps.
+        signal("STOP", cluster.executorOf("a1"));
         Files.move(scratch, rig.folder.resolve("removed-scratch"));
         Files.createFile(scratch);
+        signal("CONT", cluster.executorOf("a1"));
         try {
             assertThat(rig.awaitProblems("a1").get("a1")).contains("scratch folder cannot be written", "a1-scratch");
             TestJob without = new TestJob(rig, "without", 4, TestJob.ordinaryFiles(8));

@@ -39,7 +39,8 @@ public final class FaultFiles implements TaskHook, StoreHook {
     }
 
     private static void waitWhileStuck() {
-        while (Files.exists(Path.of(System.getProperty(FOLDER_PROPERTY) + "/stuck-" + ProcessHandle.current().pid()))) {
+        while (Files.exists(Path.of(System.getProperty(FOLDER_PROPERTY) + "/stuck-"
+                + ProcessHandle.current().pid()))) {
             LockSupport.parkNanos(Duration.ofMillis(10).toNanos());
         }
     }

@@ -2,13 +2,10 @@ package io.quorate.engine;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import org.junit.jupiter.api.io.TempDir;
-import com.google.protobuf.ByteString;
-import io.quorate.store.Store;
-import java.util.Map;
-import java.util.concurrent.Callable;
 import com.google.common.base.Splitter;
 import com.google.common.util.concurrent.Uninterruptibles;
+import com.google.protobuf.ByteString;
+import io.quorate.store.Store;
 import io.quorate.store.StoreHook;
 import java.io.File;
 import java.io.IOException;
@@ -19,9 +16,12 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Enumeration;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Callable;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 /** In a new executor, one thread may first write to a store while another starts its first task. */
 class HookLoadingTest {

@@ -2,7 +2,6 @@ package io.quorate.engine;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.Set;
 import com.google.protobuf.ByteString;
 import io.quorate.engine.machine.MachineSettings;
 import io.quorate.protocol.wire.EngineCommand;
@@ -27,6 +26,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Properties;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -177,7 +177,9 @@ final class Rig implements Closeable {
 
     /** As a cleaner of temporary files does. */
     static void removeEmptyFolders(Path top) throws Exception {
-        new ProcessBuilder("find", top.toString(), "-mindepth", "1", "-type", "d", "-empty", "-delete").start().waitFor();
+        new ProcessBuilder("find", top.toString(), "-mindepth", "1", "-type", "d", "-empty", "-delete")
+                .start()
+                .waitFor();
     }
 
     void forgetEvents() {

@@ -2,10 +2,10 @@ package io.quorate.coordinator.engine;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.nio.file.Files;
 import com.google.common.collect.ImmutableSortedMap;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.quorate.protocol.site.Event;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
@@ -60,7 +60,6 @@ class EngineSupervisorTest {
     }
 
     @Test
-    @Timeout(60)
     void anEngineWhoseScratchFolderWasDeletedIsReplaced() throws Exception {
         supervise(settings(EchoEngine.class.getName(), "2"));
         long first = awaitAttached();

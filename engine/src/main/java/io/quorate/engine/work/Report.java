@@ -27,7 +27,7 @@ public sealed interface Report extends Serializable {
      */
     record Audited(List<Integer> damaged, boolean altered, String description) implements Report {}
 
-    /** @param description what is wrong, in words that follow the machine's name; empty if the probe passed */
+    /** How a {@link Probe} ended. The description says what is wrong with the machine, and is empty if nothing is. */
     record Probed(Finding finding, String description) implements Report {
         public enum Finding {
             PASSED,
