@@ -7,6 +7,7 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.protobuf.ByteString;
 import io.quorate.store.Store;
 import io.quorate.store.StoreHook;
+import io.quorate.store.StoreKey;
 import java.io.File;
 import java.io.IOException;
 import java.net.URL;
@@ -48,7 +49,7 @@ class HookLoadingTest {
     public record FirstWrite(Path folder) implements Callable<ByteString> {
         @Override
         public ByteString call() throws IOException {
-            try (Store store = Store.open(folder.toString(), Map.of())) {
+            try (Store store = Store.open(folder.toString(), Map.of(), StoreKey.random())) {
                 return store.blobs().put(ByteString.EMPTY);
             }
         }

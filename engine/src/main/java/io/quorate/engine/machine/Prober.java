@@ -11,6 +11,7 @@ import io.quorate.protocol.model.Digests;
 import io.quorate.protocol.wire.TaskResult;
 import io.quorate.store.Store;
 import java.io.IOException;
+import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Optional;
@@ -86,6 +87,10 @@ final class Prober {
     }
 
     private static Probed failure(Finding finding, String what, Throwable cause) {
-        return new Probed(finding, what + ": " + Ascii.truncate(cause.toString(), MAX_CAUSE_CHARACTERS, "..."));
+        // Spark's paths are long, so the reason goes first.
+        String text = cause instanceof FileSystemException failed && failed.getReason() != null
+                ? failed.getReason() + ", at " + failed.getFile()
+                : cause.toString();
+        return new Probed(finding, what + ": " + Ascii.truncate(text, MAX_CAUSE_CHARACTERS, "..."));
     }
 }
