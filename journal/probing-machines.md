@@ -62,9 +62,9 @@ One run each, with two cores for each site.
 
 | Fault at site a | Embedded | Two workers |
 |---|---|---|
-| Every empty folder removed | EMB1 | The next job made 44 attempts at a, as before |
-| The whole scratch tree removed | EMB2 | The engine was replaced; 44 attempts |
-| The scratch folder of a1 replaced by a file | EMB3 | a1 reported after 10 s; the site stayed ready, and ran a job on a2 in 44 attempts |
-| The store's `outputs` replaced by a file | EMB4 | Not ready after 5 s; left out of three jobs of three; ready 1 s after the repair |
+| Every empty folder removed | The next job made 44 attempts at a, as before | The next job made 44 attempts at a, as before |
+| The whole scratch tree removed | The engine was replaced; 44 attempts | The engine was replaced; 44 attempts |
+| The scratch folder of a1 replaced by a file | Not ready after 1 s; a standby took the job; ready 11 s after the repair | a1 reported after 10 s; the site stayed ready, and ran a job on a2 in 44 attempts |
+| The store's `outputs` replaced by a file | Not ready after 3 s; left out of three jobs of three; ready 1 s after the repair | Not ready after 5 s (at first for its lost output); left out of three jobs of three; ready 1 s after the repair |
 
 An idle executor's core threads used 24 and 26 ms of CPU in 40 s, which is about 6 ms for each probe.
