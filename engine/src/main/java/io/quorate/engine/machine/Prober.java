@@ -18,9 +18,9 @@ import java.util.Optional;
 import java.util.ServiceLoader;
 
 /**
- * Finds out whether this machine can run a task. It runs a job of two maps and one reduce, whose answer is known. The
- * reduce reads one shuffle file from the disk and fetches the other through the network. Then it writes a file to the
- * site's store and reads it back. One probe runs at a time.
+ * Finds out whether this machine can run a task. It writes a file to the site's store and reads it back. Then it runs a
+ * job of two maps and one reduce, whose answer is known. The reduce reads one shuffle file from the disk and fetches the
+ * other through the network. One probe runs at a time.
  */
 final class Prober {
     /** Far above the numbers of real bundles, and of the rehearsal's. */
@@ -56,14 +56,14 @@ final class Prober {
             return new Probed(Finding.SCRATCH_DELETED, "the files in its scratch folder were deleted");
         }
         try {
-            runJob(machine);
-        } catch (IOException | RuntimeException | LinkageError e) {
-            return failure(Finding.FAILED, "a test job failed", e);
-        }
-        try {
             store.probe();
         } catch (IOException | RuntimeException e) {
             return failure(Finding.FAILED, "the store cannot be written", e);
+        }
+        try {
+            runJob(machine);
+        } catch (IOException | RuntimeException | LinkageError e) {
+            return failure(Finding.FAILED, "a test job failed", e);
         }
         return new Probed(Finding.PASSED, "");
     }

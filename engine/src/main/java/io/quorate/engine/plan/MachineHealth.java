@@ -20,8 +20,8 @@ import java.util.TreeMap;
  * for a while. It has a problem after two failed probes in a row, or one that it does not answer, and until a probe
  * passes. If the problem lasts, the executor is restarted.
  *
- * <p>Time is counted in each executor's own pulses, so one that was paused is not restarted for it. This class stands above the
- * {@link Planner}, and knows nothing of jobs. Not thread-safe.
+ * <p>Time is counted in each executor's own pulses, so one that was paused is not restarted for it. This class
+ * stands above the {@link Planner}, and knows nothing of jobs. Not thread-safe.
  */
 public final class MachineHealth {
     private static final int PULSES_PER_SECOND = (int) (1_000 / Orders.PULSE_MILLIS);
@@ -35,8 +35,7 @@ public final class MachineHealth {
     private static final int UNANSWERED_SECONDS = 30;
     static final int UNANSWERED_PULSES = UNANSWERED_SECONDS * PULSES_PER_SECOND;
     // A restart loses the executor's shuffle files, so a passing fault gets this long to pass. A site also restarts
-    // only
-    // one executor in this time: when all fail together, the cause is more likely the store.
+    // only one executor in this time: when all fail together, the cause is more likely the store.
     static final int RESTART_PULSES = 60 * PULSES_PER_SECOND;
     /** A machine has one probe at a time, and no other assignment has this ID. */
     private static final long PROBE_ID = Long.MIN_VALUE;
