@@ -73,7 +73,8 @@ class DiagnosisTest {
             case "other java" -> view.setJavaVersion("25.0.1");
             case "other release" -> examination.setRelease("0.0.1");
             case "no machine" -> view.clearMachines();
-            case "failing machine" -> view.addMachines(MachineView.newBuilder().setName("a2").setProblem("it is full"));
+            case "failing machine" ->
+                view.addMachines(MachineView.newBuilder().setName("a2").setProblem("it is full"));
             case "dead engine" -> view.clearMachines().setImpediment("its engine is not running");
             default -> examination.setStoreProblem("No space left on device");
         }

@@ -87,8 +87,7 @@ final class Desk implements ThreadSafeRpcEndpoint {
                             .build());
         }
         wanted.add(assignment.id());
-        // A probe must not wait behind real work. Without any, it needs a core, which shows that the cores are not
-        // stuck.
+        // A probe must not wait behind real work. On an idle machine it takes a core, to show that the cores work.
         Executor threads = assignment.work() instanceof Probe && workshop.isBusy() ? besideTheCores : cores;
         threads.execute(() -> {
             reply(caller, perform(parcel));
