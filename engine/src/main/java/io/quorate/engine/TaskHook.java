@@ -2,7 +2,6 @@ package io.quorate.engine;
 
 import io.quorate.kernel.Tamper;
 import java.io.IOException;
-import java.util.Optional;
 import java.util.ServiceLoader;
 
 /**
@@ -11,9 +10,6 @@ import java.util.ServiceLoader;
  * from the task's own thread, and may sleep. An exception ends the attempt as trouble.
  */
 public interface TaskHook {
-    Optional<TaskHook> INSTALLED =
-            ServiceLoader.load(TaskHook.class, TaskHook.class.getClassLoader()).findFirst();
-
     /** Lets a job into the shared JVM whatever its code does, to test what happens when that JVM comes to harm. */
     default boolean overridesCodeScan(String className) {
         return false;

@@ -3,6 +3,7 @@ package io.quorate.engine.machine;
 import com.google.protobuf.ByteString;
 import io.quorate.engine.TaskHook;
 import io.quorate.engine.TaskHook.Session;
+import io.quorate.engine.TaskHooks;
 import io.quorate.engine.machine.LocalJobs.LocalJob;
 import io.quorate.engine.shuffle.PieceSink;
 import io.quorate.engine.shuffle.SegmentTable;
@@ -48,7 +49,7 @@ final class KernelComputer implements Computer, Closeable {
     private CheckedDataset dataset;
 
     KernelComputer(Store store, LocalJobs jobs, boolean compress) {
-        this(store, jobs, compress, TaskHook.INSTALLED);
+        this(store, jobs, compress, TaskHooks.INSTALLED);
     }
 
     KernelComputer(Store store, LocalJobs jobs, boolean compress, Optional<TaskHook> hook) {

@@ -3,7 +3,7 @@ package io.quorate.engine.machine;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import com.google.protobuf.ByteString;
-import io.quorate.engine.TaskHook;
+import io.quorate.engine.TaskHooks;
 import io.quorate.engine.work.OpenedJob;
 import io.quorate.kernel.JobFailure;
 import io.quorate.kernel.LoadedJob;
@@ -205,7 +205,7 @@ final class LocalJobs {
             JobClassLoader fresh = newLoader();
             CodeScan.Result scan = CodeScan.of(fresh, className);
             if (scan.objection().isPresent()
-                    && TaskHook.INSTALLED
+                    && TaskHooks.INSTALLED
                             .filter(hook -> hook.overridesCodeScan(className))
                             .isEmpty()) {
                 LOG.info(

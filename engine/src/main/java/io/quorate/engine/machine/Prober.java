@@ -2,7 +2,7 @@ package io.quorate.engine.machine;
 
 import com.google.common.base.Ascii;
 import com.google.protobuf.ByteString;
-import io.quorate.engine.TaskHook;
+import io.quorate.engine.TaskHooks;
 import io.quorate.engine.shuffle.BlockStore;
 import io.quorate.engine.work.Machine;
 import io.quorate.engine.work.Report.Probed;
@@ -14,8 +14,6 @@ import java.io.IOException;
 import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Optional;
-import java.util.ServiceLoader;
 
 /**
  * Finds out whether this machine can run a task. It writes a file to the site's store and reads it back. Then it runs a
@@ -32,8 +30,6 @@ final class Prober {
     // Enough for a path and an error. The description goes into heartbeats and onto one line of a terminal.
     private static final int MAX_CAUSE_CHARACTERS = 300;
 
-    private final Optional<TaskHook> hook =
-            ServiceLoader.load(TaskHook.class, TaskHook.class.getClassLoader()).findFirst();
     private final Store store;
     private final BlockStore blocks;
     private final Path folder;
@@ -69,8 +65,8 @@ final class Prober {
     }
 
     private void writeToScratch() throws IOException {
-        if (hook.isPresent()) {
-            hook.get().beforeProbe();
+        if (TaskHooks.INSTALLED.isPresent()) {
+            TaskHooks.INSTALLED.get().beforeProbe();
         }
         Files.delete(Files.writeString(Files.createDirectories(folder).resolve("written"), INPUT));
     }
