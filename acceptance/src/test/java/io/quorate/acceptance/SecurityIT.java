@@ -43,6 +43,7 @@ import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -348,7 +349,11 @@ class SecurityIT {
         String identity = Lab.read(folder.resolve("identity").resolve(Identity.FILE));
         String signingKey = find("private_signing_key = \"(.+)\"", identity);
         String tlsKey = find("private_tls_key = \"(.+)\"", identity);
+        String storeKey = find("store.key=(\\w{64})", Lab.read(folder.resolve("state/engine/engine.properties")));
 
+        assertThat(filesWith(storeKey)).containsExactly("engine.properties");
+        assertThat(filesWith(new String(HexFormat.of().parseHex(storeKey), ISO_8859_1)))
+                .isEmpty();
         assertThat(filesWith(sparks)).containsExactlyInAnyOrder("spark.secret", "engine.properties");
         assertThat(filesWith(token)).containsExactly("control");
         assertThat(filesWith(signingKey)).containsExactly(Identity.FILE);
@@ -356,7 +361,8 @@ class SecurityIT {
         List<String> shown = new ArrayList<>();
         for (ProcessHandle process : processes()) {
             shown.add(Lab.commandLine(process));
-            assertThat(Lab.read(Path.of("/proc/" + process.pid() + "/environ"))).doesNotContain(signingKey, tlsKey);
+            assertThat(Lab.read(Path.of("/proc/" + process.pid() + "/environ")))
+                    .doesNotContain(signingKey, tlsKey, storeKey);
         }
         for (String path : List.of("/", "/json/", "/environment/")) {
             shown.add(get(mastersPage(), path));
@@ -364,7 +370,7 @@ class SecurityIT {
         for (String path : List.of("/metrics", "/api/v1/site", "/api/v1/jobs/prey", "/api/v1/audit")) {
             shown.add(get(addressOf(site().get("console").getAsString()), path));
         }
-        assertThat(Stream.of(sparks, token, signingKey, tlsKey))
+        assertThat(Stream.of(sparks, token, signingKey, tlsKey, storeKey))
                 .noneMatch(secret -> shown.stream().anyMatch(text -> text.contains(secret)));
         assertThat(Lab.commandLine(process("engine")) + Lab.read(folder.resolve("state/engine/engine.properties")))
                 .doesNotContain(folder.resolve("identity").toString());

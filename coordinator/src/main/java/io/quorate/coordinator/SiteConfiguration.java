@@ -56,9 +56,7 @@ record SiteConfiguration(
     }
 
     Store openStore() throws IOException {
-        return engine.sandbox().isPresent()
-                ? Store.openFenced(store.toString(), hadoop, storeKeyOf(identity))
-                : Store.open(store.toString(), hadoop, storeKeyOf(identity));
+        return Store.open(store.toString(), hadoop, storeKeyOf(identity));
     }
 
     /** Derived, so that there is no further secret to back up, and the indexes outlast a lost state folder. */

@@ -15,8 +15,8 @@ import java.nio.file.SecureDirectoryStream;
 import java.util.Set;
 
 /**
- * Keeps links from leading out of a local store. A sandboxed job cannot open the site's keys, but it can leave a link to
- * them where a part should be, and would have the coordinator serve them as that part.
+ * Keeps links from leading out of a local store. Whoever delivers files, or a sandboxed job, cannot open the site's keys,
+ * but can leave a link to them in the store at any moment. The site would then serve the keys as a part, or hash them as input.
  */
 record Fence(Path base) {
     /** Returns the path without links. Its end need not exist yet. What lies outside counts as missing. */

@@ -23,7 +23,6 @@ import java.nio.file.attribute.BasicFileAttributes;
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
-import java.util.Optional;
 import java.util.function.Consumer;
 
 /**
@@ -35,29 +34,18 @@ final class LocalVolume implements Volume {
     private static final int STEP_BYTES = 256 * 1024;
 
     private final Path base;
-    private final Optional<Fence> fence;
+    private final Fence fence;
     private volatile boolean baseIsSynced;
 
     LocalVolume(Path base) {
-        this(base.toAbsolutePath().normalize(), Optional.empty());
-    }
-
-    private LocalVolume(Path base, Optional<Fence> fence) {
-        this.base = base;
-        this.fence = fence;
-    }
-
-    @Override
-    public Volume fenced() {
-        return new LocalVolume(base, Optional.of(new Fence(base)));
+        this.base = base.toAbsolutePath().normalize();
+        this.fence = new Fence(this.base);
     }
 
     /** Making, moving and deleting follow every link in a path but the last. */
     private Path toChange(String path) throws IOException {
         Path file = base.resolve(path);
-        if (fence.isPresent()) {
-            fence.get().check(file.getParent());
-        }
+        fence.check(file.getParent());
         return file;
     }
 
@@ -68,7 +56,7 @@ final class LocalVolume implements Volume {
             throw new FileNotFoundException(file + " is missing");
         }
         try {
-            return new LocalSource(file, fence.isPresent() ? fence.get().open(file) : FileChannel.open(file, READ));
+            return new LocalSource(file, fence.open(file));
         } catch (NoSuchFileException justDeleted) {
             throw new FileNotFoundException(file + " is missing");
         }
@@ -143,8 +131,7 @@ final class LocalVolume implements Volume {
             return found;
         }
         // Whoever delivers files can make links, and must not get the site's own files read that way.
-        // Nothing is delivered to the site's own folders, so an operator may link those to another disk.
-        Path boundary = (fence.isEmpty() && StorePaths.isReserved(folder) ? top : base).toRealPath();
+        Path boundary = base.toRealPath();
         Files.walkFileTree(top, EnumSet.of(FileVisitOption.FOLLOW_LINKS), Integer.MAX_VALUE, new SimpleFileVisitor<>() {
             @Override
             public FileVisitResult preVisitDirectory(Path each, BasicFileAttributes attributes) throws IOException {

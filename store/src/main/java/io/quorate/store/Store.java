@@ -37,12 +37,6 @@ public final class Store implements Closeable {
         return new Store(openVolume(location, hadoopSettings), key);
     }
 
-    /** For a process that may open more than others who write to the store: see {@link Fence}. */
-    public static Store openFenced(String location, Map<String, String> hadoopSettings, StoreKey key)
-            throws IOException {
-        return new Store(openVolume(location, hadoopSettings).fenced(), key);
-    }
-
     private static Volume openVolume(String location, Map<String, String> hadoopSettings) throws IOException {
         if (!location.matches("[A-Za-z][A-Za-z0-9+.-]*:/.*")) {
             return new LocalVolume(Path.of(location));

@@ -37,11 +37,6 @@ public final class StorePaths {
         return root;
     }
 
-    /** Whether the path is in a folder that can be no dataset's root. */
-    static boolean isReserved(String path) {
-        return RESERVED.contains(Splitter.on('/').splitToList(path).get(0));
-    }
-
     static String checkRelative(String path) {
         for (String name : Splitter.on('/').split(path)) {
             checkArgument(

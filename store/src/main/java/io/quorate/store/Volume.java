@@ -42,11 +42,6 @@ interface Volume extends Closeable {
         return Long.MAX_VALUE;
     }
 
-    /** The same files, where no link leads out. Only a local disk has links. */
-    default Volume fenced() {
-        return this;
-    }
-
     /** Removes a file or a whole folder, if there is one. */
     void delete(String path) throws IOException;
 

@@ -79,17 +79,31 @@ class StoreTest {
         }
     }
 
+    /** Digests of a secret's first byte, its first two bytes and so on would give all of it away. */
     @Test
-    void outputIsFoundWhereAnOperatorHasLinkedItsFolderToAnotherDisk() throws IOException {
-        Path base = Files.createDirectories(folder.resolve("store"));
-        Files.createSymbolicLink(base.resolve("outputs"), Files.createDirectories(folder.resolve("other-disk")));
+    void aLinkThatIsSwappedInAfterTheListingIsNotHashed() throws IOException {
+        Path base = folder.resolve("store");
+        Path keys = Files.write(folder.resolve("identity"), BYTES);
+        Path bank = Files.write(Files.createDirectories(base.resolve("inbox")).resolve("bank"), new byte[1]);
         try (Store local = Store.open(base.toString(), Map.of(), Fixtures.KEY)) {
-            try (Outputs.PartWriter part = local.outputs().create("job", 0)) {
-                part.write(BYTES);
-                part.finish(sha256(BYTES));
-            }
-            assertThat(local.outputs().list("job")).hasSize(1);
+            assertThat(local.inputs().listDelivered("inbox")).hasSize(1);
+            Files.delete(bank);
+            Files.createSymbolicLink(bank, keys);
+
+            assertThatThrownBy(() -> local.inputs().hash("inbox", "bank", 0, 1))
+                    .hasMessageContaining("leads out of the store");
         }
+    }
+
+    @Test
+    void aLinkInPlaceOfTheDraftsGetsNothingOutsideDeleted() throws IOException {
+        Path base = Files.createDirectories(folder.resolve("store"));
+        Path keys = Files.write(Files.createDirectories(folder.resolve("keys")).resolve("identity"), BYTES);
+        Files.createSymbolicLink(base.resolve("drafts"), keys.getParent());
+        try (Store local = Store.open(base.toString(), Map.of(), Fixtures.KEY)) {
+            local.deleteAbandonedDrafts(Instant.now().plus(Duration.ofDays(2)));
+        }
+        assertThat(keys).exists();
     }
 
     @Test
@@ -99,7 +113,7 @@ class StoreTest {
         Files.createSymbolicLink(base.resolve("window"), keys);
         Files.createSymbolicLink(base.resolve("outputs"), keys.getParent());
         Files.createSymbolicLink(base.resolve("alias"), Files.write(base.resolve("own"), BYTES));
-        Volume fenced = new LocalVolume(Files.createSymbolicLink(folder.resolve("top"), base)).fenced();
+        Volume fenced = new LocalVolume(Files.createSymbolicLink(folder.resolve("top"), base));
 
         assertThat(fenced.read("alias", 0, BYTES.length).toByteArray()).isEqualTo(BYTES);
         assertThat(fenced.list("outputs")).isEmpty();
