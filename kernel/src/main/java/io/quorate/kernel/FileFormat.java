@@ -23,7 +23,10 @@ public enum FileFormat {
     AVRO("Avro", "avro", "Obj\\x01"),
     SEQUENCE_FILE("SequenceFile", "", "SEQ[\\x01-\\x06]"),
     RC_FILE("RCFile", "", "RCF\\x01"),
-    ARROW("Arrow", "arrow|feather", "ARROW1\\x00\\x00"),
+    ARROW("Arrow", "arrow|feather", "ARROW1\\x00\\x00|\\xff{4}...\\x00[\\x04-\\x20]\\x00{3}"),
+    HDF5("HDF5", "h5|hdf5", "\\x89HDF\\r\\n\\x1a\\n"),
+    NUMPY("NumPy", "npy", "\\x93NUMPY[\\x01-\\x03]\\x00"),
+    PICKLE("pickle", "pkl|pickle", "\\x80[\\x04\\x05]\\x95.{4}\\x00{4}"),
     SQLITE("SQLite", "", "SQLite format 3\\x00"),
     OFFICE("Microsoft Office", "xls|xlsx", "\\xd0\\xcf\\x11\\xe0\\xa1\\xb1\\x1a\\xe1"),
     PDF("PDF", "pdf", "%PDF-[12]\\.\\d\\s+%[\\x80-\\xff]{4}"),
@@ -36,7 +39,10 @@ public enum FileFormat {
     LZO("LZO", "lzo|lzo_deflate", "\\x89LZO\\x00"),
     LZMA("LZMA", "lzma", "\\x5d\\x00\\x00.[\\x00-\\x08](\\xff{8}|.{5}\\x00{3})\\x00|LZIP\\x01"),
     COMPRESS("compress (.Z)", "", "\\x1f\\x9d[\\x89-\\x90]"),
-    DEFLATE("deflate", "deflate|zlib", "x[\\x01\\x9c\\xda].{0,64}<control>"),
+    DEFLATE(
+            "deflate",
+            "deflate|zlib",
+            "x[\\x01\\x9c\\xda].{0,64}<control>|x\\^(?=[^\\n]{0,16}[\\x80-\\xff]).{0,64}<control>"),
     BROTLI("Brotli", "br", ""),
     /** The binary signatures are packets that hold a key, announce a signature, or hold a compressed message. */
     PGP(
@@ -45,8 +51,23 @@ public enum FileFormat {
             "-----BEGIN PGP MESSAGE-----|([\\x84\\xc1].|[\\x85\\xc1]..)\\x03.{8}[\\x01\\x10\\x12][\\x00-\\x20]"
                     + "|[\\x8c\\xc3].\\x04[\\x01-\\x0d][\\x00\\x01\\x03]|[\\x90\\xc4]\\x0d\\x03[\\x00\\x01]"
                     + "|\\xa3[\\x01-\\x03].{0,64}<control>"),
-    ENCRYPTED("OpenSSL or age encryption", "", "Salted__.{0,64}<control>|age-encryption\\.org/v1\\n"),
-    UTF_32("UTF-32", "", "\\xff\\xfe\\x00\\x00(..\\x00\\x00){2}|\\x00\\x00\\xfe\\xff(\\x00\\x00..){2}"),
+    /** A signed or encrypted message, as banks exchange them: in DER, in PEM or as S/MIME. */
+    PKCS_7(
+            "PKCS #7",
+            "p7m|p7s",
+            "0.{1,5}\\x06[\\t\\x0b]\\*\\x86H\\x86\\xf7\\r\\x01[\\x07\\t]|-----BEGIN (PKCS7|CMS)-----"
+                    + "|MIME-Version:.*application/(x-)?pkcs7-mime"),
+    ENCRYPTED(
+            "OpenSSL or age encryption",
+            "",
+            "Salted__.{0,64}<control>|U2FsdGVkX1[\\w+/]{22}|age-encryption\\.org/v1\\n"),
+    UTF_32(
+            "UTF-32",
+            "",
+            "\\xff\\xfe\\x00\\x00(..\\x00\\x00){2}|\\x00\\x00\\xfe\\xff(\\x00\\x00..){2}"
+                    + "|(\\x00{3})?([\\s!-~]\\x00{3}){8}"),
+    /** A long stretch of a mainframe's printable characters, with a space or comma, and two digits that no UTF-8 has in a row. */
+    EBCDIC("EBCDIC", "", "(?=.{0,127}[\\x40\\x6b])(?=.{0,126}[\\xf0-\\xf9]{2})[\\x40-\\xf9\\r\\x15\\x25]{128}"),
     /** Either a byte order mark and a few characters of ASCII or a line's end, or a long stretch of ASCII. */
     UTF_16(
             "UTF-16",

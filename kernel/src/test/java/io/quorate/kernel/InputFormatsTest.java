@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.github.luben.zstd.ZstdOutputStream;
 import io.quorate.api.Bytes;
+import io.quorate.api.Context;
 import io.quorate.api.Mapper;
 import io.quorate.api.Plan;
 import io.quorate.api.SplitMapper;
@@ -83,6 +84,52 @@ class InputFormatsTest {
         assertReads("a", members, "one\ntwo\n");
         assertReads("a.gz", pack("gzip", members), "one\ntwo\n");
         assertRefused("a", pack("gzip", pack("gzip", pack("gzip", members))), "more than 3 times");
+    }
+
+    /** Lines, members and the content itself end at, just before and just after the edges of the reader's buffer. */
+    @Test
+    void decodedLinesAreThoseOfThePlainFileWhereverTheyEnd() throws Exception {
+        Mapper mapper = new Mapper() {
+            @Override
+            public void map(Bytes line, Context context) {
+                seen.append(Tasks.text(line)).append('\n');
+            }
+
+            @Override
+            public void skipLongLine(Context context) {
+                seen.append("too long\n");
+            }
+        };
+        for (int seed = 0; seed < Integer.getInteger("seeds", 60); seed++) {
+            Random random = new Random(seed);
+            int longest = List.of(10, 65_536, 4 * 65_536, 1 << 20).get(random.nextInt(4));
+            option = plan -> plan.longestLine(longest);
+            splitBytes = 50 << random.nextInt(12);
+            StringBuilder text = new StringBuilder();
+            for (int left = random.nextInt(8); left > 0; left--) {
+                int toEdge = 65_536 * random.nextInt(1, 9) - text.length() % (4 * 65_536);
+                int length = List.of(0, longest, toEdge).get(random.nextInt(3)) + random.nextInt(-2, 2);
+                text.append(Character.toString('a' + left).repeat(Math.max(0, length)));
+                text.append(left > 1 || random.nextBoolean() ? "\n" : "");
+            }
+            String compression = COMPRESSIONS.get(random.nextInt(4));
+            int cut = random.nextInt(text.length() + 1);
+            String stored = pack(compression, text.substring(0, cut))
+                    + pack(compression, "").repeat(random.nextInt(3))
+                    + pack(compression, text.substring(cut))
+                    + pack(compression, "").repeat(random.nextInt(2));
+            String expected = text.toString()
+                    .lines()
+                    .map(line -> (line.length() > longest ? "too long" : line) + "\n")
+                    .collect(Collectors.joining());
+
+            assertThat(read(mapper, "a", stored).equals(expected))
+                    .as("seed %s", seed)
+                    .isTrue();
+            assertThat(read(ofSplits, "a", stored).contentEquals(text))
+                    .as("seed %s", seed)
+                    .isTrue();
+        }
     }
 
     @Test
@@ -169,6 +216,20 @@ class InputFormatsTest {
                 Arguments.of("zip", pack("zip", "a\n")),
                 Arguments.of("tar", pack("tar", "a\n")),
                 Arguments.of("deflate", pack("deflate", "a\n")),
+                Arguments.of("deflate", "x^\u008c\u00bd\u00d9\u0096\3"),
+                Arguments.of("Arrow", "\u00ff\u00ff\u00ff\u00ffx\1\0\0\u0010\0\0\0"),
+                Arguments.of("pickle", "\u0080\4\u0095\u000f\0\1\0\0\0\0\0]"),
+                Arguments.of("NumPy", "\u0093NUMPY\1\0v\0{"),
+                Arguments.of("HDF5", "\u0089HDF\r\n\u001a\n"),
+                Arguments.of("PKCS #7", "0\u0083\3\u000e\u00a0\6\t*\u0086H\u0086\u00f7\r\1\7\3"),
+                Arguments.of("PKCS #7", "0\u0080\6\t*\u0086H\u0086\u00f7\r\1\7\2"),
+                Arguments.of("PKCS #7", "-----BEGIN CMS-----\n"),
+                Arguments.of("PKCS #7", "MIME-Version: 1.0\nContent-Type: application/pkcs7-mime;"),
+                Arguments.of("OpenSSL or age encryption", "U2FsdGVkX1/9Lu3YBI0NSXo24lkxXZuwOxeP\n"),
+                Arguments.of(
+                        "EBCDIC", new String("BK07DEFF,EUR,1250075\n".repeat(9).getBytes("IBM037"), ISO_8859_1)),
+                Arguments.of("UTF-32", new String(LINES.getBytes("UTF-32LE"), ISO_8859_1)),
+                Arguments.of("UTF-32", new String(LINES.getBytes("UTF-32BE"), ISO_8859_1)),
                 Arguments.of("LZ4", "\4\"M\u0018d@"),
                 Arguments.of("PGP", "-----BEGIN PGP MESSAGE-----\n"),
                 Arguments.of("UTF-16", new String("a,b\n".getBytes(UTF_16), ISO_8859_1)),
