@@ -1,7 +1,5 @@
 package io.quorate.protocol.evidence;
 
-import static io.quorate.protocol.evidence.Flaw.require;
-
 import io.quorate.protocol.model.ClientRole;
 import io.quorate.protocol.model.Federation;
 import io.quorate.protocol.model.Names;
@@ -30,14 +28,16 @@ public final class Authority {
     }
 
     /** For a value whose evidence is valid otherwise. */
-    static void check(Federation federation, Proposal proposal, Function<String, Optional<Proposal>> decided)
-            throws Flaw {
+    static Verdict check(Federation federation, Proposal proposal, Function<String, Optional<Proposal>> decided) {
         Optional<String> client = requestIn(proposal).map(Signed::getSigner);
         if (client.isPresent()) {
             ClientRole needed = needed(client.get(), proposal, decided);
             ClientRole role = federation.roleOf(client.get());
-            require(role.includes(needed), "%s", role.refusal(client.get(), needed));
+            if (!role.includes(needed)) {
+                return new Verdict.Invalid(role.refusal(client.get(), needed), true);
+            }
         }
+        return new Verdict.Valid();
     }
 
     private static ClientRole needed(String client, Proposal proposal, Function<String, Optional<Proposal>> decided) {

@@ -55,10 +55,7 @@ public final class Evidence {
                 case COMMITTED, FAILED, CANCELLED -> checkOutcome(proposal, decided);
                 case VALUE_NOT_SET -> throw new Flaw("the proposal has no value");
             };
-            if (verdict instanceof Verdict.Valid) {
-                Authority.check(notary.federation(), proposal, decided);
-            }
-            return verdict;
+            return verdict instanceof Verdict.Valid ? Authority.check(notary.federation(), proposal, decided) : verdict;
         } catch (Flaw flaw) {
             return new Verdict.Invalid(flaw.getMessage());
         }

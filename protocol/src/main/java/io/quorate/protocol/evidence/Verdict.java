@@ -4,8 +4,16 @@ package io.quorate.protocol.evidence;
 public sealed interface Verdict {
     record Valid() implements Verdict {}
 
-    /** No correct site will ever support it. */
-    record Invalid(String reason) implements Verdict {}
+    /**
+     * No correct site will ever support it.
+     *
+     * @param lacksOnlyAuthority whether it may have been valid earlier, before its client lost a role
+     */
+    record Invalid(String reason, boolean lacksOnlyAuthority) implements Verdict {
+        public Invalid(String reason) {
+            this(reason, false);
+        }
+    }
 
     /** It cannot be judged without the decision on this name, which the caller lacks. */
     record Needs(String name) implements Verdict {}

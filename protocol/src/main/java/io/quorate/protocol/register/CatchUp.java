@@ -152,8 +152,7 @@ final class CatchUp {
                 return;
             }
             // One transaction holds the doubts and the trust, so a crash leaves both or neither.
-            OpenNames.forEachCredible(
-                    answered().stream().map(peer -> answers.get(peer).names).toList(), instances::doubt);
+            OpenNames.forEachCredible(reports(), instances::doubt);
             site.disk().trustAgain();
         }
         rollbacks.caughtUp();
@@ -177,10 +176,19 @@ final class CatchUp {
                                 .collect(Collectors.joining(", ")));
     }
 
+    /**
+     * A name whose client was revoked is doubted only if f+1 peers report it. Beside a liar, that may take every other
+     * peer's report, so all are then needed. With four sites they are anyway.
+     */
     private int needed() {
-        return site.disk().isOld()
-                ? site.peersAfterLoss()
-                : 2 * site.federation().faults();
+        if (!site.disk().isOld()) {
+            return 2 * site.federation().faults();
+        }
+        return reports().stream().anyMatch(OpenNames::hasUnauthorisedValue) ? answers.size() : site.peersAfterLoss();
+    }
+
+    private List<OpenNames> reports() {
+        return answered().stream().map(peer -> answers.get(peer).names).toList();
     }
 
     private List<String> answered() {

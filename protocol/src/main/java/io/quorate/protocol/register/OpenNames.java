@@ -21,6 +21,7 @@ final class OpenNames {
     private final NavigableMap<String, Round> rounds = new TreeMap<>();
     private final Set<String> proven = new HashSet<>();
     private final Set<String> missingDecisions = new HashSet<>();
+    private boolean hasUnauthorisedValue;
 
     OpenNames(Surroundings site) {
         this.site = site;
@@ -55,10 +56,17 @@ final class OpenNames {
             Verdict verdict = site.host().judge(value.proposal());
             if (verdict instanceof Verdict.Needs needs) {
                 missingDecisions.add(needs.name());
-            } else if (!(verdict instanceof Verdict.Invalid)) {
+            } else if (verdict instanceof Verdict.Invalid invalid) {
+                hasUnauthorisedValue |= invalid.lacksOnlyAuthority();
+            } else {
                 proven.add(name);
             }
         });
+    }
+
+    /** Whether a name's only proof was a value whose client has no right to it now, but may have had one. */
+    boolean hasUnauthorisedValue() {
+        return hasUnauthorisedValue;
     }
 
     int size() {

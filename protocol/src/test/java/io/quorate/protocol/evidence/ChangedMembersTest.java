@@ -79,6 +79,8 @@ class ChangedMembersTest {
         assertThat(Stream.of(dataset, job, cancelledBy("client"), removal, cancelledBy("other")))
                 .map(proposal -> judge(notary, proposal) instanceof Verdict.Valid)
                 .containsExactly(submits, submits, submits, operates, operates);
+        assertThat(judge(notary, job) instanceof Verdict.Invalid invalid && invalid.lacksOnlyAuthority())
+                .isEqualTo(!submits);
         assertThat(judge(notary, outcome))
                 .as("a revoked client's job still ends")
                 .isInstanceOf(Verdict.Valid.class);

@@ -10,6 +10,7 @@ import io.quorate.protocol.wire.RegisterMessage.OpenInstances;
 import io.quorate.protocol.wire.Signed;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -121,6 +122,42 @@ class DoubtTest {
         network.run(3_000);
 
         assertThat(a.register().doubtedNames()).containsExactly("job/real");
+    }
+
+    /**
+     * With f = 2, a lost disk and a liar are within the limit. Site a precommits on the prevotes of a, b, c, d and the
+     * liar g. The client is revoked before b, c or d has seen f+1 votes, so none of them has a proof, and d is slow.
+     */
+    @Test
+    void aRevokedClientsNameIsNotDismissedUntilEveryPeerHasAnswered() {
+        Network seven = Network.caughtUp(7, 2);
+        Node loser = seven.node("a");
+        String name = seven.nameProposedBy("a");
+        seven.referee.forgetful.add("a");
+        seven.hold(packet -> !packet.to().equals(loser)
+                && !(packet.from().equals(loser)
+                        && "bcdg".contains(packet.to().site)
+                        && !packet.message().getStanding().hasPrecommit()));
+        loser.offer(name, "v");
+        seven.run(200);
+        assertThat(seven.takeHeld())
+                .anyMatch(packet -> packet.from().equals(loser)
+                        && packet.message().getStanding().getPolkaCount() > 0);
+        seven.nodes.forEach(node -> node.judge = value -> new Verdict.Invalid("revoked", true));
+        // The liar pretends that it has never heard of the name.
+        Node liar = seven.node("g");
+        liar.restartWith(Register.firstJournal(seven.federation, "g"));
+        Predicate<Network.Packet> late = packet -> packet.message().hasStanding()
+                || (packet.to().equals(liar) && packet.message().hasOpenInstances());
+        seven.hold(late.or(packet -> packet.from().site.equals("d")));
+        loser.wipe();
+        seven.run(5_000);
+        assertThat(loser.register().doubtedNames()).isEmpty();
+        assertThat(loser.isCaughtUp()).isFalse();
+
+        seven.hold(late);
+        seven.run(5_000);
+        assertThat(loser.register().doubtedNames()).containsExactly(name);
     }
 
     /** Site d has seen a's vote beside its own, and nobody else has seen either. Then the client is revoked. */
