@@ -33,7 +33,7 @@ the parts then stalls the job: the standby finishes what it wants, and can never
 
 ## What it costs
 
-A job without counters, such as the settlement, sends and signs the same bytes as before. A job with counters loses the skipping,
+A job without counters sends and signs the same bytes as before. A job with counters loses the skipping,
 which only ever helped a takeover after the last vote. A site that signs for wrong totals causes a takeover, and is not blamed, since
 no standby can tell which of two digests is right.
 

@@ -24,7 +24,7 @@ Only the chosen ones were built. The others lost by argument.
 | A large compressed file | Its first split reads all of it, and the others nothing | One split for the file: the number of maps would depend on content that the client cannot see. Cutting bzip2 at its blocks: no map could check the stream's checksum |
 | A mapper that wants a length and positions, as streaming and Hadoop do | Decode once to measure and check, and again to read | A copy in scratch: a small file can decode to a full disk |
 | Hidden files | Hadoop's rule at any depth, and a warning that names the largest | Refusing them: every folder from `get`, Hadoop or Spark has some |
-| Settlement's counter | It exists only if a line was rejected | Always: a standby [skips less](counters.md) in a job with counters |
+| Settlement's counter | It always exists | Only if a line was rejected, as at first: zero then looked like a counter that no site had supplied. A standby [skips](counters.md) only finished parts, and settlement has one part |
 
 One pass over a bank's file of 53 MB, with a mapper that does nothing, three times in one JVM on a busy host:
 
@@ -41,6 +41,8 @@ classpath already, and add 10 MB to the client's. They are loaded only when a fi
   normal end for an empty file, and for a cut early in the second frame. `ZstdFrames` asks the decoder itself whether a frame has ended.
 - My first rule for UTF-16 refused a text file whose first line was `FF FE 00`, because of a NUL two lines later.
 - Files from the real tools (pyarrow, fastavro, gpg, tar, zip, lz4, xz, iconv) were all recognised but one: a signed PGP message, which starts with a compressed packet.
+- A review found more that passed for text: PKCS #7 and S/MIME, OpenSSL's Base64, EBCDIC, UTF-32 without a byte order mark, zlib at levels 2 to 5,
+  Arrow's streams, HDF5, NumPy and pickle. They are refused now.
 - Hadoop chooses a codec by suffix, and would decode the decoded bytes again. A neutral file name would have changed what mappers
   emit, so its `PassthroughCodec` takes the suffix over while the reader is initialised. At first I left it in place for the mapper,
   which would then have read a cached `.gz` file undecoded.

@@ -45,6 +45,15 @@ final class ViewMerger {
         Optional<String> reason = outcome.isPresent() ? outcome.get().reason() : stallReason();
         JobState state = outcome.map(Outcome::state).orElse(reason.isPresent() ? JobState.STALLED : JobState.RUNNING);
         boolean committed = state == JobState.COMMITTED;
+        Optional<SortedMap<String, Long>> counters = committed
+                ? provenCounters(outcome.get()).or(() -> askForCounters.apply(outcome.get()))
+                : Optional.of(new TreeMap<>());
+        List<String> warnings = new ArrayList<>(warnings());
+        if (counters.isEmpty()) {
+            warnings.add(
+                    "the job has counters, but no site that holds them has answered; ask again with `quorate status "
+                            + job.getId() + "`");
+        }
         return new JobStatus(
                 job.getId(),
                 state,
@@ -60,8 +69,8 @@ final class ViewMerger {
                         .mapToLong(JobView::getSentBytes)
                         .filter(bytes -> bytes >= 0 && bytes < MAX_SENT_BYTES)
                         .sum(),
-                counters(outcome.filter(ended -> committed), askForCounters),
-                warnings());
+                withPrintableNames(counters.orElseGet(TreeMap::new)),
+                List.copyOf(warnings));
     }
 
     private Optional<String> stallReason() {
@@ -111,12 +120,9 @@ final class ViewMerger {
         return attempts;
     }
 
-    private SortedMap<String, Long> counters(
-            Optional<Outcome> outcome, Function<Outcome, Optional<SortedMap<String, Long>>> askForCounters) {
+    private static SortedMap<String, Long> withPrintableNames(SortedMap<String, Long> totals) {
         SortedMap<String, Long> counters = new TreeMap<>();
-        outcome.flatMap(ended -> provenCounters(ended).or(() -> askForCounters.apply(ended)))
-                .orElseGet(TreeMap::new)
-                .forEach((name, total) -> counters.put(Untrusted.line(name), total));
+        totals.forEach((name, total) -> counters.put(Untrusted.line(name), total));
         return counters;
     }
 

@@ -157,11 +157,14 @@ class BeliefTest extends WithFakeSites {
         Client client = federation.client();
         Outcome outcome = client.await("job", AMPLE).orElseThrow();
         assertThat(client.counters(outcome)).isEmpty();
-        assertThat(client.status("job").counters()).isEmpty();
+        JobStatus withoutCounters = client.status("job");
+        assertThat(withoutCounters.counters()).isEmpty();
+        assertThat(withoutCounters.warnings()).singleElement().asString().contains("the job has counters");
 
         federation.site("b").view = JobView.newBuilder().addCounters(lines).build();
         assertThat(client.counters(outcome)).contains(new TreeMap<>(Map.of("lines", 2L)));
         assertThat(client.status("job").counters()).isEqualTo(Map.of("lines", 2L));
+        assertThat(client.status("job").warnings()).isEmpty();
     }
 
     @Test

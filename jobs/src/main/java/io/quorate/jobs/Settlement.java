@@ -34,7 +34,6 @@ public final class Settlement implements Job {
 
     private static final long ODD_MULTIPLIER = 0x9E3779B97F4A7C15L;
 
-    /** It exists only if a line was rejected, since a standby can skip more work in a job without counters. */
     private static final String REJECTED_COUNTER = "rejected lines";
 
     @Override
@@ -149,19 +148,25 @@ public final class Settlement implements Job {
         private final SetTotals totals = new SetTotals();
         private final BytesBuilder line = new BytesBuilder();
         private final Bytes nothing = new Bytes();
+        private long rejected;
 
         @Override
         public void reduce(Bytes key, Values values, Context context) {
             line.clear();
             if (isRejectedKey(key)) {
-                long rejected = new Counts().sum(values);
-                context.counter(REJECTED_COUNTER).add(rejected);
+                rejected = new Counts().sum(values);
                 line.append(Bytes.of("REJECTED,")).appendDecimal(rejected);
             } else {
                 NettingSet.print(key.longAt(0), key.longAt(Long.BYTES), line);
                 totals.printSum(values, line);
             }
             context.emit(line, nothing);
+        }
+
+        /** Zero is shown too, so that a script never has to take a missing counter for a clean night. */
+        @Override
+        public void finish(Context context) {
+            context.counter(REJECTED_COUNTER).add(rejected);
         }
     }
 }

@@ -140,6 +140,12 @@ class SettlementTest {
     }
 
     @Test
+    void theCounterShowsZeroIfNoLineWasRejected() throws Exception {
+        LocalRun run = new LocalRun(new Settlement(), List.of(new byte[0]), 3, 100);
+        assertThat(run.outcomes(2).get(0).counters()).containsExactly(Map.entry("rejected lines", 0L));
+    }
+
+    @Test
     void emptyFilesGiveAnEmptyResult() throws Exception {
         assertThat(new LocalRun(new Settlement(), List.of(new byte[0], new byte[0]), 3, 100).result())
                 .isEmpty();
