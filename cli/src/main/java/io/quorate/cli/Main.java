@@ -43,6 +43,9 @@ public final class Main {
 
     private static final int HELP_COLUMNS = 110;
 
+    /** What Java makes of bytes in an argument that it cannot decode. Every site would compute with it in their place. */
+    private static final int REPLACEMENT_CHARACTER = 0xFFFD;
+
     private static final List<Class<?>> COMMANDS = List.of(
             DatasetCommand.class,
             SubmitCommand.class,
@@ -120,6 +123,13 @@ public final class Main {
     }
 
     int run(String... arguments) {
+        for (String argument : arguments) {
+            if (argument.indexOf(REPLACEMENT_CHARACTER) >= 0) {
+                json = List.of(arguments).contains("--json");
+                return failed(QuorateException.refused("the argument '" + Untrusted.line(argument)
+                        + "' is not text in this locale; set LC_ALL, or put such bytes in a file that the job ships"));
+            }
+        }
         return commandLine(arguments)
                 .setOut(new PrintWriter(out, true, UTF_8))
                 .setErr(new PrintWriter(err, true, UTF_8))

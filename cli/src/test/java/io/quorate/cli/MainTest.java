@@ -43,6 +43,14 @@ class MainTest {
         assertThat(err.toString(UTF_8)).hasLineCount(1).contains("--help");
     }
 
+    /** Java has replaced the bytes by then, so the sites would run another command than the one that was typed. */
+    @Test
+    void anArgumentThatIsNotTextIsRefused() {
+        assertThat(run("submit id --input x --mapper caf\uFFFD --home /nowhere"))
+                .isEqualTo(2);
+        assertThat(err.toString(UTF_8)).hasLineCount(1).contains("is not text in this locale");
+    }
+
     @Test
     void anErrorIsOneDocumentTooIfJsonIsAskedFor() {
         assertThat(run("status --json")).isEqualTo(2);
