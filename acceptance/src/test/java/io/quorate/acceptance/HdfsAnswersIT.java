@@ -4,12 +4,15 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.parallel.ExecutionMode.CONCURRENT;
 
+import com.google.common.io.Closer;
+import com.google.gson.JsonElement;
 import com.google.gson.JsonObject;
 import io.quorate.acceptance.harness.Lab;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.util.List;
 import org.apache.hadoop.conf.Configuration;
+import org.apache.hadoop.fs.FSDataOutputStream;
 import org.apache.hadoop.fs.FileSystem;
 import org.apache.hadoop.fs.Path;
 import org.junit.jupiter.api.Order;
@@ -48,6 +51,28 @@ class HdfsAnswersIT extends RightAnswers {
         JsonObject sites =
                 lab().run("dataset hash corrected --json").expect(0).json().getAsJsonObject("sites");
         assertThat(sites.getAsJsonObject("a").get("readBytes").getAsLong()).isZero();
+    }
+
+    /** The NameNode learns of a file's first flush and of its end. So every site would list the same short length. */
+    @Test
+    @Execution(CONCURRENT)
+    void aFileThatItsWriterHasNotClosedIsTakenWithAllThatAReaderGets() throws IOException {
+        Configuration configuration = new Configuration();
+        configuration.setInt("dfs.replication", 1);
+        try (Closer writers = Closer.create()) {
+            for (JsonElement site : lab().describe().getAsJsonArray("sites")) {
+                Path file = new Path(site.getAsJsonObject().get("storeUri").getAsString() + "/unclosed/bank");
+                FSDataOutputStream out = writers.register(FileSystem.newInstance(file.toUri(), configuration))
+                        .create(file);
+                for (String line : List.of("first\n", "second\n")) {
+                    out.writeBytes(line);
+                    out.hsync();
+                }
+            }
+            lab().run("dataset adopt unclosed unclosed").expect(0);
+        }
+        lab().commit("unclosed", "--input unclosed --job wordcount --partitions 1");
+        assertThat(lab().result("unclosed")).isEqualTo("first\t1\nsecond\t1\n");
     }
 
     /** With the sender's time of modification, as {@code hadoop fs -put -p} leaves it. */

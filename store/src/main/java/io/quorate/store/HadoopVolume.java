@@ -22,6 +22,7 @@ import org.apache.hadoop.fs.Path;
 import org.apache.hadoop.fs.StreamCapabilities;
 import org.apache.hadoop.hdfs.BlockMissingException;
 import org.apache.hadoop.hdfs.DistributedFileSystem;
+import org.apache.hadoop.hdfs.client.HdfsDataInputStream;
 import org.apache.hadoop.hdfs.protocol.HdfsLocatedFileStatus;
 import org.apache.hadoop.hdfs.protocol.LocatedBlock;
 import org.apache.hadoop.util.functional.RemoteIterators;
@@ -107,27 +108,53 @@ final class HadoopVolume implements Volume {
 
     @Override
     public List<StoredFile> list(String folder) throws IOException {
+        return list(folder, false);
+    }
+
+    @Override
+    public List<StoredFile> listWithoutGaps(String folder) throws IOException {
+        return list(folder, true);
+    }
+
+    private List<StoredFile> list(String folder, boolean isDelivery) throws IOException {
         List<StoredFile> found = new ArrayList<>();
         try {
             if (fileSystem.getFileStatus(resolve(folder)).isDirectory()) {
-                list(resolve(folder), "", isEscaped(folder + "/"), found);
+                list(resolve(folder), "", isEscaped(folder + "/"), isDelivery, found);
             }
-            return found;
-        } catch (FileNotFoundException noFolder) {
-            return found;
+        } catch (FileNotFoundException vanished) {
+            // A delivery that changed halfway through the listing must not pass for the files before that point.
+            if (isDelivery && !found.isEmpty()) {
+                throw vanished;
+            }
         }
+        return found;
     }
 
-    private void list(Path folder, String prefix, boolean escaped, List<StoredFile> found) throws IOException {
+    private void list(Path folder, String prefix, boolean escaped, boolean isDelivery, List<StoredFile> found)
+            throws IOException {
         for (FileStatus status : entriesOf(folder)) {
             String name = status.getPath().getName();
             String path = prefix + (escaped ? name.replace("%3A", ":").replace("%25", "%") : name);
             if (status.isDirectory()) {
-                list(status.getPath(), path + "/", escaped, found);
+                list(status.getPath(), path + "/", escaped, isDelivery, found);
             } else {
-                found.add(new StoredFile(path, status.getLen(), status.getModificationTime(), stampOf(status)));
+                long lengthBytes = isDelivery ? readableBytes(status) : status.getLen();
+                found.add(new StoredFile(path, lengthBytes, status.getModificationTime(), stampOf(status)));
             }
         }
+    }
+
+    /** Until its writer closes a file, the NameNode lists a length that may be up to a block short, at every site alike. */
+    private long readableBytes(FileStatus status) throws IOException {
+        if (status instanceof HdfsLocatedFileStatus file
+                && file.getLocatedBlocks() != null
+                && file.getLocatedBlocks().isUnderConstruction()) {
+            try (FSDataInputStream in = fileSystem.open(status.getPath())) {
+                return in instanceof HdfsDataInputStream hdfs ? hdfs.getVisibleLength() : status.getLen();
+            }
+        }
+        return status.getLen();
     }
 
     private List<? extends FileStatus> entriesOf(Path folder) throws IOException {
