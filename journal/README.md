@@ -89,6 +89,7 @@ on which every vote rests; [catch-up](catch-up.md), where our first rule was uns
 | [hadoop-adapter](hadoop-adapter.md) | How does an unchanged Hadoop job become deterministic? |
 | [same-answer-as-hadoop](same-answer-as-hadoop.md) | Where did all sites agree on an answer that was not Hadoop's? |
 | [files-and-settings-of-hadoop-tasks](files-and-settings-of-hadoop-tasks.md) | How does a task that misses a file or a setting fail, whatever it catches? |
+| [what-a-hadoop-job-expects](what-a-hadoop-job-expects.md) | Which jobs still went wrong after those checks, and which did the checks break? |
 | [counters](counters.md) | How does a client get a job's totals when only one of its witnesses answers? |
 | [input-formats](input-formats.md) | Which files are input, and how is a compressed or binary one kept from being read as lines? |
 | [trial](trial.md) | How is nondeterminism found without any site? |

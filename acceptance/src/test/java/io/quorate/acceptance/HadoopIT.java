@@ -7,6 +7,8 @@ import static org.junit.jupiter.api.parallel.ExecutionMode.CONCURRENT;
 import com.google.gson.JsonObject;
 import io.quorate.acceptance.hadoop.Catalogue;
 import io.quorate.acceptance.hadoop.CopyLines;
+import io.quorate.acceptance.hadoop.Documents;
+import io.quorate.acceptance.hadoop.Formats;
 import io.quorate.acceptance.hadoop.Habits;
 import io.quorate.acceptance.hadoop.Shop;
 import io.quorate.acceptance.hadoop.SideFiles;
@@ -19,6 +21,7 @@ import io.quorate.acceptance.harness.Lab;
 import io.quorate.acceptance.harness.Tools;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -28,6 +31,7 @@ import java.util.spi.ToolProvider;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import java.util.zip.DeflaterOutputStream;
+import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
@@ -117,6 +121,70 @@ class HadoopIT {
                         .expect(1)
                         .err())
                 .contains("bank is in the format Avro");
+    }
+
+    @Test
+    @Execution(CONCURRENT)
+    void tasksAndTheDriverLearnAboutTheirJobWhatTheyDoOnHadoop() throws IOException, InterruptedException {
+        Path input = lab.write("documents", Map.of("a", "one\n"));
+        String expected = onLocalRunner(
+                Documents.class,
+                List.of(input.toString(), lab.file("documents-expected").toString()));
+        Finished run = lab.run(
+                "hadoop --timeout 4m documents %s %s %s %s",
+                JAR, Documents.class.getName(), input, lab.file("documents-out"));
+        assertThat(run.expect(0).out()).contains("part-m-00000 second").isEqualTo(expected);
+    }
+
+    @ParameterizedTest
+    @Execution(CONCURRENT)
+    @CsvSource({
+        "gunzipping, Gunzipping, a.gz, -Dunused=1, 0, twenty bytes of text",
+        "codec, WithCodec, a.gz, -Dunused=1, 0, twenty bytes of text",
+        "unsaid, Lengths, a.gz, -Dunused=1, 1, quorate.raw.input",
+        "decoded, Lengths, a.gz, -Dquorate.raw.input=false, 0, 20",
+        "aligned, Aligned, a, -Dmapreduce.input.fileinputformat.split.maxsize=7, 0, aligned"
+    })
+    void aFormatOfTheJobsOwnGetsTheBytesThatItExpectsOrFails(
+            String id, String format, String file, String setting, int exitCode, String expected) throws IOException {
+        Path input = Files.createDirectories(lab.file("own-" + id)).resolve(file);
+        try (OutputStream stored = Files.newOutputStream(input);
+                OutputStream out = file.endsWith(".gz") ? new GZIPOutputStream(stored) : stored) {
+            out.write("twenty bytes of text".getBytes(StandardCharsets.UTF_8));
+        }
+        Path output = lab.file("own-out-" + id);
+        String formatSetting = "-Dmapreduce.job.inputformat.class=" + Formats.class.getName() + "$" + format;
+        Finished run = lab.run(
+                        "hadoop --timeout 4m %s %s %s %s %s %s %s",
+                        "own-" + id, JAR, CopyLines.class.getName(), formatSetting, setting, input, output)
+                .expect(exitCode);
+        if (exitCode == 0) {
+            assertThat(Lab.joinParts(output)).isEqualTo(file + "\t" + expected + "\n");
+        } else {
+            assertThat(run.err()).contains(expected);
+        }
+    }
+
+    /** Some of the package's classes are rewritten and some are not, and the JVM demands the same signers of all. */
+    @Test
+    @Execution(CONCURRENT)
+    void aSignedJarRuns() throws IOException, InterruptedException {
+        Path here = lab.write("signed", SideFiles.FILES);
+        Path jar = Files.copy(JAR, here.resolve("signed.jar"));
+        for (String command : List.of("keytool -genkeypair -keyalg EC -dname CN=test", "jarsigner signed.jar mykey")) {
+            String line = command + " -keystore keys -storepass secret";
+            List<String> words = new ArrayList<>(List.of(line.split(" ")));
+            words.set(
+                    0,
+                    Path.of(System.getProperty("java.home"), "bin", words.get(0))
+                            .toString());
+            Tools.run(new ProcessBuilder(words).directory(here.toFile()));
+        }
+        assertThat(lab.startIn(here, "try --hadoop %s %s %s private", jar, SideFiles.class.getName(), here)
+                        .await()
+                        .expect(0)
+                        .out())
+                .doesNotContain("failed");
     }
 
     /** Each line is one command: whether site a corrupts, whether the input is a dataset, and the jobs. */

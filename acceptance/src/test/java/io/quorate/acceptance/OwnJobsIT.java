@@ -118,6 +118,16 @@ class OwnJobsIT {
                         .noneMatch(process -> Lab.commandLine(process).contains(marker)));
     }
 
+    @Test
+    @Execution(CONCURRENT)
+    void aScriptThatNamesAFileWhichIsNotShippedIsRefused() {
+        Path here = lab.write("own-unshipped", Map.of("rates", "2", "map.sh", "[ -f rates ] && cat rates\ncat\n"));
+        String job = " --mapper map.sh --file map.sh --reducer cat";
+        for (String command : List.of("submit own-unshipped --input own-numbers", "try --input ../own-numbers")) {
+            assertThat(lab.startIn(here, command + job).await().expect(2).err()).contains("map.sh names rates");
+        }
+    }
+
     /** A trial would otherwise make two, and a submitted job one for every 8 MiB. */
     @Test
     @Execution(CONCURRENT)

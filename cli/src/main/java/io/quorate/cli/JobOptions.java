@@ -5,12 +5,14 @@ import io.quorate.client.QuorateException;
 import io.quorate.hadoop.streaming.StreamingJob;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import picocli.CommandLine.Option;
@@ -93,6 +95,13 @@ final class JobOptions {
                             .collect(Collectors.joining(",")));
         }
         return parameters;
+    }
+
+    /** Refuses a streaming job that names a file which it does not ship. */
+    void checkFiles(Supplier<Collection<String>> inputs, Terminal terminal) {
+        if (mapper.isPresent()) {
+            new UnshippedFiles(parameters(), files).check(Path.of(""), inputs, terminal::warn);
+        }
     }
 
     private long given() {

@@ -9,6 +9,7 @@ import io.quorate.hadoop.launch.Step;
 import io.quorate.trial.Trial;
 import io.quorate.trial.Verdict;
 import java.io.IOException;
+import java.nio.file.FileVisitOption;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -18,6 +19,7 @@ import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
+import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -83,6 +85,10 @@ final class TryCommand implements Callable<Integer> {
             }
             job.partitions.ifPresent(trial::partitions);
             trial.input(existing(input.get()));
+            try (Stream<Path> inputs = Files.walk(input.get(), FileVisitOption.FOLLOW_LINKS)) {
+                List<String> paths = inputs.map(Path::toString).toList();
+                job.checkFiles(() -> paths, terminal);
+            }
             trial.describeHiddenFiles().map(Untrusted::line).ifPresent(terminal::warn);
         });
         terminal.result(

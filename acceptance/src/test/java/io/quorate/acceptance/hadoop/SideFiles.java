@@ -10,16 +10,20 @@ import java.io.OutputStream;
 import java.io.PrintWriter;
 import java.io.RandomAccessFile;
 import java.net.URI;
+import java.net.URL;
+import java.net.URLClassLoader;
 import java.nio.file.Files;
 import java.nio.file.Paths;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.FutureTask;
 import java.util.stream.Stream;
+import javax.xml.parsers.DocumentBuilderFactory;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.FileContext;
 import org.apache.hadoop.fs.FileSystem;
@@ -117,7 +121,7 @@ public final class SideFiles extends Mapper<LongWritable, Text, Text, Text> {
                 "odd:/rates",
                 task -> FileContext.getFileContext().open(new Path("odd:/rates")));
         unserved("map-file", "./index", task -> new MapFile.Reader(new Path("index"), task.settings()));
-        unserved("resource", "/more.xml", task -> task.rateIn(task.rates().getParent() + "/more.xml"));
+        unserved("resource", "/other.xml", task -> task.rateIn(task.rates().getParent() + "/other.xml"));
         unserved("create", "left ./side", task -> task.files().createNewFile(new Path("side")));
         unserved("mkdirs", "/rates.d", task -> task.files().mkdirs(task.rates().suffix(".d")));
         unserved("rename", "/rates", task -> task.files().rename(new Path("link"), task.rates()));
@@ -128,7 +132,11 @@ public final class SideFiles extends Mapper<LongWritable, Text, Text, Text> {
         unserved("work-output", "getWorkOutputPath", task -> FileOutputFormat.getWorkOutputPath(task.context()));
         unserved("output-path", "outputdir", task -> FileOutputFormat.getOutputPath(task.context()));
         unserved("input-paths", "inputdir", task -> FileInputFormat.getInputPaths(task.context()).length);
-        unserved("job-name", "job.name", task -> task.context().getJobName());
+        unserved(
+                "job-name",
+                "job.name",
+                task -> task.settings().get("mapreduce.job." + "NAME".toLowerCase(Locale.ROOT)));
+        unserved("files-option", "tmpfiles", task -> task.settings().get("tmpfiles"));
         unserved("multiple-outputs", "outputdir", Probe::multipleOutputs);
     }
 
@@ -140,6 +148,13 @@ public final class SideFiles extends Mapper<LongWritable, Text, Text, Text> {
                 task -> read(new FileInputStream(task.rates().toString())));
         unserved("io-list", "cannot list .", task -> Arrays.toString(new File(".").list()));
         unserved("io-write", "left ./side", task -> new PrintWriter("side", UTF_8).checkError());
+        unserved("subclass", "subclass of java.io.File", task -> new File("rates") {}.exists());
+        unserved("class-loader", "/rates", task -> {
+            try (URLClassLoader loader = new URLClassLoader(
+                    new URL[] {URI.create("file:" + task.rates()).toURL()})) {
+                return loader.findResource("table");
+            }
+        });
         unserved("nio", "./rates", task -> Files.readString(Paths.get("rates")));
         unserved("reference", "./rates", task -> Stream.of(Paths.get("rates")).anyMatch(Files::exists));
         unserved(
@@ -177,6 +192,17 @@ public final class SideFiles extends Mapper<LongWritable, Text, Text, Text> {
                         task.rateIn("settings"),
                         new File(task.split().toString()).getName(),
                         new File("link").getPath()));
+        SERVED.put(
+                "as-typed",
+                task -> List.of(
+                        read(new FileInputStream(task.rates().getParent() + "/table")),
+                        read(task.files().open(new Path(task.rates().getParent(), "table"))),
+                        DocumentBuilderFactory.newInstance()
+                                .newDocumentBuilder()
+                                .parse("file:"
+                                        + task.context().getCacheFiles()[1].getPath())
+                                .getDocumentElement()
+                                .getTextContent()));
         SERVED.put("private", task -> {
             File left = File.createTempFile("scratch", null);
             try (RandomAccessFile file = new RandomAccessFile(left.getPath(), "rw")) {

@@ -23,6 +23,7 @@ import org.apache.hadoop.mapreduce.JobStatus;
 import org.apache.hadoop.mapreduce.MRJobConfig;
 import org.apache.hadoop.mapreduce.TaskCompletionEvent;
 import org.apache.hadoop.mapreduce.TaskReport;
+import org.apache.hadoop.mapreduce.lib.input.FileInputFormat;
 import org.apache.hadoop.mapreduce.lib.input.TextInputFormat;
 import org.apache.hadoop.mapreduce.lib.output.NullOutputFormat;
 import org.apache.hadoop.security.Credentials;
@@ -41,6 +42,8 @@ final class Connection implements InvocationHandler {
             MRJobConfig.JAR,
             MRJobConfig.CACHE_FILES,
             MRJobConfig.CACHE_ARCHIVES,
+            // This one is here so that the driver sees it afterwards, as in Hadoop.
+            FileInputFormat.NUM_INPUT_FILES,
             "tmpfiles",
             "tmpjars",
             "tmparchives");

@@ -11,6 +11,7 @@ import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Method;
 import java.nio.file.Files;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -57,6 +58,7 @@ final class Inputs {
             }
         } else {
             list(format, mapper, FileInputFormat.getInputPaths(new JobContextImpl(job, null)));
+            job.setInt(FileInputFormat.NUM_INPUT_FILES, found.size());
         }
         List<String> places = found.stream()
                 .map(file -> placeOf(file.path()))
@@ -87,6 +89,21 @@ final class Inputs {
         return found.stream().map(Found::lengthBytes).toList();
     }
 
+    /**
+     * What Hadoop tells tasks about the size of their job, as TF-IDF uses it. The number of maps is given only if each
+     * file is one split, since Hadoop cuts larger files elsewhere.
+     */
+    Map<String, String> counts(long splitBytes) {
+        Map<String, String> counts = new HashMap<>();
+        if (job.get(FileInputFormat.NUM_INPUT_FILES) != null) {
+            counts.put(FileInputFormat.NUM_INPUT_FILES, job.get(FileInputFormat.NUM_INPUT_FILES));
+        }
+        if (found.stream().allMatch(file -> !file.splittable() || file.lengthBytes() <= splitBytes)) {
+            counts.put(MRJobConfig.NUM_MAPS, String.valueOf(found.size()));
+        }
+        return counts;
+    }
+
     /** As in Hadoop, the last word on a path holds. */
     private Map<String, String> byPath(String setting) {
         Map<String, String> classes = new HashMap<>();
@@ -115,8 +132,13 @@ final class Inputs {
         for (Object each : (List<?>) call(format, "listStatus", new Class<?>[] {JobContext.class}, listing)) {
             FileStatus file = (FileStatus) each;
             if (file.isFile()) {
-                boolean splittable = (Boolean) call(
-                        format, "isSplitable", new Class<?>[] {JobContext.class, Path.class}, listing, file.getPath());
+                boolean splittable = !choosesSplitSize(type)
+                        && (Boolean) call(
+                                format,
+                                "isSplitable",
+                                new Class<?>[] {JobContext.class, Path.class},
+                                listing,
+                                file.getPath());
                 found.add(new Found(file.getPath(), file.getLen(), formatName, mapper, splittable));
             } else if (!job.getBoolean(FileInputFormat.INPUT_DIR_NONRECURSIVE_IGNORE_SUBDIRS, false)) {
                 throw session.refuseInput(new IOException("the input holds the folder " + file.getPath() + "; set "
@@ -131,6 +153,14 @@ final class Inputs {
         } catch (NoSuchMethodException e) {
             throw new IllegalStateException("every input format has splits", e);
         }
+    }
+
+    /** Such a format may count on splits that start at a record. The start of the file is the only place known to be one. */
+    private static boolean choosesSplitSize(Class<?> format) {
+        return format.getClassLoader() != FileInputFormat.class.getClassLoader()
+                && (Arrays.stream(format.getDeclaredMethods())
+                                .anyMatch(method -> method.getName().matches("computeSplitSize|getFormatMinSplitSize"))
+                        || choosesSplitSize(format.getSuperclass()));
     }
 
     /** The format's answers about files are protected, and its splits would depend on the submitter's disk. */
@@ -207,7 +237,7 @@ final class Inputs {
     }
 
     private static java.nio.file.Path localPath(Found file) {
-        return java.nio.file.Path.of(file.path().toUri().getPath());
+        return DriverFileSystem.stored(java.nio.file.Path.of(file.path().toUri().getPath()));
     }
 
     private void add(Found file, String inDataset, String shown) {

@@ -9,6 +9,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import org.apache.hadoop.conf.Configuration;
@@ -23,6 +24,7 @@ public final class Session {
     private final Backend backend;
     private final Map<String, NavigableMap<String, Long>> datasets = new ConcurrentHashMap<>();
     private final Map<Path, Integer> stepsByOutput = new HashMap<>();
+    private final Set<Path> outputsOfMaps = ConcurrentHashMap.newKeySet();
     private int steps;
 
     private Session(Program program, Backend backend) {
@@ -52,6 +54,11 @@ public final class Session {
         return Optional.ofNullable(stepsByOutput.get(folder));
     }
 
+    /** Whether a job without reducers last wrote the folder. Takes no lock, as {@link #filesOf} does not. */
+    boolean isOutputOfMaps(Path folder) {
+        return folder != null && outputsOfMaps.contains(folder.normalize());
+    }
+
     /** One at a time, so that a repeated command gives its jobs the same numbers. */
     synchronized Backend.Result run(JobConf job) throws IOException {
         try {
@@ -59,6 +66,10 @@ public final class Session {
             Backend.Result result = backend.run(step);
             if (step.output().orElse(null) instanceof Step.Folder folder) {
                 stepsByOutput.put(folder.path(), step.number());
+                outputsOfMaps.remove(folder.path());
+                if (job.getNumReduceTasks() == 0) {
+                    outputsOfMaps.add(folder.path());
+                }
             }
             return result;
         } catch (Unsupported e) {

@@ -1,5 +1,6 @@
 package io.quorate.hadoop.driver;
 
+import io.quorate.hadoop.task.CodeSearch;
 import java.io.IOException;
 import java.util.Map;
 import java.util.Set;
@@ -8,6 +9,9 @@ import java.util.TreeMap;
 import java.util.regex.Pattern;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.io.DefaultStringifier;
+import org.apache.hadoop.mapred.JobConf;
+import org.apache.hadoop.mapreduce.MRJobConfig;
+import org.apache.hadoop.security.UserGroupInformation;
 
 /** Picks the settings that say what a job computes. Any other would make a repeated command conflict with itself. */
 final class Settings {
@@ -32,6 +36,19 @@ final class Settings {
             Pattern.compile("mapreduce\\.chain\\.(mapper|reducer)\\.(mapper|reducer)\\.config.*");
 
     private Settings() {}
+
+    /** The job's name and user are part of its identity only if the code of its tasks asks for them. */
+    static Map<String, String> askedFor(JobConf job, CodeSearch tasks) throws IOException {
+        Map<String, String> settings = new TreeMap<>();
+        if (tasks.finds(".*Context\\.getJobName|mapred(uce)?\\.job\\.name")) {
+            settings.put(MRJobConfig.JOB_NAME, job.getJobName());
+        }
+        if (tasks.finds(".*Context\\.getUser|mapreduce\\.job\\.user\\.name")) {
+            settings.put(
+                    MRJobConfig.USER_NAME, UserGroupInformation.getCurrentUser().getShortUserName());
+        }
+        return settings;
+    }
 
     static SortedMap<String, String> of(Configuration configuration) throws IOException {
         SortedMap<String, String> settings = new TreeMap<>();

@@ -32,11 +32,17 @@ final class ShownPaths {
 
     /** Without a first slash. */
     String of(Path file) {
+        return withFirstSlash(file).replaceFirst("^/", "");
+    }
+
+    /** The path has a first slash only if it was typed so. */
+    String withFirstSlash(Path stored) {
+        Path file = DriverFileSystem.shown(stored);
         return writer.map(step -> "job-" + step + "/" + file.getFileName()).orElseGet(() -> asTyped(file));
     }
 
     private String asTyped(Path file) {
         boolean absolute = !file.startsWith(HERE) || absoluteArguments.stream().anyMatch(file::startsWith);
-        return absolute ? file.toString().substring(1) : HERE.relativize(file).toString();
+        return (absolute ? file : HERE.relativize(file)).toString();
     }
 }

@@ -2,6 +2,7 @@ package io.quorate.hadoop.driver;
 
 import io.quorate.hadoop.launch.Program;
 import io.quorate.hadoop.launch.Step;
+import io.quorate.hadoop.task.CodeSearch;
 import io.quorate.hadoop.task.Description;
 import io.quorate.hadoop.task.HadoopJob;
 import io.quorate.hadoop.task.ReadOnlyFileSystem;
@@ -18,6 +19,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.stream.Stream;
 import org.apache.hadoop.fs.FileSystem;
 import org.apache.hadoop.mapred.JobConf;
@@ -65,18 +67,19 @@ final class Translation {
         SortedMap<String, String> settings = Settings.of(job);
         IgnoredSettings.refuse(settings);
         Inputs inputs = new Inputs(session, job);
-        for (String mapper : inputs.sources().stream()
-                .map(Description.Source::mapper)
-                .distinct()
-                .toList()) {
-            refuseSideOutputs(classNamed(job, mapper));
+        long splitBytes = program.splitBytes().orElseGet(() -> splitBytes(inputs.lengths()));
+        List<String> classes = classesOfTasks(settings, inputs);
+        // A job need not declare these in its configuration. Where a helper class makes them, the task fails later.
+        if (new CodeSearch(job.getClassLoader(), classes, false).finds(".*/MultipleOutputs\\.(<init>|write)")) {
+            throw new Unsupported("MultipleOutputs");
         }
+        settings.putAll(Settings.askedFor(job, new CodeSearch(job.getClassLoader(), classes, true)));
+        settings.putAll(inputs.counts(splitBytes));
         program.libraries().forEach(jar -> files.put(jar.getFileName().toString(), jar));
         settings.put(MRJobConfig.OUTPUT_FORMAT_CLASS_ATTR, outputFormat);
         Description description = new Description(settings, inputs.sources(), shipCachedFiles(), shipJars());
         files.put(Description.FILE, Files.write(program.scratch().resolve("job-" + number), description.toBytes()));
 
-        long splitBytes = program.splitBytes().orElseGet(() -> splitBytes(inputs.lengths()));
         boolean mapOnly = job.getNumReduceTasks() == 0;
         long maps = inputs.lengths().stream()
                 .mapToLong(length -> Math.max(0, length - 1) / splitBytes + 1)
@@ -109,7 +112,8 @@ final class Translation {
         }
         // A driver can move Hadoop's working directory, though not the JVM's.
         URI working = FileSystem.getLocal(job).getWorkingDirectory().toUri();
-        return Path.of(working.getPath()).resolve(place.getPath()).normalize();
+        return DriverFileSystem.stored(
+                Path.of(working.getPath()).resolve(place.getPath()).normalize());
     }
 
     private String outputFormat() throws Unsupported {
@@ -144,11 +148,10 @@ final class Translation {
         return new Step.Dataset(place.dataset());
     }
 
-    private void refuseFeatures() throws IOException, Unsupported {
+    private void refuseFeatures() throws Unsupported {
         if (!job.get("mapreduce.multipleoutputs", "").isBlank()) {
             throw new Unsupported("MultipleOutputs");
         }
-        refuseSideOutputs(job.getClass(MRJobConfig.REDUCE_CLASS_ATTR, Object.class));
         if (job.get(MRJobConfig.CACHE_ARCHIVES) != null || job.get("tmparchives") != null) {
             throw new Unsupported("a cached archive (Job.addCacheArchive, -archives)");
         }
@@ -163,10 +166,17 @@ final class Translation {
         }
     }
 
-    private static void refuseSideOutputs(Class<?> code) throws IOException, Unsupported {
-        if (SideOutputs.areUsedBy(code)) {
-            throw new Unsupported("MultipleOutputs, which " + code.getName() + " uses,");
+    private List<String> classesOfTasks(Map<String, String> settings, Inputs inputs) throws IOException {
+        Set<String> classes = new TreeSet<>();
+        for (Description.Source source : inputs.sources()) {
+            classes.addAll(List.of(classNamed(job, source.mapper()).getName(), source.format()));
         }
+        settings.forEach((name, value) -> {
+            if (name.matches("mapreduce\\..*\\.class\\d*") && value.matches("[\\w.$]+")) {
+                classes.add(value);
+            }
+        });
+        return List.copyOf(classes);
     }
 
     private List<Description.CachedFile> shipCachedFiles() throws IOException, Unsupported {
@@ -181,13 +191,14 @@ final class Translation {
         for (int index = 0; index < places.size(); index++) {
             Path file = local.get(index);
             String link = Objects.requireNonNullElse(
-                    places.get(index).getFragment(), file.getFileName().toString());
+                    places.get(index).getFragment(),
+                    DriverFileSystem.shown(file).getFileName().toString());
             if (link.contains("/")
                     || !byLink.computeIfAbsent(link, unused -> file).equals(file)) {
                 throw new Unsupported("a cached file called " + link + ", which is no plain name or is another's too,");
             }
             files.put(Description.nameOfCached(index), file);
-            cached.add(new Description.CachedFile(shown.of(file), link));
+            cached.add(new Description.CachedFile(shown.withFirstSlash(file), link));
         }
         return cached;
     }

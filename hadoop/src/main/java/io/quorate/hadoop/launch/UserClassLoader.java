@@ -1,8 +1,11 @@
 package io.quorate.hadoop.launch;
 
 import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
 import java.net.URL;
 import java.net.URLClassLoader;
+import java.net.URLConnection;
 import java.nio.file.Path;
 import java.util.List;
 
@@ -22,6 +25,23 @@ public class UserClassLoader extends URLClassLoader {
             urls[index] = jars.get(index).toUri().toURL();
         }
         return urls;
+    }
+
+    /** The JDK's own method shares an open jar between loaders, so a task that ended would close it under another. */
+    @Override
+    public InputStream getResourceAsStream(String name) {
+        URL resource = getResource(name);
+        try {
+            return resource == null ? null : openUnshared(resource).getInputStream();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    protected static URLConnection openUnshared(URL resource) throws IOException {
+        URLConnection connection = resource.openConnection();
+        connection.setUseCaches(false);
+        return connection;
     }
 
     @Override

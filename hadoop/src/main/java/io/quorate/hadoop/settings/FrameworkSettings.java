@@ -30,6 +30,7 @@ public final class FrameworkSettings {
             "(tasks\\.)?speculative.*|slowstart\\..*|running\\..*|(reducer\\.)?(unconditional-)?preempt.*|maps|tasks",
             "queue\\.?name|priority|capacity|reservation\\.id|max\\.?attempts|maxtaskfailures\\..*|max\\.tracker\\.failures",
             "(exit\\.|stuck\\.)?timeout.*|ping-for-.*|finish-when-all-reducers-done|committer\\..*\\.needed",
+            "end-notification\\.(max|retry|timeout).*|skip\\.(start\\.attempts|proc-count\\..*)",
             // Limits, past which Hadoop would fail the job.
             "counters\\..*|max\\.(map|split\\.locations|status\\.length)|split\\.metainfo\\.maxsize",
             // Names, logs and access.
@@ -37,13 +38,13 @@ public final class FrameworkSettings {
             "log\\..*|log4j-.*|userlog\\..*|debug.*|profile.*|progress-report\\..*|files\\.preserve\\..*",
             "complete\\.cancel\\.delegation\\.tokens|send-token-conf|token\\.tracking\\..*|sharedcache\\.mode",
             // The job's own classes always come first.
-            "classloader|user\\.classpath\\.first");
+            "classloader.*|user\\.classpath\\.first");
 
     private static final Pattern SCOPE = Pattern.compile("^mapred(uce)?\\.((job|task|child|map|reduce)\\.)*");
 
     private static final Pattern JVM_OPTION = anyOf(
-            "-X(m[nsx]|ss|log).*|-XX:(?!hashCode|Flags|VMOptionsFile).*|-server|-verbose:.*|",
-            "-D(java\\.net\\.prefer\\w+|java\\.awt\\.headless|log4j.*|hadoop\\.(root\\.logger|metrics\\.log\\.level))=.*",
+            "-X(m[nsx]|ss|log|verify|share).*|-XX:(?!hashCode|Flags|VMOptionsFile).*|-server|-d64|-verbose:.*|",
+            "-D(java\\.net\\.prefer\\w+|java\\.(awt\\.headless|io\\.tmpdir|security\\.egd)|log4j.*|hadoop\\.(root\\.logger|metrics\\.log\\.level))=.*",
             // Every task has these two.
             "-Dfile\\.encoding=(?i:UTF-?8)|-Duser\\.timezone=UTC");
 

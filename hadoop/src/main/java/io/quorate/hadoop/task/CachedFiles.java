@@ -24,10 +24,12 @@ final class CachedFiles {
             Path shipped = task.context
                     .pathOfFile(Description.nameOfCached(uris.size()))
                     .toAbsolutePath();
-            Path own = root.resolve("cached-" + uris.size()).resolve(file.shownPath());
+            Path own = root.resolve("cached-" + uris.size())
+                    .resolve(file.shownPath().replaceFirst("^/", ""));
             String name = own.getFileName().toString();
             Files.createDirectories(own.getParent());
             task.files.allowReading(Files.createSymbolicLink(own, shipped));
+            task.files.redirect(Path.of(file.shownPath()), own);
             // A file also opens by its own name, unless that is the name of another's link.
             links.put(file.link(), shipped);
             links.putIfAbsent(name, shipped);

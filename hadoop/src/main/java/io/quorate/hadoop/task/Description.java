@@ -34,7 +34,7 @@ public record Description(SortedMap<String, String> settings, List<Source> sourc
     /**
      * A file of the distributed cache, and the name of its link, which may be its own.
      *
-     * @param shownPath how the path that the job's code sees ends
+     * @param shownPath the path as the submitter typed it, which is also how the path that the job's code sees ends
      */
     public record CachedFile(String shownPath, String link) {}
 

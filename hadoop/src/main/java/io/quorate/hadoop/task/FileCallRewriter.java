@@ -40,7 +40,8 @@ import org.objectweb.asm.Type;
  */
 final class FileCallRewriter extends ClassVisitor {
     private static final String HOOKS = Type.getInternalName(FileCalls.class);
-    private static final Set<String> FILE_TYPES = Set.of("Ljava/io/File;", "Ljava/nio/file/Path;", "Ljava/net/URL;");
+    private static final Set<String> FILE_TYPES =
+            Set.of("Ljava/io/File;", "Ljava/nio/file/Path;", "Ljava/net/URL;", "[Ljava/net/URL;");
 
     /** The job's own classes need no check on the way in, since they are rewritten too. */
     private static final Pattern NOT_REWRITTEN = Pattern.compile("(javax?|jdk|(com/)?sun|org/apache/hadoop)/.*");
@@ -77,6 +78,7 @@ final class FileCallRewriter extends ClassVisitor {
     private final List<Call> references = new ArrayList<>();
     private String className;
     private boolean isInterface;
+    private boolean extendsFile;
     private boolean changed;
 
     private FileCallRewriter(ClassWriter writer, Map<String, Integer> locals) {
@@ -113,6 +115,7 @@ final class FileCallRewriter extends ClassVisitor {
     @Override
     public void visit(int version, int access, String name, String signature, String parent, String[] interfaces) {
         className = name;
+        extendsFile = "java/io/File".equals(parent);
         isInterface = (access & Opcodes.ACC_INTERFACE) != 0;
         super.visit(version, access, name, signature, parent, interfaces);
     }
@@ -120,6 +123,14 @@ final class FileCallRewriter extends ClassVisitor {
     @Override
     public MethodVisitor visitMethod(int access, String name, String type, String signature, String[] thrown) {
         return new MethodVisitor(ASM9, super.visitMethod(access, name, type, signature, thrown)) {
+            @Override
+            public void visitCode() {
+                if (extendsFile && name.equals("<init>")) {
+                    changed = true;
+                    mv.visitMethodInsn(INVOKESTATIC, HOOKS, "refuseSubclass", "()V", false);
+                }
+            }
+
             @Override
             public void visitMethodInsn(
                     int opcode, String owner, String method, String descriptor, boolean onInterface) {

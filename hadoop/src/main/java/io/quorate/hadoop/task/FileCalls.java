@@ -20,7 +20,11 @@ import java.util.Arrays;
 public final class FileCalls {
     private FileCalls() {}
 
-    public static String use(String name, String operation) {
+    public static String use(String name, String operation) throws MalformedURLException {
+        // The XML parsers take a URL as well as a path.
+        if (name != null && name.matches("\\w+:.*") && operation.matches("parse|InputSource|Stream(Source|Result)")) {
+            return use(new URL(name), operation).toString();
+        }
         return name == null ? null : files().check(Path.of(name), operation).toString();
     }
 
@@ -28,8 +32,7 @@ public final class FileCalls {
         if (file == null) {
             return operation.equals("createTempFile") ? files().temporaryFolder.toFile() : null;
         }
-        files().check(file.toPath(), operation);
-        return resolve(file, operation);
+        return files().check(file.toPath(), operation).toFile();
     }
 
     public static Path use(Path path, String operation) {
@@ -51,7 +54,15 @@ public final class FileCalls {
         }
         Path path = Path.of(URLDecoder.decode(outer.getPath().replace("+", "%2B"), StandardCharsets.UTF_8));
         Path checked = files().check(path, operation);
-        return path.isAbsolute() ? url : new URL(url.toString().replace(outer.toString(), "" + checked.toUri()));
+        return path.equals(checked) ? url : new URL(url.toString().replace(outer.toString(), "" + checked.toUri()));
+    }
+
+    public static URL[] use(URL[] classPath, String operation) throws MalformedURLException {
+        URL[] checked = classPath.clone();
+        for (int index = 0; index < checked.length; index++) {
+            checked[index] = use(checked[index], operation);
+        }
+        return checked;
     }
 
     /** For the methods that make a path absolute without touching the file. */
@@ -68,6 +79,12 @@ public final class FileCalls {
     public static void refuseProcess() {
         throw files().refuse("a task cannot start a process, whose files Quorate cannot check. Run the program as a"
                 + " streaming job, with submit --mapper");
+    }
+
+    /** Calls on a subclass do not name {@code File}, so they would not be rewritten. */
+    @SuppressWarnings("DoNotCallSuggester") // Only rewritten classes call it.
+    public static void refuseSubclass() {
+        throw files().refuse("a task cannot use a subclass of java.io.File, which Quorate cannot check");
     }
 
     // These take the place of the JDK's methods of the same names, which would use the folders of the whole JVM.

@@ -2,6 +2,7 @@ package io.quorate.hadoop.task;
 
 import java.io.IOException;
 import java.net.URI;
+import java.util.Map;
 import java.util.Set;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.FileSystem;
@@ -10,21 +11,26 @@ import org.apache.hadoop.fs.RawLocalFileSystem;
 
 /** What Hadoop's classes call inside a task, once {@link HadoopPatches} has changed them. */
 public final class HadoopCalls {
-    /** Hadoop gives tasks these, in both spellings. Here they are unset, and a task might skip work for that reason. */
+    /** Hadoop gives tasks these. Here they are unset unless the job's description has them, and a task might skip work for that reason. */
     private static final Set<String> UNSERVED_SETTINGS = Set.of(
             "mapreduce.input.fileinputformat.inputdir",
-            "mapred.input.dir",
+            "mapreduce.input.multipleinputs.dir.formats",
+            "mapreduce.input.multipleinputs.dir.mappers",
             "mapreduce.output.fileoutputformat.outputdir",
-            "mapred.output.dir",
             "mapreduce.task.output.dir",
-            "mapred.work.output.dir",
             "mapreduce.job.local.dir",
-            "job.local.dir",
             "mapreduce.job.name",
-            "mapred.job.name",
             "mapreduce.job.user.name",
             "mapreduce.job.maps",
-            "mapred.map.tasks");
+            "tmpfiles");
+
+    private static final Map<String, String> OLDER_NAMES = Map.of(
+            "mapred.input.dir", "mapreduce.input.fileinputformat.inputdir",
+            "mapred.output.dir", "mapreduce.output.fileoutputformat.outputdir",
+            "mapred.work.output.dir", "mapreduce.task.output.dir",
+            "job.local.dir", "mapreduce.job.local.dir",
+            "mapred.job.name", "mapreduce.job.name",
+            "mapred.map.tasks", "mapreduce.job.maps");
 
     private HadoopCalls() {}
 
@@ -56,7 +62,6 @@ public final class HadoopCalls {
     }
 
     public static void use(String operation, RawLocalFileSystem system, Path path) {
-        checkLocal(path.toUri());
         files().check(system.pathToFile(path).toPath(), operation);
     }
 
@@ -65,13 +70,23 @@ public final class HadoopCalls {
     }
 
     /** A configuration opens its resources with {@code java.io}, and says nothing if one is missing. */
-    public static Path resource(Path path) {
+    public static Path resource(Path path) throws IOException {
         checkLocal(path.toUri());
         return new Path(null, null, FileCalls.use(path.toUri().getPath(), "addResource"));
     }
 
-    public static void checkSetting(String name) {
-        if (name != null && UNSERVED_SETTINGS.contains(name)) {
+    /** A cached file also opens by the path that the submitter gave for it. */
+    public static Path locate(RawLocalFileSystem system, Path path) {
+        checkLocal(path.toUri());
+        String absolute = new Path(system.getWorkingDirectory(), path).toUri().getPath();
+        return new Path(
+                null, null, files().locate(java.nio.file.Path.of(absolute)).toString());
+    }
+
+    public static void checkSetting(String given) {
+        String name = given == null ? "" : OLDER_NAMES.getOrDefault(given, given);
+        if (UNSERVED_SETTINGS.contains(name)
+                && !HadoopTask.current().setup.description.settings().containsKey(name)) {
             throw files().refuse("a task cannot ask for " + name
                     + ", which tasks are not given. Have the driver pass what they need in a setting of your own. "
                     + TaskFiles.WRITE_ADVICE);

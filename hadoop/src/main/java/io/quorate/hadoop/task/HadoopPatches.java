@@ -79,7 +79,10 @@ final class HadoopPatches {
             out.visitInsn(ARETURN);
             return false;
         }
-        if ((access & (ACC_PUBLIC | ACC_STATIC)) == ACC_PUBLIC && !name.equals("pathToFile")) {
+        if (name.equals("pathToFile")) {
+            call(out, "locate", "(Lorg/apache/hadoop/fs/RawLocalFileSystem;" + PATH + ")" + PATH, 0, 1);
+            out.visitVarInsn(ASTORE, 1);
+        } else if ((access & (ACC_PUBLIC | ACC_STATIC)) == ACC_PUBLIC) {
             int slot = 1;
             for (Type argument : Type.getArgumentTypes(descriptor)) {
                 if (argument.getDescriptor().equals(PATH)) {

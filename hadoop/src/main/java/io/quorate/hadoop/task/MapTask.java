@@ -39,8 +39,8 @@ final class MapTask implements SplitMapper {
         for (Description.Source source : JobSetup.of(context).sourcesAt(split.path())) {
             if (source.splittable() || split.offsetBytes() == 0) {
                 HadoopTask.run(context, TaskType.MAP, task -> {
-                    SplitReading reading = new SplitReading(task.configuration, pathOf(source));
-                    Optional<RawSplit> content = reading.open(split);
+                    SplitReading reading = new SplitReading(task.configuration, pathOf(source), source.format(), split);
+                    Optional<RawSplit> content = reading.open();
                     if (content.isPresent()) {
                         run(task, new Input(source, content.get(), reading), records);
                     }

@@ -1,9 +1,13 @@
 package io.quorate.hadoop.task;
 
 import io.quorate.api.RawSplit;
+import java.io.IOException;
 import java.io.Reader;
 import java.lang.reflect.Field;
+import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.Scanner;
 import java.util.Set;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.CommonConfigurationKeys;
@@ -16,13 +20,21 @@ import org.apache.hadoop.util.LineReader;
 
 /**
  * Lets a Hadoop record reader see a file as every other kind of job does. The kernel decodes gzip, bzip2, zstd and xz
- * in place of Hadoop's codecs, and a reader of lines is refused a binary file. Any other reader is taken to know its format.
+ * in place of Hadoop's codecs, unless the job's input format has a decoder of its own. A reader of lines is refused a binary
+ * file. Any other reader of the job's is refused a compressed one until the job says which bytes it wants.
  */
 final class SplitReading {
-    /** A job sets this to get its files exactly as Hadoop would hand them over. */
+    /** True gives a job its files exactly as Hadoop would hand them over, and false gives them decoded. */
     private static final String RAW_INPUT = "quorate.raw.input";
 
     private static final Set<String> SUFFIXES_THE_KERNEL_DECODES = Set.of(".gz", ".bz2", ".zst");
+
+    /** For each suffix, the names of the streams that decode it. Hadoop's codecs have no zstd or xz here. */
+    private static final Map<String, String> DECODERS = Map.of(
+            "gz", "gzip\\w*|compressor|Codec\\.create",
+            "bz2", "bzip2\\w*|compressor|Codec\\.create",
+            "zst", "zstd\\w*|compressor",
+            "xz", "xz\\w*|compressor");
 
     /** How far readers that wrap other readers are followed. It has a limit since they may refer to each other. */
     private static final int MAX_WRAPPERS = 4;
@@ -30,13 +42,15 @@ final class SplitReading {
     private final Configuration configuration;
     private final String jobsCodecs;
     private final boolean raw;
+    private final RawSplit stored;
 
     /** Changes the configuration, until {@link #afterInitialising}, so that Hadoop does not decode again what the kernel has decoded. */
-    SplitReading(Configuration configuration, Path path) {
+    SplitReading(Configuration configuration, Path path, String format, RawSplit stored) throws IOException {
         this.configuration = configuration;
+        this.stored = stored;
         jobsCodecs = configuration.get(CommonConfigurationKeys.IO_COMPRESSION_CODECS_KEY, "");
         CompressionCodec codec = new CompressionCodecFactory(configuration).getCodec(path);
-        raw = configuration.getBoolean(RAW_INPUT, false) || (codec != null && isDecodedByJob(codec));
+        raw = (codec != null && isDecodedByJob(codec)) || configuration.getBoolean(RAW_INPUT, hasDecoder(format, path));
         if (!raw && codec != null && SUFFIXES_THE_KERNEL_DECODES.contains(codec.getDefaultExtension())) {
             // Hadoop uses the last codec that is named for a suffix.
             configuration.set(CommonConfigurationKeys.IO_COMPRESSION_CODECS_KEY, PassthroughCodec.class.getName());
@@ -45,7 +59,7 @@ final class SplitReading {
     }
 
     /** Empty if another split reads this one's bytes. */
-    Optional<RawSplit> open(RawSplit stored) {
+    Optional<RawSplit> open() {
         return raw ? Optional.of(stored) : stored.decoded();
     }
 
@@ -57,7 +71,22 @@ final class SplitReading {
         configuration.set(CommonConfigurationKeys.IO_COMPRESSION_CODECS_KEY, jobsCodecs);
         if (!raw && readsText(reader, MAX_WRAPPERS)) {
             split.requireText();
+        } else if (!split.equals(stored)
+                && reader.getClass().getClassLoader() instanceof TaskClassLoader
+                && configuration.get(RAW_INPUT) == null) {
+            // A checksum of whole files needs the stored bytes, and a search for XML tags needs the decoded ones.
+            throw new UnsupportedOperationException(
+                    stored.path() + " is compressed, and Quorate cannot tell which bytes "
+                            + reader.getClass().getName() + " wants. Set " + RAW_INPUT
+                            + " to true for the stored ones, as in Hadoop, or to false for the decoded ones");
         }
+    }
+
+    private boolean hasDecoder(String format, Path path) throws IOException {
+        String decoder = DECODERS.get(path.getName().replaceFirst(".*\\.", ""));
+        return decoder != null
+                && new CodeSearch(configuration.getClassLoader(), List.of(format), true)
+                        .finds("(?i).*(" + decoder + ")InputStream(\\.<init>)?");
     }
 
     /** True of Hadoop's codec for {@code .deflate}, and of any codec that the job brings. */
@@ -68,7 +97,7 @@ final class SplitReading {
 
     private static boolean readsText(Object reader, int wrappersLeft) throws IllegalAccessException {
         if (!(reader instanceof RecordReader) || wrappersLeft == 0) {
-            return reader instanceof LineReader || reader instanceof Reader;
+            return reader instanceof LineReader || reader instanceof Reader || reader instanceof Scanner;
         }
         for (Class<?> type = reader.getClass(); type != RecordReader.class; type = type.getSuperclass()) {
             for (Field field : type.getDeclaredFields()) {

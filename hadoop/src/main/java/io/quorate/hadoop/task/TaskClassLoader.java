@@ -3,7 +3,9 @@ package io.quorate.hadoop.task;
 import io.quorate.hadoop.launch.UserClassLoader;
 import java.io.IOException;
 import java.io.InputStream;
+import java.net.JarURLConnection;
 import java.net.URLConnection;
+import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.security.CodeSigner;
 import java.security.CodeSource;
@@ -19,11 +21,13 @@ import java.util.concurrent.ConcurrentHashMap;
  */
 final class TaskClassLoader extends UserClassLoader {
     /** Each class is rewritten once. This class is loaded anew for every job, so no other job's classes are in here. */
-    private static final Map<String, Optional<byte[]>> REWRITTEN = new ConcurrentHashMap<>();
+    private static final Map<String, Optional<Rewritten>> REWRITTEN = new ConcurrentHashMap<>();
 
     static {
         registerAsParallelCapable();
     }
+
+    private record Rewritten(ByteBuffer bytes, CodeSource source) {}
 
     final HadoopTask task;
 
@@ -34,22 +38,24 @@ final class TaskClassLoader extends UserClassLoader {
 
     @Override
     protected Class<?> findClass(String name) throws ClassNotFoundException {
-        Optional<byte[]> rewritten = REWRITTEN.computeIfAbsent(name, this::rewrite);
+        Optional<Rewritten> rewritten = REWRITTEN.computeIfAbsent(name, this::rewrite);
         if (rewritten.isEmpty()) {
             return super.findClass(name);
         }
-        byte[] bytes = rewritten.get();
-        return defineClass(name, bytes, 0, bytes.length, new CodeSource(getURLs()[0], (CodeSigner[]) null));
+        return defineClass(
+                name, rewritten.get().bytes().duplicate(), rewritten.get().source());
     }
 
-    private Optional<byte[]> rewrite(String name) {
+    private Optional<Rewritten> rewrite(String name) {
         try {
-            URLConnection entry =
-                    findResource(name.replace('.', '/') + ".class").openConnection();
-            // The JVM's cache would keep the jar open for good.
-            entry.setUseCaches(false);
+            URLConnection entry = openUnshared(findResource(name.replace('.', '/') + ".class"));
             try (InputStream original = entry.getInputStream()) {
-                return FileCallRewriter.rewrite(original.readAllBytes());
+                Optional<byte[]> bytes = FileCallRewriter.rewrite(original.readAllBytes());
+                // The JVM demands that all classes of a package have the same signers, the unchanged ones included.
+                CodeSource source = entry instanceof JarURLConnection jar
+                        ? new CodeSource(jar.getJarFileURL(), jar.getJarEntry().getCodeSigners())
+                        : new CodeSource(entry.getURL(), (CodeSigner[]) null);
+                return bytes.map(changed -> new Rewritten(ByteBuffer.wrap(changed), source));
             }
         } catch (IOException e) {
             throw task.context.machineTrouble(e);

@@ -28,7 +28,7 @@ final class TaskFiles {
     static final String WRITE_ADVICE = "Write results through the context, and scratch files with File.createTempFile";
 
     /** The names of the methods and classes, of the JDK and of Hadoop, that read a folder's entries. */
-    private static final Pattern LISTS = Pattern.compile("list.*|walk.*|find|newDirectoryStream");
+    private static final Pattern LISTS = Pattern.compile("list.*|walk.*|find|newDirectoryStream|URLClassLoader");
 
     /** Likewise for those that change a file's content. */
     private static final Pattern WRITES = Pattern.compile(
@@ -61,6 +61,7 @@ final class TaskFiles {
 
     private final Set<Path> readOnly = new HashSet<>();
     private final Map<Path, FileTime> modified = new HashMap<>();
+    private final Map<Path, Path> redirected = new HashMap<>();
     private final Set<Path> made = new HashSet<>();
     private final Set<Path> deletedOnExit = new HashSet<>();
 
@@ -82,13 +83,27 @@ final class TaskFiles {
         modified.put(real, Files.getLastModifiedTime(real));
     }
 
+    /** Makes the submitter's path of a cached file lead to the shipped copy, unless a link in the working folder has that name. */
+    synchronized void redirect(Path typed, Path shipped) {
+        Path file = workingFolder.resolve(typed);
+        if (!workingFolder.equals(file.getParent())) {
+            redirected.put(file, shipped);
+            redirected.put(checksumOf(file), checksumOf(shipped));
+        }
+    }
+
+    synchronized Path locate(Path given) {
+        Path absolute = workingFolder.resolve(given);
+        return redirected.getOrDefault(absolute.normalize(), absolute);
+    }
+
     /**
      * Returns the absolute path of a file that the task is about to use, or throws.
      *
      * @param operation the name of the method that gets the file, or of the class if that is a constructor
      */
     synchronized Path check(Path given, String operation) {
-        Path absolute = workingFolder.resolve(given);
+        Path absolute = locate(given);
         Path file = absolute.normalize();
         Path shown = file.startsWith(workingFolder) ? Path.of(".").resolve(workingFolder.relativize(file)) : given;
         noticeNewFiles();
@@ -103,7 +118,8 @@ final class TaskFiles {
         } else if (file.startsWith(workingFolder) || file.startsWith(temporaryFolder)) {
             checkOwn(file, shown, operation);
         } else if (!file.startsWith(localFolder)
-                && !isChecksumOfReadOnly(file)
+                && !(isChecksum(file)
+                        && readOnly.stream().map(TaskFiles::checksumOf).anyMatch(file::equals))
                 && MACHINE.stream().noneMatch(file::startsWith)) {
             throw refuseUse(given);
         }
@@ -138,10 +154,8 @@ final class TaskFiles {
         return String.valueOf(file.getFileName()).matches("\\..+\\.crc");
     }
 
-    private boolean isChecksumOfReadOnly(Path file) {
-        return isChecksum(file)
-                && readOnly.contains(
-                        file.resolveSibling(file.getFileName().toString().replaceAll("^\\.|\\.crc$", "")));
+    private static Path checksumOf(Path file) {
+        return file.resolveSibling("." + file.getFileName() + ".crc");
     }
 
     private static boolean exists(Path file) {

@@ -1,0 +1,71 @@
+package io.quorate.hadoop.task;
+
+import static org.objectweb.asm.Opcodes.ASM9;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.ArrayDeque;
+import java.util.Collection;
+import java.util.Deque;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.regex.Pattern;
+import org.objectweb.asm.ClassReader;
+import org.objectweb.asm.ClassVisitor;
+import org.objectweb.asm.MethodVisitor;
+
+/**
+ * Finds out what a job's own classes use, without running them. It sees each string constant, and each called method as
+ * in {@code java/io/File.exists}. The classes of the JDK and of Hadoop are not searched.
+ */
+public final class CodeSearch extends ClassVisitor {
+    private final Set<String> used = new HashSet<>();
+    private final Deque<String> classes = new ArrayDeque<>();
+    private final boolean followCalls;
+
+    /**
+     * Searches the named classes and their superclasses. A name that is no class is skipped.
+     *
+     * @param followCalls whether to search the classes that these call as well, to any depth
+     */
+    public CodeSearch(ClassLoader loader, Collection<String> names, boolean followCalls) throws IOException {
+        super(ASM9);
+        this.followCalls = followCalls;
+        names.forEach(name -> classes.add(name.replace('.', '/')));
+        for (Set<String> seen = new HashSet<>(); !classes.isEmpty(); ) {
+            String file = classes.remove() + ".class";
+            if (seen.add(file) && CodeSearch.class.getClassLoader().getResource(file) == null) {
+                try (InputStream content = loader.getResourceAsStream(file)) {
+                    if (content != null) {
+                        ClassReader reader = new ClassReader(content);
+                        classes.add(reader.getSuperName());
+                        reader.accept(this, ClassReader.SKIP_DEBUG);
+                    }
+                }
+            }
+        }
+    }
+
+    /** Whether any called method or string constant matches the regular expression. */
+    public boolean finds(String wanted) {
+        return used.stream().anyMatch(Pattern.compile(wanted).asMatchPredicate());
+    }
+
+    @Override
+    public MethodVisitor visitMethod(int access, String name, String descriptor, String signature, String[] thrown) {
+        return new MethodVisitor(ASM9) {
+            @Override
+            public void visitMethodInsn(int opcode, String owner, String method, String type, boolean onInterface) {
+                used.add(owner + "." + method);
+                if (followCalls) {
+                    classes.add(owner);
+                }
+            }
+
+            @Override
+            public void visitLdcInsn(Object constant) {
+                used.add(constant.toString());
+            }
+        };
+    }
+}
