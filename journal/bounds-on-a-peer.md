@@ -60,5 +60,5 @@ kept every promise. Two scenarios that forbid a needless takeover failed, as the
 
 ## What remains
 
-A site that claims to have lost all its output keeps those jobs in memory until they are restored. A site that has lost both a file and its index still gathers
-the file's digests in memory, 52 MB for 100 GiB, though no peer can bring that about. A client with `submit` is trusted with the heap, as it is with a shell.
+A site that has lost both a file and its index still gathers the file's digests in memory, 52 MB for 100 GiB, though no peer can bring that about.
+Clients, and a site that claims to have lost all its output, are in [bounds-on-a-client](bounds-on-a-client.md).

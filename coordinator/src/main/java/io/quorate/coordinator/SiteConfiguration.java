@@ -127,7 +127,8 @@ record SiteConfiguration(
     private static QueueLimits queue(Settings settings) {
         return new QueueLimits(
                 settings.optionalNumber("running", 1).orElse(QueueLimits.DEFAULT.running()),
-                settings.optionalNumber("waiting", 0).orElse(QueueLimits.DEFAULT.waiting()));
+                settings.optionalNumber("waiting", 0).orElse(QueueLimits.DEFAULT.waiting()),
+                Math.max(QueueLimits.DEFAULT.heapBytes(), Runtime.getRuntime().maxMemory()));
     }
 
     private static URI storeUri(String text) {

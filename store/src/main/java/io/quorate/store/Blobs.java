@@ -73,7 +73,12 @@ public final class Blobs {
 
     /** A client may call any bytes a manifest. One that makes no sense is an {@link IllegalArgumentException}. */
     public Manifest readManifest(ByteString digest) throws IOException {
-        Manifest manifest = parseManifest(digest);
+        return readManifest(digest, Long.MAX_VALUE);
+    }
+
+    /** Throws {@link TooManyFilesException} rather than return more bytes of heap than this. */
+    public Manifest readManifest(ByteString digest, long maxBytes) throws IOException {
+        Manifest manifest = parseManifest(digest, new FileListLimit("the manifest", maxBytes));
         Set<String> paths = new HashSet<>();
         long totalBytes = 0;
         for (ManifestFile file : manifest.getFilesList()) {
@@ -90,13 +95,14 @@ public final class Blobs {
     }
 
     /** File by file, because two bytes can stand for an empty one, and a blob of those would fill the heap. */
-    private Manifest parseManifest(ByteString digest) throws IOException {
+    private Manifest parseManifest(ByteString digest, FileListLimit limit) throws IOException {
         CodedInputStream in;
         try (InputStream blob = open(digest)) {
             checkArgument(
                     lengthBytes(digest) <= MAX_MANIFEST_BYTES,
                     "a manifest takes at most %s MiB; put the files in several datasets",
                     MAX_MANIFEST_BYTES >> 20);
+            limit.requireRoomFor(lengthBytes(digest));
             in = ByteString.readFrom(blob).newCodedInput();
         }
         Parser<ManifestFile> parser = DiscardUnknownFieldsParser.wrap(ManifestFile.parser());
@@ -104,7 +110,9 @@ public final class Blobs {
         while (!in.isAtEnd()) {
             checkArgument(in.readTag() == FILE_TAG, "the manifest holds something other than files");
             checkArgument(manifest.getFilesCount() < MAX_FILES, "the manifest lists more files than a job can read");
-            manifest.addFiles(parser.parseFrom(in.readBytes()));
+            ManifestFile file = parser.parseFrom(in.readBytes());
+            limit.addFile(file.getPath().length());
+            manifest.addFiles(file);
         }
         return manifest.build();
     }

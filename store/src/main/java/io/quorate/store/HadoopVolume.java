@@ -19,13 +19,13 @@ import org.apache.hadoop.fs.FSDataOutputStream;
 import org.apache.hadoop.fs.FileStatus;
 import org.apache.hadoop.fs.FileSystem;
 import org.apache.hadoop.fs.Path;
+import org.apache.hadoop.fs.RemoteIterator;
 import org.apache.hadoop.fs.StreamCapabilities;
 import org.apache.hadoop.hdfs.BlockMissingException;
 import org.apache.hadoop.hdfs.DistributedFileSystem;
 import org.apache.hadoop.hdfs.client.HdfsDataInputStream;
 import org.apache.hadoop.hdfs.protocol.HdfsLocatedFileStatus;
 import org.apache.hadoop.hdfs.protocol.LocatedBlock;
-import org.apache.hadoop.util.functional.RemoteIterators;
 
 /** A store on HDFS, an object store, or anything else that Hadoop can open. */
 final class HadoopVolume implements Volume {
@@ -107,20 +107,20 @@ final class HadoopVolume implements Volume {
     }
 
     @Override
-    public List<StoredFile> list(String folder) throws IOException {
-        return list(folder, false);
+    public List<StoredFile> list(String folder, FileListLimit limit) throws IOException {
+        return list(folder, limit, false);
     }
 
     @Override
-    public List<StoredFile> listWithoutGaps(String folder) throws IOException {
-        return list(folder, true);
+    public List<StoredFile> listWithoutGaps(String folder, FileListLimit limit) throws IOException {
+        return list(folder, limit, true);
     }
 
-    private List<StoredFile> list(String folder, boolean isDelivery) throws IOException {
+    private List<StoredFile> list(String folder, FileListLimit limit, boolean isDelivery) throws IOException {
         List<StoredFile> found = new ArrayList<>();
         try {
             if (fileSystem.getFileStatus(resolve(folder)).isDirectory()) {
-                list(resolve(folder), "", isEscaped(folder + "/"), isDelivery, found);
+                list(resolve(folder), "", isEscaped(folder + "/"), isDelivery, limit, found);
             }
         } catch (FileNotFoundException vanished) {
             // A delivery that changed halfway through the listing must not pass for the files before that point.
@@ -131,14 +131,23 @@ final class HadoopVolume implements Volume {
         return found;
     }
 
-    private void list(Path folder, String prefix, boolean escaped, boolean isDelivery, List<StoredFile> found)
+    private void list(
+            Path folder,
+            String prefix,
+            boolean escaped,
+            boolean isDelivery,
+            FileListLimit limit,
+            List<StoredFile> found)
             throws IOException {
-        for (FileStatus status : entriesOf(folder)) {
+        RemoteIterator<? extends FileStatus> entries = entriesOf(folder);
+        while (entries.hasNext()) {
+            FileStatus status = entries.next();
             String name = status.getPath().getName();
             String path = prefix + (escaped ? name.replace("%3A", ":").replace("%25", "%") : name);
             if (status.isDirectory()) {
-                list(status.getPath(), path + "/", escaped, isDelivery, found);
+                list(status.getPath(), path + "/", escaped, isDelivery, limit, found);
             } else {
+                limit.addFile(path.length());
                 long lengthBytes = isDelivery ? readableBytes(status) : status.getLen();
                 found.add(new StoredFile(path, lengthBytes, status.getModificationTime(), stampOf(status)));
             }
@@ -157,10 +166,10 @@ final class HadoopVolume implements Volume {
         return status.getLen();
     }
 
-    private List<? extends FileStatus> entriesOf(Path folder) throws IOException {
+    private RemoteIterator<? extends FileStatus> entriesOf(Path folder) throws IOException {
         return fileSystem instanceof DistributedFileSystem
-                ? RemoteIterators.toList(fileSystem.listLocatedStatus(folder))
-                : List.of(fileSystem.listStatus(folder));
+                ? fileSystem.listLocatedStatus(folder)
+                : fileSystem.listStatusIterator(folder);
     }
 
     /**

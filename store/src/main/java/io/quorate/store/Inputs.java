@@ -33,7 +33,12 @@ public final class Inputs {
 
     /** Every file under the root, at any depth, in order of path. Empty if there is no such folder. */
     public List<StoredFile> list(String root) throws IOException {
-        return inOrder(volume.list(StorePaths.checkRoot(root)));
+        return list(root, Long.MAX_VALUE);
+    }
+
+    /** Throws {@link TooManyFilesException} rather than take more heap than this. */
+    public List<StoredFile> list(String root, long maxBytes) throws IOException {
+        return inOrder(volume.list(StorePaths.checkRoot(root), new FileListLimit(root, maxBytes)));
     }
 
     /**
@@ -41,7 +46,11 @@ public final class Inputs {
      * may do so at every site alike, so it is refused with an {@link IllegalArgumentException} that names it.
      */
     public List<StoredFile> listDelivered(String root) throws IOException {
-        return inOrder(volume.listWithoutGaps(StorePaths.checkRoot(root)));
+        return listDelivered(root, Long.MAX_VALUE);
+    }
+
+    public List<StoredFile> listDelivered(String root, long maxBytes) throws IOException {
+        return inOrder(volume.listWithoutGaps(StorePaths.checkRoot(root), new FileListLimit(root, maxBytes)));
     }
 
     private static List<StoredFile> inOrder(List<StoredFile> files) {

@@ -112,19 +112,19 @@ final class LocalVolume implements Volume {
     }
 
     @Override
-    public List<StoredFile> list(String folder) throws IOException {
-        return list(folder, unusedOddity -> {});
+    public List<StoredFile> list(String folder, FileListLimit limit) throws IOException {
+        return list(folder, limit, unusedOddity -> {});
     }
 
     @Override
-    public List<StoredFile> listWithoutGaps(String folder) throws IOException {
-        return list(folder, oddity -> {
+    public List<StoredFile> listWithoutGaps(String folder, FileListLimit limit) throws IOException {
+        return list(folder, limit, oddity -> {
             throw new IllegalArgumentException(base.relativize(oddity)
                     + " is neither a file nor a folder, nor a link to one inside the store; mend it or remove it");
         });
     }
 
-    private List<StoredFile> list(String folder, Consumer<Path> notAFile) throws IOException {
+    private List<StoredFile> list(String folder, FileListLimit limit, Consumer<Path> notAFile) throws IOException {
         Path top = base.resolve(folder);
         List<StoredFile> found = new ArrayList<>();
         if (!Files.isDirectory(top)) {
@@ -145,8 +145,10 @@ final class LocalVolume implements Volume {
             @Override
             public FileVisitResult visitFile(Path file, BasicFileAttributes attributes) throws IOException {
                 if (attributes.isRegularFile() && (!Files.isSymbolicLink(file) || staysIn(boundary, file))) {
+                    String path = top.relativize(file).toString();
+                    limit.addFile(path.length());
                     found.add(new StoredFile(
-                            top.relativize(file).toString(),
+                            path,
                             attributes.size(),
                             attributes.lastModifiedTime().toMillis(),
                             stampOf(file, attributes)));

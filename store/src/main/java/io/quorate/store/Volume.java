@@ -30,11 +30,15 @@ interface Volume extends Closeable {
     void move(String from, String to) throws IOException;
 
     /** Every file at any depth, by its path relative to the folder, in no order. Empty if there is no folder. */
-    List<StoredFile> list(String folder) throws IOException;
+    default List<StoredFile> list(String folder) throws IOException {
+        return list(folder, new FileListLimit(folder, Long.MAX_VALUE));
+    }
+
+    List<StoredFile> list(String folder, FileListLimit limit) throws IOException;
 
     /** As {@link #list}, but refuses a folder that holds what a listing passes over, such as a link that is broken or leaves the store. */
-    default List<StoredFile> listWithoutGaps(String folder) throws IOException {
-        return list(folder);
+    default List<StoredFile> listWithoutGaps(String folder, FileListLimit limit) throws IOException {
+        return list(folder, limit);
     }
 
     /** Unbounded for a file system that has quotas of its own. */

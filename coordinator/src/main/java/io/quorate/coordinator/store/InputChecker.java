@@ -43,9 +43,13 @@ final class InputChecker {
     }
 
     InputChecked check(CheckInput command) throws IOException {
-        Manifest manifest = manifests.read(command.getManifestDigest());
+        return manifests.withRoom(maxBytes -> check(command, maxBytes));
+    }
+
+    private InputChecked check(CheckInput command, long maxBytes) throws IOException {
+        Manifest manifest = manifests.read(command.getManifestDigest(), maxBytes);
         InputChecked.Builder found = InputChecked.newBuilder();
-        findMissing(command.getRoot(), manifest, found);
+        findMissing(command.getRoot(), manifest, maxBytes, found);
 
         SortedMap<Integer, SortedSet<Long>> suspects = new TreeMap<>();
         for (DamagedInput suspect : command.getSuspectsList()) {
@@ -63,9 +67,10 @@ final class InputChecker {
         return found.build();
     }
 
-    private void findMissing(String root, Manifest manifest, InputChecked.Builder found) throws IOException {
+    private void findMissing(String root, Manifest manifest, long maxBytes, InputChecked.Builder found)
+            throws IOException {
         Map<String, Long> lengths = new HashMap<>();
-        List<StoredFile> listing = inputs.list(root);
+        List<StoredFile> listing = inputs.list(root, maxBytes);
         listing.forEach(file -> lengths.put(file.path(), file.lengthBytes()));
         Map<String, ManifestFile> hashed = memory.recall(root, listing);
         Map<ByteString, SortedSet<Long>> repairs = inputs.listRepairs();

@@ -6,53 +6,88 @@ import com.google.protobuf.ByteString;
 import io.quorate.protocol.wire.Manifest;
 import io.quorate.protocol.wire.ManifestFile;
 import io.quorate.store.Blobs;
+import io.quorate.store.TooManyFilesException;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Optional;
-import java.util.concurrent.Semaphore;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReentrantLock;
 
-/** The manifests in use, so that each piece or uploaded file does not read and hash a long one again. Thread-safe. */
+/**
+ * The manifests in use, so that each piece or uploaded file does not read and hash a long one again. It also bounds the
+ * heap that manifests and listings take while they are worked on. Thread-safe.
+ */
 final class ManifestCache {
-    // Room for the largest manifest.
-    private static final int MAX_CACHED_BYTES = 256 << 20;
+    // Of one manifest or listing, and of the cache: 200,000 files in a heap of 1 GiB. A check of the input holds four
+    // such lists.
+    private static final long LARGE_BYTES =
+            Math.max(1L << 30, Runtime.getRuntime().maxMemory()) / 16;
+    // About 750 files. It is half of what the transport charges a client's call for.
+    private static final long SMALL_BYTES = 256 << 10;
     // About what a file's objects take beyond its line in the manifest.
     private static final int FILE_BYTES = 128;
-    // Of blobs being parsed at once, each of which takes several times its size meanwhile. A larger one is parsed
-    // alone.
-    private static final int MAX_PARSED_BYTES = 32 << 20;
 
-    private final Semaphore parsing = new Semaphore(MAX_PARSED_BYTES, true);
+    private final Lock largeWork = new ReentrantLock(true);
 
     private final Blobs blobs;
-    private final Cache<ByteString, Manifest> cache = CacheBuilder.newBuilder()
-            .concurrencyLevel(1)
-            .maximumWeight(MAX_CACHED_BYTES)
-            .<ByteString, Manifest>weigher(
-                    (digest, manifest) -> manifest.getSerializedSize() + FILE_BYTES * manifest.getFilesCount())
-            .expireAfterWrite(Duration.ofMinutes(1))
-            .build();
+    private final long largeBytes;
+    private final Cache<ByteString, Manifest> cache;
 
     ManifestCache(Blobs blobs) {
-        this.blobs = blobs;
+        this(blobs, LARGE_BYTES);
     }
 
-    /** From the store itself, so that a manifest which was lost there is noticed. */
-    Manifest read(ByteString digest) throws IOException {
-        int bytes = blobs.exists(digest) ? (int) Math.min(MAX_PARSED_BYTES, blobs.lengthBytes(digest)) : 0;
-        parsing.acquireUninterruptibly(bytes);
+    ManifestCache(Blobs blobs, long largeBytes) {
+        this.blobs = blobs;
+        this.largeBytes = largeBytes;
+        cache = CacheBuilder.newBuilder()
+                .concurrencyLevel(1)
+                .maximumWeight(largeBytes)
+                .<ByteString, Manifest>weigher(
+                        (digest, manifest) -> manifest.getSerializedSize() + FILE_BYTES * manifest.getFilesCount())
+                .expireAfterWrite(Duration.ofMinutes(1))
+                .build();
+    }
+
+    /** Reads manifests and lists folders, with this limit for each. It may be run twice, and must return neither. */
+    interface Work<T> {
+        T run(long maxBytes) throws IOException;
+    }
+
+    /** Work on few files runs at once. Work on many waits, since only one such runs at a time. */
+    <T> T withRoom(Work<T> work) throws IOException {
         try {
-            Manifest manifest = blobs.readManifest(digest);
-            cache.put(digest, manifest);
-            return manifest;
-        } finally {
-            parsing.release(bytes);
+            return work.run(SMALL_BYTES);
+        } catch (TooManyFilesException large) {
+            largeWork.lock();
+            try {
+                return work.run(largeBytes);
+            } finally {
+                largeWork.unlock();
+            }
         }
+    }
+
+    /** For {@link Work}. From the store itself, so that a manifest which was lost there is noticed. */
+    Manifest read(ByteString digest, long maxBytes) throws IOException {
+        Manifest manifest = blobs.readManifest(digest, maxBytes);
+        cache.put(digest, manifest);
+        return manifest;
     }
 
     /** Empty if the manifest has no file at this position. */
     Optional<ManifestFile> file(ByteString digest, int position) throws IOException {
         Manifest cached = cache.getIfPresent(digest);
-        Manifest manifest = cached != null ? cached : read(digest);
+        return cached != null
+                ? fileOf(cached, position)
+                : withRoom(maxBytes -> {
+                    // Another thread may have read it while this one waited.
+                    Manifest fresh = cache.getIfPresent(digest);
+                    return fileOf(fresh != null ? fresh : read(digest, maxBytes), position);
+                });
+    }
+
+    private static Optional<ManifestFile> fileOf(Manifest manifest, int position) {
         return position >= 0 && position < manifest.getFilesCount()
                 ? Optional.of(manifest.getFiles(position))
                 : Optional.empty();

@@ -21,19 +21,24 @@ final class MissingFiles {
 
     private final Store store;
     private final ByteString manifestDigest;
-    private final Manifest manifest;
+    private final ManifestCache manifests;
 
-    MissingFiles(Store store, ByteString manifestDigest, Manifest manifest) {
+    MissingFiles(Store store, ByteString manifestDigest, ManifestCache manifests) {
         this.store = store;
         this.manifestDigest = manifestDigest;
-        this.manifest = manifest;
+        this.manifests = manifests;
     }
 
     /** A file gets its name only when it is whole. One that was damaged since is found by the survey that follows. */
     BitSet find() throws IOException {
+        return manifests.withRoom(this::find);
+    }
+
+    private BitSet find(long maxBytes) throws IOException {
+        Manifest manifest = manifests.read(manifestDigest, maxBytes);
         Map<String, Long> lengths = new HashMap<>();
         store.inputs()
-                .list(StorePaths.uploadRoot(manifestDigest))
+                .list(StorePaths.uploadRoot(manifestDigest), maxBytes)
                 .forEach(file -> lengths.put(file.path(), file.lengthBytes()));
         BitSet missing = new BitSet();
         for (int index = 0; index < manifest.getFilesCount(); index++) {
@@ -57,7 +62,10 @@ final class MissingFiles {
 
     private boolean copy(Outputs.Copy copy) {
         try (InputStream in = store.outputs().open(copy);
-                Upload upload = store.inputs().upload(manifestDigest, manifest.getFiles(copy.index()))) {
+                Upload upload = store.inputs()
+                        .upload(
+                                manifestDigest,
+                                manifests.file(manifestDigest, copy.index()).orElseThrow())) {
             in.transferTo(upload);
             upload.finish();
             return true;

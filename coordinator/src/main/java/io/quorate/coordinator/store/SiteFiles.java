@@ -109,8 +109,7 @@ public final class SiteFiles extends FileServiceGrpc.FileServiceImplBase {
         worker.uploads().touch(StorePaths.blob(digest));
         worker.uploads().enter(root);
         try {
-            MissingFiles files =
-                    new MissingFiles(worker.store(), digest, worker.manifests().read(digest));
+            MissingFiles files = new MissingFiles(worker.store(), digest, worker.manifests());
             return request.getJobId().isEmpty() ? files.find() : files.findAfterCopying(request.getJobId(), reserve);
         } catch (FileNotFoundException | WrongBytesException | InvalidProtocolBufferException noManifest) {
             throw Statuses.notFound("this site has no good copy of the dataset's manifest");

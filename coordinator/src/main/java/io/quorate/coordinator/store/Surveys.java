@@ -30,7 +30,10 @@ final class Surveys {
     private final Executor syncing;
     private final Map<SurveyFiles, Survey> surveys = new HashMap<>();
 
-    private record Survey(long version, List<StoredFile> listing, CompletableFuture<Surveyed> answer) {}
+    /** A listing is kept as digests only, since it can be large and a survey can take hours. */
+    private record Listing(ByteString digest, ByteString digestWithAges) {}
+
+    private record Survey(long version, ByteString listing, CompletableFuture<Surveyed> answer) {}
 
     Surveys(StoreWorker worker, Signer signer, SiteFiles.Host host, Executor syncing) {
         this.worker = worker;
@@ -45,12 +48,8 @@ final class Surveys {
                 "'%s' is not a path inside the store; give one relative to it, such as incoming/night-1",
                 request.getRoot());
         String root = StorePaths.checkRoot(request.getRoot());
-        long listedMillis = System.currentTimeMillis();
-        List<StoredFile> listing = worker.store().inputs().listDelivered(root);
-        if (listing.isEmpty()) {
-            throw Statuses.notFound("this site's store has no files under " + root);
-        }
-        ByteString listingDigest = digestOf(listing, listedMillis);
+        Listing listing = worker.manifests().withRoom(maxBytes -> list(root, maxBytes));
+        ByteString listingDigest = listing.digestWithAges();
         if (listingDigest.equals(request.getKnownListingDigest())) {
             return CompletableFuture.completedFuture(
                     SurveyReply.newBuilder().setUnchanged(true).build());
@@ -59,21 +58,30 @@ final class Surveys {
                 .setRoot(root)
                 .setOnlyNewFiles(request.getOnlyNewFiles())
                 .build();
-        return surveyOf(files, listing).thenApply(surveyed -> replyTo(surveyed, listingDigest));
+        return surveyOf(files, listing.digest()).thenApply(surveyed -> replyTo(surveyed, listingDigest));
     }
 
     /** A file that was just written may change again and keep its stamp, so the digest changes once more as it ages. */
-    private static ByteString digestOf(List<StoredFile> listing, long listedMillis) {
-        Hasher hasher = new Hasher("quorate listing");
-        listing.forEach(file -> hasher.add(file + " " + HashMemory.isSettled(file, listedMillis)));
-        return hasher.finish();
+    private Listing list(String root, long maxBytes) throws IOException {
+        long listedMillis = System.currentTimeMillis();
+        List<StoredFile> files = worker.store().inputs().listDelivered(root, maxBytes);
+        if (files.isEmpty()) {
+            throw Statuses.notFound("this site's store has no files under " + root);
+        }
+        Hasher plain = new Hasher("quorate listing");
+        Hasher withAges = new Hasher("quorate listing");
+        for (StoredFile file : files) {
+            plain.add(file.toString());
+            withAges.add(file + " " + HashMemory.isSettled(file, listedMillis));
+        }
+        return new Listing(plain.finish(), withAges.finish());
     }
 
     /**
      * A call shares the survey that is running only if the folder still lists as it did when that one began. Otherwise
      * an {@code adopt} at the close could be answered by a survey that never saw the last files.
      */
-    private CompletableFuture<Surveyed> surveyOf(SurveyFiles request, List<StoredFile> listing) {
+    private CompletableFuture<Surveyed> surveyOf(SurveyFiles request, ByteString listing) {
         String root = request.getRoot();
         worker.uploads().touch(StorePaths.hashed(root));
         worker.uploads().enter(root);

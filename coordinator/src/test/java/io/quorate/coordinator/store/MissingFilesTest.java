@@ -32,7 +32,7 @@ class MissingFilesTest {
                 .mapToObj(MissingFilesTest::fileOf)
                 .toList());
         ByteString digest = store.blobs().put(manifest.toByteString());
-        MissingFiles missing = new MissingFiles(store, digest, manifest);
+        MissingFiles missing = new MissingFiles(store, digest, new ManifestCache(store.blobs()));
 
         assertThat(missing.find().stream()).containsExactly(0, 1, 2, 3);
         assertThat(missing.findAfterCopying("job", new Reserve(store, 0)).stream())

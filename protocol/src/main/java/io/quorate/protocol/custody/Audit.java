@@ -176,7 +176,10 @@ final class Audit {
                     .mapToLong(part ->
                             output.heldPart(part).orElseThrow().getPart().getLengthBytes())
                     .sum();
-            if (waitedMillis >= site.allowances(ALLOWANCES_TO_ANSWER) + sampledBytes / SLOWEST_DISK_BYTES_PER_MILLI) {
+            // Waiting for a silent peer that is accused already would only keep each of its jobs in memory.
+            if ((accused.contains(peer) && site.host().isSilent(peer))
+                    || waitedMillis
+                            >= site.allowances(ALLOWANCES_TO_ANSWER) + sampledBytes / SLOWEST_DISK_BYTES_PER_MILLI) {
                 end(true);
                 return;
             }

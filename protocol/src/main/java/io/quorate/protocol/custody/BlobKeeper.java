@@ -8,7 +8,7 @@ import io.quorate.protocol.wire.StoreCommand;
 import io.quorate.protocol.wire.StoredItem;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -17,9 +17,17 @@ import java.util.Set;
 
 /** Knows which blobs are verified on this site's disk, and fetches from peers those that are needed and are not. */
 final class BlobKeeper {
+    /** For one request. A job may name thousands of blobs that were never uploaded, and each costs a store call and a search. */
+    private static final int MAX_SOUGHT_AT_ONCE = 64;
+
+    /** About 60 MB, and as many as the jobs in a full queue can name. A blob that is forgotten is checked again. */
+    private static final int MAX_KNOWN = 1 << 17;
+
     private final Surroundings site;
     private final Fetcher fetcher;
-    private final Map<ByteString, Blob> blobs = new HashMap<>();
+
+    /** The one that was used longest ago comes first. */
+    private final Map<ByteString, Blob> blobs = new LinkedHashMap<>(16, 0.75f, true);
 
     BlobKeeper(Surroundings site, Fetcher fetcher) {
         this.site = site;
@@ -28,11 +36,12 @@ final class BlobKeeper {
 
     /** A missing blob is sought for as long as someone keeps asking for it. */
     boolean require(List<ByteString> digests) {
-        boolean all = true;
-        for (ByteString digest : digests) {
-            all &= digest.size() == Digests.BYTES && blobOf(digest).require();
+        int missing = 0;
+        for (int index = 0; index < digests.size() && missing < MAX_SOUGHT_AT_ONCE; index++) {
+            ByteString digest = digests.get(index);
+            missing += digest.size() == Digests.BYTES && blobOf(digest).require() ? 0 : 1;
         }
-        return all;
+        return missing == 0;
     }
 
     void whenPresent(ByteString digest, Runnable then) {
@@ -59,6 +68,12 @@ final class BlobKeeper {
     }
 
     private Blob blobOf(ByteString digest) {
+        if (blobs.size() >= MAX_KNOWN && !blobs.containsKey(digest)) {
+            blobs.values().stream()
+                    .filter(blob -> blob.waiting.isEmpty())
+                    .findFirst()
+                    .ifPresent(Blob::forget);
+        }
         return blobs.computeIfAbsent(digest, Blob::new);
     }
 
@@ -138,6 +153,12 @@ final class BlobKeeper {
                     check();
                 }
             }));
+        }
+
+        void forget() {
+            blobs.remove(digest);
+            seeking.cancel();
+            errand.ifPresent(Fetcher.Errand::cancel);
         }
 
         void found() {

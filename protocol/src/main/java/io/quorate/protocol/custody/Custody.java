@@ -85,7 +85,14 @@ public final class Custody {
         announcer = new Announcer(site, this::heard);
         fetcher = new Fetcher(site);
         blobs = new BlobKeeper(site, fetcher);
-        Services services = new Services(site, announcer, fetcher, blobs, new JobRations(site));
+        Services services = new Services(
+                site,
+                announcer,
+                fetcher,
+                blobs,
+                new JobRations(site),
+                new Turns(this::turnGranted),
+                new Turns(this::turnGranted));
         inputs = new InputKeeper(services, journal);
         recomputer = new Recomputer(site, blobs, inputs);
         outputs = new OutputKeeper(services, inputs, recomputer, recentJobs, journal);
@@ -271,6 +278,15 @@ public final class Custody {
         outputs.describe(view);
         server.describe(view);
         return view.build();
+    }
+
+    /** About the heap that all datasets and ended jobs take, which only grows. */
+    public long permanentBytes() {
+        return inputs.permanentBytes() + outputs.permanentBytes();
+    }
+
+    private void turnGranted(String jobId) {
+        outputs.endedJob(jobId).orElseThrow().reviewSoon();
     }
 
     private Optional<Job> job(String id) {

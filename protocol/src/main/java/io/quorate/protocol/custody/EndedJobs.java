@@ -19,6 +19,7 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 
 /**
@@ -37,11 +38,22 @@ final class EndedJobs {
     // Well above the wakings, and above what peers' announcements wake.
     private static final int RESTS_PER_TICK = 2_048;
 
+    // The recent jobs are fewer if they are large. It is 64 jobs of 4,000 parts.
+    private static final long MAX_AWAKE_BYTES = 32 << 20;
+
+    // What a job leaves for good: its entry, its names in the register and what each site has announced of it.
+    private static final int ENTRY_BYTES = 1 << 10;
+    private static final int DIGEST_BYTES = 80;
+
     interface Outputs {
         StoredOutput build(Job job, Committed committed, Scrubber.Schedule scrubs);
     }
 
-    private record Awake(Job job, Optional<StoredOutput> output) {}
+    private record Awake(Job job, Optional<StoredOutput> output) {
+        long heapBytes() {
+            return output.map(StoredOutput::heapBytes).orElseGet(() -> job.heapBytes(0));
+        }
+    }
 
     private final Surroundings site;
     private final InputKeeper inputs;
@@ -55,12 +67,17 @@ final class EndedJobs {
 
     private final Map<Entry, Agenda.Timer> alarms = new LinkedHashMap<>();
     private final Set<Entry> toReconsider = new LinkedHashSet<>();
+    private final Set<Entry> toReview = new LinkedHashSet<>();
 
     /** Most jobs share their code and input with others. */
     private final Interner<ImmutableList<ByteString>> blobLists = Interners.newWeakInterner();
 
     private long wakingsDueMillis = Long.MIN_VALUE;
     private long wokenBytes;
+    private long permanentBytes;
+
+    /** For the wakings that go by the clock, until the next are due. */
+    private BooleanSupplier mayWake = wakingBudget();
 
     EndedJobs(Surroundings site, InputKeeper inputs, Outputs outputs, int recentJobs) {
         this.site = site;
@@ -84,6 +101,10 @@ final class EndedJobs {
         return Optional.ofNullable(byId.get(id));
     }
 
+    long permanentBytes() {
+        return permanentBytes;
+    }
+
     Stream<Entry> withOutput() {
         return byId.values().stream().filter(entry -> entry.hasOutput);
     }
@@ -95,26 +116,33 @@ final class EndedJobs {
     }
 
     void tick() {
-        if (!toReconsider.isEmpty() && site.nowMillis() >= wakingsDueMillis) {
-            wakingsDueMillis = site.nowMillis() + WAKING_GAP_MILLIS;
-            BooleanSupplier mayWake = wakingBudget();
-            for (Entry entry : ImmutableList.copyOf(Iterables.limit(toReconsider, WAKINGS_PER_TICK))) {
-                if (!mayWake.getAsBoolean()) {
-                    break;
-                }
-                toReconsider.remove(entry);
-                entry.output().ifPresent(StoredOutput::reconsider);
-            }
-        }
+        // First, since a job that is woken for a review needs the timers that run after this.
         restSurplus();
+        if (site.nowMillis() >= wakingsDueMillis) {
+            wakingsDueMillis = site.nowMillis() + WAKING_GAP_MILLIS;
+            mayWake = wakingBudget();
+            // Timers that are always due must not keep the other queue waiting.
+            wakeSome(toReconsider, wakingBudget(), StoredOutput::reconsider);
+            wakeSome(toReview, wakingBudget(), StoredOutput::reviewSoon);
+        }
+    }
+
+    private void wakeSome(Set<Entry> queue, BooleanSupplier budget, Consumer<StoredOutput> action) {
+        for (int count = 0; count < WAKINGS_PER_TICK && !queue.isEmpty() && budget.getAsBoolean(); count++) {
+            Entry entry = queue.iterator().next();
+            queue.remove(entry);
+            entry.output().ifPresent(action);
+        }
     }
 
     /** One that cannot rest yet goes to the back. */
     void restSurplus() {
-        int surplus = Math.min(awake.size() - recentJobs, RESTS_PER_TICK);
-        if (surplus > 0) {
-            ImmutableList.copyOf(Iterables.limit(awake.keySet(), surplus)).forEach(Entry::maybeRest);
+        int surplus = awake.size() - recentJobs;
+        if (surplus <= 0) {
+            surplus = awake.values().stream().mapToLong(Awake::heapBytes).sum() > MAX_AWAKE_BYTES ? 1 : 0;
         }
+        ImmutableList.copyOf(Iterables.limit(awake.keySet(), Math.min(surplus, RESTS_PER_TICK)))
+                .forEach(Entry::maybeRest);
     }
 
     /** All that stays in memory of one job, so every field counts. */
@@ -132,6 +160,8 @@ final class EndedJobs {
             this.id = job.id();
             this.dataset = job.dataset();
             this.blobs = blobLists.intern(ImmutableList.copyOf(job.blobs()));
+            permanentBytes +=
+                    ENTRY_BYTES + (long) DIGEST_BYTES * job.specification().getFilesCount();
             this.hasOutput = hasOutput;
         }
 
@@ -164,6 +194,19 @@ final class EndedJobs {
                 output().ifPresent(StoredOutput::reconsider);
             } else if (hasOutput) {
                 toReconsider.add(this);
+            }
+        }
+
+        void reviewSoon() {
+            toReview.add(this);
+        }
+
+        /** A liar can have the reviews of all jobs fall due together. */
+        private void onAlarm() {
+            if (toReview.isEmpty() && mayWake.getAsBoolean()) {
+                wake();
+            } else {
+                reviewSoon();
             }
         }
 
@@ -201,7 +244,7 @@ final class EndedJobs {
             state.output().map(StoredOutput::rest).ifPresent(rest -> {
                 resting = rest.toByteArray();
                 if (rest.hasReviewMillis()) {
-                    Agenda.Timer alarm = site.agenda().timer(this::wake);
+                    Agenda.Timer alarm = site.agenda().timer(this::onAlarm);
                     alarm.at(rest.getReviewMillis());
                     alarms.put(this, alarm);
                 }

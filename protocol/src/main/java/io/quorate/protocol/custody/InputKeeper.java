@@ -20,6 +20,9 @@ import java.util.TreeMap;
 final class InputKeeper {
     private static final String PURGED = "custody/purged/";
 
+    /** With the longest name and root, and its lines in the site's views while they are being sent. */
+    private static final long DATASET_BYTES = 8 << 10;
+
     private final Services services;
     private final Surroundings site;
     private final Map<String, KnownDamage> recoveredDamage;
@@ -34,6 +37,10 @@ final class InputKeeper {
         this.site = services.site();
         this.recoveredDamage = journal.readAll(HeldInput.KEY, KnownDamage.parser());
         this.purged = new HashSet<>(journal.readAll(PURGED, Purge.parser()).keySet());
+    }
+
+    long permanentBytes() {
+        return DATASET_BYTES * inputs.size();
     }
 
     Optional<HeldInput> find(String name) {

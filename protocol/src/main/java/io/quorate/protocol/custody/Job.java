@@ -24,6 +24,11 @@ record Job(String id, Specification specification, List<String> order, Dataset d
         return new Job(id, specification, List.copyOf(binding.getOrderList()), dataset, budget);
     }
 
+    /** About the heap that the job takes while it is awake, with so many parts of output. */
+    long heapBytes(int parts) {
+        return 4_096 + Requests.heapBytesOf(specification) + 128L * parts;
+    }
+
     /** All that an engine must find in the store. */
     List<ByteString> blobs() {
         return blobsOf(specification);

@@ -1,5 +1,6 @@
 package io.quorate.protocol.custody;
 
+import com.google.protobuf.ByteString;
 import io.quorate.protocol.wire.RestingOutput;
 import java.util.BitSet;
 import java.util.HashSet;
@@ -45,13 +46,12 @@ final class Loss {
         this.answersDueMillis = answersDue(site.nowMillis());
     }
 
-    boolean isEmpty() {
-        return parts.isEmpty();
-    }
-
     /** After {@link Copies#rest}, which lists the holders. */
     void rest(RestingOutput.Builder resting) {
         resting.setUnchecked(unchecked).setAsking(asking);
+        if (!parts.isEmpty()) {
+            resting.setLostParts(ByteString.copyFrom(parts.toByteArray())).setLossProgressMillis(progressMillis);
+        }
         unheard.forEach(
                 peer -> resting.getHoldersBuilder(site.federation().sites().indexOf(peer))
                         .setUnheard(true));
@@ -60,6 +60,8 @@ final class Loss {
     void wake(RestingOutput resting) {
         unchecked = resting.getUnchecked();
         asking = resting.getAsking();
+        parts.or(copies.partsIn(resting.getLostParts()));
+        progressMillis = resting.getLossProgressMillis();
         answersDueMillis = answersDue(resting.getKnownSinceMillis());
         site.peers().stream()
                 .filter(peer -> resting.getHolders(site.federation().sites().indexOf(peer))

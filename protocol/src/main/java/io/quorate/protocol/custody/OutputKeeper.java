@@ -51,6 +51,10 @@ final class OutputKeeper {
         return jobs.find(jobId).flatMap(EndedJobs.Entry::output);
     }
 
+    long permanentBytes() {
+        return jobs.permanentBytes();
+    }
+
     BooleanSupplier wakingBudget() {
         return jobs.wakingBudget();
     }

@@ -1,8 +1,8 @@
 package io.quorate.protocol.custody;
 
-import io.quorate.protocol.core.Backoff;
 import io.quorate.protocol.wire.Fetch;
 import io.quorate.protocol.wire.JobResult;
+import io.quorate.protocol.wire.RestingOutput;
 import io.quorate.protocol.wire.StoredItem;
 import io.quorate.protocol.wire.StoredPart;
 import java.util.BitSet;
@@ -38,9 +38,9 @@ final class Restoration {
     private final JobResult result;
     private final Copies copies;
     private final StoredOutput output;
-    private final Agenda.Timer resting;
+    private final Agenda.Timer reviewing;
     private final Agenda.Timer lookingAgain;
-    private final Backoff retries;
+
     private final SortedMap<Integer, Fetcher.Errand> copying = new TreeMap<>();
     private BitSet toCopy = new BitSet();
     private boolean needed;
@@ -48,7 +48,10 @@ final class Restoration {
     private boolean awaitingScrub;
     private boolean overBudget;
     private boolean holdingBack;
+    private boolean awaitingRun;
     private long neededSinceMillis;
+    private long pausedUntilMillis = Long.MIN_VALUE;
+    private int pauses;
     private int lastCopied = -1;
     private int copied;
     private int failures;
@@ -57,7 +60,13 @@ final class Restoration {
     private long failedRunMillis;
 
     Restoration(
-            Services services, Recomputer recomputer, Job job, JobResult result, Copies copies, StoredOutput output) {
+            Services services,
+            Recomputer recomputer,
+            Job job,
+            JobResult result,
+            Copies copies,
+            StoredOutput output,
+            Agenda.Timer reviewing) {
         this.services = services;
         this.site = services.site();
         this.recomputer = recomputer;
@@ -65,11 +74,9 @@ final class Restoration {
         this.result = result;
         this.copies = copies;
         this.output = output;
-        this.resting = site.agenda().timer(output::review);
+        this.reviewing = reviewing;
         // A pass that follows a failed one is promised to the others only once it is seen to flow.
         this.lookingAgain = site.agenda().timer(output::review);
-        this.retries =
-                new Backoff(2 * site.timing().heartbeatMillis(), site.timing().scrubMillis());
     }
 
     StoredPart storedPart(int index) {
@@ -92,17 +99,44 @@ final class Restoration {
     }
 
     boolean isUnderWay() {
-        return recomputing || isFlowing();
+        return recomputing || awaitingRun || isFlowing();
     }
 
-    /** Whether a new one would do in its place: nothing is wanted or awaited, and no failure is recent. */
+    /** Whether nothing will call this object. A job that waits for its turn, or for its next try, can rest. */
     boolean isIdle() {
-        boolean atWork = needed || recomputing || awaitingScrub || !copying.isEmpty();
-        boolean hasFailed = overBudget
-                || failedPasses > 0
-                || (failedRuns > 0
-                        && site.nowMillis() - failedRunMillis < site.timing().scrubMillis());
-        return !atWork && !hasFailed && !resting.isSet() && !lookingAgain.isSet();
+        return !recomputing && !awaitingScrub && copying.isEmpty();
+    }
+
+    void rest(RestingOutput.Builder resting) {
+        if (needed || pauses > 0 || failedRuns > 0) {
+            resting.getRestorationBuilder()
+                    .setNeeded(needed)
+                    .setNeededSinceMillis(neededSinceMillis)
+                    .setOverBudget(overBudget)
+                    .setHoldingBack(holdingBack)
+                    .setPausedUntilMillis(pausedUntilMillis)
+                    .setPauses(pauses)
+                    .setLastCopied(lastCopied)
+                    .setFailedPasses(failedPasses)
+                    .setFailedRuns(failedRuns)
+                    .setFailedRunMillis(failedRunMillis);
+        }
+    }
+
+    void wake(RestingOutput resting) {
+        if (resting.hasRestoration()) {
+            RestingOutput.Restoration saved = resting.getRestoration();
+            needed = saved.getNeeded();
+            neededSinceMillis = saved.getNeededSinceMillis();
+            overBudget = saved.getOverBudget();
+            holdingBack = saved.getHoldingBack();
+            pausedUntilMillis = saved.getPausedUntilMillis();
+            pauses = saved.getPauses();
+            lastCopied = saved.getLastCopied();
+            failedPasses = saved.getFailedPasses();
+            failedRuns = saved.getFailedRuns();
+            failedRunMillis = saved.getFailedRunMillis();
+        }
     }
 
     private boolean isFlowing() {
@@ -111,7 +145,14 @@ final class Restoration {
 
     /** Something has changed, so what failed before is worth trying again. */
     void hurry() {
-        resting.cancel();
+        pausedUntilMillis = Long.MIN_VALUE;
+    }
+
+    /** Each pause after a failure is twice as long as the last, up to a scrub period. */
+    private void pause() {
+        long pauseMillis = (2 * site.timing().heartbeatMillis()) << Math.min(pauses++, Integer.SIZE);
+        pausedUntilMillis =
+                site.nowMillis() + Math.min(pauseMillis, site.timing().scrubMillis());
     }
 
     void scrubbed() {
@@ -133,29 +174,53 @@ final class Restoration {
             recomputing = false;
         }
         dropAllBut(wanted);
+        awaitingRun = false;
+        boolean awaitingCopy = false;
         if (wanted.isEmpty()) {
             overBudget = false;
             failedPasses = 0;
-            retries.reset();
-            resting.cancel();
-        } else if (!recomputing && !awaitingScrub && copying.isEmpty() && !resting.isSet()) {
+            pauses = 0;
+            hurry();
+        } else if (isIdle() && site.nowMillis() >= pausedUntilMillis) {
             long patienceMillis = neededSinceMillis + site.allowances(ALLOWANCES_TO_HOLD_BACK) - site.nowMillis();
             holdingBack = needed
                     && patienceMillis > 0
                     && !mayFitBudget(wanted)
                     && wanted.stream().noneMatch(output::needsRescue);
             if (needed && canRecompute() && !isWorthCopying(wanted)) {
-                recompute(wanted);
+                awaitingRun = !takeTurn(services.recomputing(), () -> recompute(wanted));
             } else if (holdingBack) {
-                resting.after(patienceMillis);
+                pausedUntilMillis = site.nowMillis() + patienceMillis;
             } else {
-                toCopy = wanted;
-                copied = 0;
-                failures = 0;
-                copyMore();
-                lookingAgain.after(2 * site.timing().heartbeatMillis());
+                awaitingCopy = !takeTurn(services.copying(), () -> beginPass(wanted));
             }
         }
+        if (site.nowMillis() < pausedUntilMillis) {
+            reviewing.within(pausedUntilMillis - site.nowMillis());
+        }
+        if (!recomputing && !awaitingRun) {
+            services.recomputing().leave(job.id());
+        }
+        if (copying.isEmpty() && !awaitingCopy) {
+            services.copying().leave(job.id());
+            lookingAgain.cancel();
+        }
+    }
+
+    private boolean takeTurn(Turns turns, Runnable work) {
+        boolean granted = turns.take(job.id(), job.heapBytes(result.getPartsCount()));
+        if (granted) {
+            work.run();
+        }
+        return granted;
+    }
+
+    private void beginPass(BitSet parts) {
+        toCopy = parts;
+        copied = 0;
+        failures = 0;
+        copyMore();
+        lookingAgain.after(2 * site.timing().heartbeatMillis());
     }
 
     /** Several sites may start on a loss before they hear of each other. The later ones in the ranking give way. */
@@ -225,7 +290,7 @@ final class Restoration {
         }
         if (failures > 0) {
             failedPasses++;
-            resting.after(retries.nextMillis());
+            pause();
         }
         output.review();
     }
@@ -239,8 +304,8 @@ final class Restoration {
                 failedRunMillis = site.nowMillis();
                 site.incident(job, "could not recompute the output: " + reason);
             });
-            // Only the scrub's word makes a part held. If it finds none, the rest keeps this from spinning.
-            resting.after(retries.nextMillis());
+            // Only the scrub's word makes a part held. If it finds none, the pause keeps this from spinning.
+            pause();
             awaitingScrub = true;
             output.sweep();
         });

@@ -1,4 +1,11 @@
 package io.quorate.protocol.custody;
 
 /** The parts of custody that both input and output lean on. */
-record Services(Surroundings site, Announcer announcer, Fetcher fetcher, BlobKeeper blobs, JobRations rations) {}
+record Services(
+        Surroundings site,
+        Announcer announcer,
+        Fetcher fetcher,
+        BlobKeeper blobs,
+        JobRations rations,
+        Turns copying,
+        Turns recomputing) {}

@@ -69,9 +69,9 @@ final class StoredOutput implements Scrubber.Subject {
         this.copies = copies;
         this.scrubs = scrubs;
         this.reportShortage = reportShortage;
-        this.restoration = new Restoration(services, recomputer, job, result, copies, this);
-        this.audit = new Audit(services, job, copies, this);
         this.reviewing = site.agenda().timer(this::review);
+        this.restoration = new Restoration(services, recomputer, job, result, copies, this, reviewing);
+        this.audit = new Audit(services, job, copies, this);
         this.readiness = readiness;
         this.loss = new Loss(site, copies, reviewing, readiness.journalWasLost());
         this.costOfAll = restoration.costOf(where(part -> true));
@@ -91,7 +91,7 @@ final class StoredOutput implements Scrubber.Subject {
 
     /** Whether nothing is under way that would call this object, and {@link #rest} would leave nothing out. */
     boolean canRest() {
-        return !scrubs.isBusy() && failedScrubs == 0 && loss.isEmpty() && audit.isIdle() && restoration.isIdle();
+        return !scrubs.isBusy() && audit.isIdle() && restoration.isIdle();
     }
 
     /** The last use of this object. Its successor must be woken by the time of the next review. */
@@ -99,6 +99,7 @@ final class StoredOutput implements Scrubber.Subject {
         RestingOutput.Builder resting = RestingOutput.newBuilder()
                 .setKnownSinceMillis(knownSinceMillis)
                 .setScrubbed(scrubbed)
+                .setFailedScrubs(failedScrubs)
                 .setMustAnnounce(mustAnnounce)
                 .setHasNews(hasNews)
                 .setHasPromptNews(hasPromptNews);
@@ -112,6 +113,7 @@ final class StoredOutput implements Scrubber.Subject {
         copies.rest(resting);
         loss.rest(resting);
         audit.rest(resting);
+        restoration.rest(resting);
         return resting.build();
     }
 
@@ -119,6 +121,7 @@ final class StoredOutput implements Scrubber.Subject {
     void wake(RestingOutput resting) {
         knownSinceMillis = resting.getKnownSinceMillis();
         scrubbed = resting.getScrubbed();
+        failedScrubs = resting.getFailedScrubs();
         mustAnnounce = resting.getMustAnnounce();
         hasNews = resting.getHasNews();
         hasPromptNews = resting.getHasPromptNews();
@@ -138,6 +141,7 @@ final class StoredOutput implements Scrubber.Subject {
         copies.wake(resting);
         loss.wake(resting);
         audit.wake(resting);
+        restoration.wake(resting);
     }
 
     /** The output was removed, so nothing more is checked, said or restored. */
@@ -181,6 +185,14 @@ final class StoredOutput implements Scrubber.Subject {
                 && doubtfulSinceMillis.isPresent()
                 && site.nowMillis() - doubtfulSinceMillis.getAsLong()
                         >= 2 * site.timing().scrubMillis();
+    }
+
+    void reviewSoon() {
+        reviewing.within(0);
+    }
+
+    long heapBytes() {
+        return job.heapBytes(result.getPartsCount());
     }
 
     void suspect() {

@@ -7,6 +7,7 @@ import io.quorate.protocol.wire.DatasetBinding;
 import io.quorate.protocol.wire.JobBinding;
 import io.quorate.protocol.wire.Request;
 import io.quorate.protocol.wire.Signed;
+import io.quorate.protocol.wire.Specification;
 import io.quorate.protocol.wire.SubmitJob;
 
 /** Reads the client's request out of a value that was already checked, or decided. */
@@ -19,6 +20,13 @@ public final class Requests {
 
     public static BindDataset datasetOf(DatasetBinding binding) {
         return read(binding.getRequest()).getBindDataset();
+    }
+
+    /** About the heap that a site takes to hold the parsed specification, and to keep track of its shipped files. */
+    public static long heapBytesOf(Specification specification) {
+        return specification.getSerializedSize()
+                + 128L * specification.getParametersCount()
+                + 512L * specification.getFilesCount();
     }
 
     /** How many sites are active from the start. */

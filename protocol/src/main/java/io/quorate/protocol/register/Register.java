@@ -58,6 +58,9 @@ public final class Register {
      */
     private static final long UNWITNESSED_DOUBT_MILLIS = 10_000;
 
+    /** The heap that an open name takes with every site's votes, and without its values. */
+    private static final int INSTANCE_BYTES = 16 << 10;
+
     private final Surroundings site;
     private final Instances instances;
     private final CatchUp catchUp;
@@ -306,6 +309,19 @@ public final class Register {
                 .map(Value::proposal)
                 .distinct()
                 .toList();
+    }
+
+    /** About the heap that the open names take, other than this one. */
+    public long undecidedBytesBeside(String name) {
+        return instances
+                .openAfter("")
+                .filter(instance -> instance.hasProspect() && !instance.name().equals(name))
+                .mapToLong(instance -> INSTANCE_BYTES
+                        + instance.values()
+                                .own()
+                                .mapToLong(value -> value.bytes().size())
+                                .sum())
+                .sum();
     }
 
     /** Whether some name is open, with a value that is valid or has a polka. */

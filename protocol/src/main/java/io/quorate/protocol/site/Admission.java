@@ -43,7 +43,10 @@ final class Admission {
     }
 
     Verdict judge(Proposal proposal, long nowMillis) {
-        Verdict verdict = evidence.check(proposal, register::value);
+        return awaitCode(evidence.check(proposal, register::value), proposal, nowMillis);
+    }
+
+    private Verdict awaitCode(Verdict verdict, Proposal proposal, long nowMillis) {
         if (verdict instanceof Verdict.Valid && proposal.hasJob() && !hasCode(proposal, nowMillis)) {
             return new Verdict.Waiting("the job's code is not at site " + context.self() + " yet");
         }
@@ -76,18 +79,19 @@ final class Admission {
     }
 
     private SiteCore.Answer admit(Proposal proposal, long nowMillis) {
-        Verdict verdict = judge(proposal, nowMillis);
+        Verdict verdict = evidence.check(proposal, register::value);
         if (verdict instanceof Verdict.Invalid invalid) {
             return new SiteCore.Refused(invalid.reason());
         }
         if (verdict instanceof Verdict.Needs needs) {
             return new SiteCore.NotYet("site " + context.self() + " has not heard of " + needs.name());
         }
-        Optional<String> noPlace = proposal.hasJob() ? vacancies.hold(proposal.getName(), nowMillis) : Optional.empty();
+        // Before the code is looked for, since that takes memory too.
+        Optional<SiteCore.Answer> noPlace = vacancies.hold(proposal, nowMillis);
         if (noPlace.isPresent()) {
-            return new SiteCore.NotYet(noPlace.get());
+            return noPlace.get();
         }
-        if (verdict instanceof Verdict.Waiting delay) {
+        if (awaitCode(verdict, proposal, nowMillis) instanceof Verdict.Waiting delay) {
             waiting.removeIf(offer -> offer.proposal().getName().equals(proposal.getName()));
             if (waiting.size() == MAX_WAITING_OFFERS) {
                 return new SiteCore.NotYet(delay.reason());

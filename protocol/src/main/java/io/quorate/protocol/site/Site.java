@@ -71,7 +71,7 @@ public final class Site implements SiteCore {
                 register,
                 custody,
                 new SiteOrder(context.federation(), presence, trust),
-                new Vacancies(limits, jobs::count, register));
+                new Vacancies(limits, jobs, custody, register));
         decisions = new DecisionQueue(register);
     }
 

@@ -1,40 +1,89 @@
 package io.quorate.protocol.site;
 
+import io.quorate.protocol.custody.Custody;
+import io.quorate.protocol.evidence.Requests;
+import io.quorate.protocol.model.TaskLayout;
 import io.quorate.protocol.register.Register;
+import io.quorate.protocol.voting.Jobs;
 import io.quorate.protocol.voting.QueueLimits;
+import io.quorate.protocol.wire.Proposal;
+import io.quorate.protocol.wire.Specification;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
-import java.util.function.IntSupplier;
 
 /**
- * Whether a site takes another job from a client. It plays no part in judging what a peer proposes, since sites count
- * differently and must judge alike. So each of them can let in what it has room for, and no more.
+ * Whether a site has room for another job or dataset from a client. It plays no part in judging what a peer proposes,
+ * since sites count differently and must judge alike. So each of them can let in what it has room for, and no more.
+ * Cancellations and removals are always let in.
  */
 final class Vacancies {
     /** A client repeats its offer every few seconds, so one that is this old has been given up. */
     private static final long HOLD_MILLIS = 30_000;
 
-    private final QueueLimits limits;
-    private final IntSupplier unendedJobs;
-    private final Register register;
-    private final Map<String, Long> heldUntilMillis = new HashMap<>();
+    /** Undecided names stay in memory, and pile up while too few sites are up. It is thousands of ordinary requests. */
+    private static final long MAX_UNDECIDED_BYTES = 32 << 20;
 
-    Vacancies(QueueLimits limits, IntSupplier unendedJobs, Register register) {
+    private static final String LARGER_HEAP = "give every coordinator a larger heap (QUORATE_SITE_OPTIONS=-Xmx4g)";
+
+    private record Hold(long untilMillis, long specificationBytes) {}
+
+    private final QueueLimits limits;
+    private final Jobs jobs;
+    private final Custody custody;
+    private final Register register;
+    private final Map<String, Hold> holds = new HashMap<>();
+
+    Vacancies(QueueLimits limits, Jobs jobs, Custody custody, Register register) {
         this.limits = limits;
-        this.unendedJobs = unendedJobs;
+        this.jobs = jobs;
+        this.custody = custody;
         this.register = register;
     }
 
-    /** Holds a place until the name is bound, or says why there is none. */
-    Optional<String> hold(String name, long nowMillis) {
-        heldUntilMillis.entrySet().removeIf(held -> nowMillis > held.getValue() || register.isDecided(held.getKey()));
-        if (!heldUntilMillis.containsKey(name)
-                && unendedJobs.getAsInt() + heldUntilMillis.size() >= limits.capacity()) {
-            return Optional.of("the queue is full, with " + limits.capacity()
-                    + " jobs that have not ended; wait for one, or cancel one");
+    /** Takes a valid proposal. Holds a job's place until its name is bound, or says why there is none. */
+    Optional<SiteCore.Answer> hold(Proposal proposal, long nowMillis) {
+        if (!proposal.hasJob() && !proposal.hasDataset()) {
+            return Optional.empty();
         }
-        heldUntilMillis.put(name, nowMillis + HOLD_MILLIS);
+        if (custody.permanentBytes() >= limits.permanentBytes()) {
+            return Optional.of(new SiteCore.Refused(
+                    "the site remembers as many datasets and jobs as its memory allows; " + LARGER_HEAP));
+        }
+        if (register.undecidedBytesBeside(proposal.getName()) >= MAX_UNDECIDED_BYTES) {
+            return Optional.of(new SiteCore.NotYet("too many requests wait for a decision; try again later"));
+        }
+        return proposal.hasJob()
+                ? holdJob(
+                        proposal.getName(), Requests.submitOf(proposal.getJob()).getSpecification(), nowMillis)
+                : Optional.empty();
+    }
+
+    private Optional<SiteCore.Answer> holdJob(String name, Specification specification, long nowMillis) {
+        int tasks = new TaskLayout(specification).tasks();
+        if (tasks > limits.tasks()) {
+            return Optional.of(new SiteCore.Refused("the job has " + tasks + " tasks, and the site has memory for "
+                    + limits.tasks() + "; use larger splits or fewer files, or " + LARGER_HEAP));
+        }
+        holds.entrySet()
+                .removeIf(held -> nowMillis > held.getValue().untilMillis() || register.isDecided(held.getKey()));
+        if (!holds.containsKey(name) && jobs.count() + holds.size() >= limits.capacity()) {
+            return queueIsFull(limits.capacity() + " jobs that have not ended");
+        }
+        Hold hold = new Hold(nowMillis + HOLD_MILLIS, Requests.heapBytesOf(specification));
+        long othersBytes = holds.entrySet().stream()
+                .filter(held -> !held.getKey().equals(name))
+                .mapToLong(held -> held.getValue().specificationBytes())
+                .sum();
+        if (jobs.specificationBytes() + othersBytes + hold.specificationBytes() > limits.specificationBytes()) {
+            return queueIsFull("jobs that have very many parameters or shipped files");
+        }
+        holds.put(name, hold);
         return Optional.empty();
+    }
+
+    private static Optional<SiteCore.Answer> queueIsFull(String contents) {
+        return Optional.of(
+                new SiteCore.NotYet("the queue is full, with " + contents + "; wait for one, or cancel one"));
     }
 }

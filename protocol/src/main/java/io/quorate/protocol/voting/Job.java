@@ -379,6 +379,10 @@ final class Job {
         return intake.pendingBytesOf(peer);
     }
 
+    int tasks() {
+        return layout.tasks();
+    }
+
     boolean contains(int task) {
         return layout.contains(task);
     }

@@ -43,8 +43,11 @@ final class JobQueue {
 
     private final Multiset<String> chargedTasks = HashMultiset.create();
     private final int witnesses;
+    private final long maxTasks;
 
-    JobQueue(int witnesses) {
+    /** @param maxTasks of a job that the site has memory for */
+    JobQueue(int witnesses, long maxTasks) {
+        this.maxTasks = maxTasks;
         this.witnesses = witnesses;
     }
 
@@ -72,18 +75,23 @@ final class JobQueue {
         return Collections.unmodifiableSet(waiting.keySet());
     }
 
-    /** The jobs to begin now, if the site has room for so many more. Those that peers run use it up first. */
-    List<Waiting> takeDue(long room) {
+    /**
+     * The jobs to begin now, if the site has room for so many more, with so many tasks. Those that peers run use it up
+     * first. A job that has too many tasks lets later ones pass.
+     */
+    List<Waiting> takeDue(long room, long roomForTasks) {
         Set<String> due = new LinkedHashSet<>();
         for (String id : claimants.keySet()) {
             if (claimants.get(id).size() >= witnesses || chargeAClaimant(id)) {
                 due.add(id);
             }
         }
-        due.addAll(ids().stream()
-                .filter(id -> !due.contains(id))
-                .limit(Math.max(0, room - due.size()))
-                .toList());
+        long tasksLeft = roomForTasks - due.stream().mapToLong(this::tasksOf).sum();
+        for (String id : ids()) {
+            if (due.size() < room && tasksOf(id) <= tasksLeft && due.add(id)) {
+                tasksLeft -= tasksOf(id);
+            }
+        }
         due.forEach(claimants::removeAll);
         return due.stream().map(waiting::remove).toList();
     }
@@ -91,8 +99,8 @@ final class JobQueue {
     /** False if none of the peers that claim to run the job has tasks to spare. */
     private boolean chargeAClaimant(String jobId) {
         for (String peer : claimants.get(jobId)) {
-            if (chargedTasks.count(peer) < MAX_TASKS_ON_ONE_PEERS_WORD) {
-                int tasks = waiting.get(jobId).job().layout().tasks() + TASKS_PER_JOB;
+            if (chargedTasks.count(peer) < MAX_TASKS_ON_ONE_PEERS_WORD && tasksOf(jobId) <= maxTasks) {
+                int tasks = tasksOf(jobId) + TASKS_PER_JOB;
                 charges.put(jobId, new Charge(peer, tasks));
                 chargedTasks.add(peer, tasks);
                 return true;
@@ -101,11 +109,19 @@ final class JobQueue {
         return false;
     }
 
+    private int tasksOf(String jobId) {
+        return waiting.get(jobId).job().layout().tasks();
+    }
+
     Optional<JobView.Builder> view(String jobId) {
         return Optional.ofNullable(waiting.get(jobId))
-                .map(each -> JobView.newBuilder()
-                        .setJobId(jobId)
-                        .addAllActiveSites(each.job().active())
-                        .addWarnings("the job waits in the queue until others have ended"));
+                .map(
+                        each -> JobView.newBuilder()
+                                .setJobId(jobId)
+                                .addAllActiveSites(each.job().active())
+                                .addWarnings(
+                                        tasksOf(jobId) <= maxTasks
+                                                ? "the job waits in the queue until others have ended"
+                                                : "the job waits in the queue, since it has more tasks than this site has memory for; cancel it"));
     }
 }

@@ -22,6 +22,8 @@ import io.quorate.protocol.wire.Specification;
 import io.quorate.protocol.wire.VotingMessage;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -41,6 +43,9 @@ public final class Jobs {
     private final EarlyMessages early = new EarlyMessages();
     private final JobQueue queue;
     private final QueueLimits limits;
+
+    /** Of the jobs that are bound and have no outcome, by ID. */
+    private final Map<String, Long> specificationBytes = new HashMap<>();
 
     /** What running jobs need from the rest of the site: its files, and the register. */
     public interface Host {
@@ -75,7 +80,7 @@ public final class Jobs {
     public Jobs(Context context, Presence presence, Trust trust, Host host, QueueLimits limits, Recovered journal) {
         this.context = context;
         this.limits = limits;
-        queue = new JobQueue(context.federation().witnesses());
+        queue = new JobQueue(context.federation().witnesses(), limits.tasks());
         history = new History(context.archive());
         site = new Surroundings(context, presence, trust, history, host);
         votes = new Recovered(
@@ -89,10 +94,12 @@ public final class Jobs {
         return blobs;
     }
 
-    /** Queues the job. One that had begun before a restart does not wait, nor does one with a deadline. */
+    /** Queues the job. One that had begun before a restart does not wait, nor does one with a deadline if its tasks fit. */
     public void begin(JobBinding binding, String datasetRoot, long nowMillis) {
         BoundJob bound = BoundJob.of(binding, context.federation());
-        if (!recoveredVotes(bound.id()).isEmpty() || Requests.submitOf(binding).getDeadlineMillis() > 0) {
+        specificationBytes.put(bound.id(), Requests.heapBytesOf(bound.specification()));
+        if (!recoveredVotes(bound.id()).isEmpty()
+                || (bound.deadlineMillis() > 0 && bound.layout().tasks() <= roomForTasks(List.copyOf(open.values())))) {
             start(bound, datasetRoot, nowMillis);
         } else {
             queue.add(new JobQueue.Waiting(bound, datasetRoot));
@@ -151,6 +158,7 @@ public final class Jobs {
         site.trust().jobEnded(bound.id());
         recoveredVotes(bound.id()).clear();
         queue.remove(bound.id());
+        specificationBytes.remove(bound.id());
         context.outbox().erase(VoteLog.prefixOf(bound.id()));
         context.outbox()
                 .command(EngineCommand.newBuilder().setCloseJob(bound.id()).build());
@@ -164,6 +172,11 @@ public final class Jobs {
     /** Those that are bound and have no outcome. */
     public int count() {
         return open.size() + queue.ids().size();
+    }
+
+    /** The heap that their specifications take. */
+    public long specificationBytes() {
+        return specificationBytes.values().stream().mapToLong(Long::longValue).sum();
     }
 
     public boolean isOpen(String jobId) {
@@ -223,18 +236,28 @@ public final class Jobs {
 
     public void advance(long nowMillis, boolean engineAttached) {
         if (!queue.ids().isEmpty()) {
-            queue.takeDue(room()).forEach(due -> start(due.job(), due.datasetRoot(), nowMillis));
+            List<Job> placed = jobsWithAPlace();
+            queue.takeDue(limits.running() - placed.size(), roomForTasks(placed))
+                    .forEach(due -> start(due.job(), due.datasetRoot(), nowMillis));
         }
         open.values().forEach(job -> job.advance(nowMillis, engineAttached));
     }
 
     /** A stalled job may stay so for ever, and gives up its place, unless the next would stall for the same reason. */
-    private long room() {
+    private List<Job> jobsWithAPlace() {
         boolean countAll = obstacleToEveryJob().isPresent();
-        return limits.running()
-                - open.values().stream()
-                        .filter(job -> countAll || !job.isStalled())
-                        .count();
+        return open.values().stream()
+                .filter(job -> countAll || !job.isStalled())
+                .toList();
+    }
+
+    /** Stalled jobs keep their memory, so they may only take as much again as the others. */
+    private long roomForTasks(List<Job> placed) {
+        return Math.min(limits.tasks() - tasksOf(placed), 2 * limits.tasks() - tasksOf(open.values()));
+    }
+
+    private static long tasksOf(Collection<Job> jobs) {
+        return jobs.stream().mapToLong(Job::tasks).sum();
     }
 
     private Optional<String> obstacleToEveryJob() {

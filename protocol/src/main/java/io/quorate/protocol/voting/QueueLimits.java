@@ -3,20 +3,47 @@ package io.quorate.protocol.voting;
 import static com.google.common.base.Preconditions.checkArgument;
 
 /**
- * How many jobs a site takes on. Sites need not agree on these.
+ * How much work a site takes on. Sites need not agree on these.
  *
  * @param running jobs that it starts of its own accord
  * @param waiting further jobs that it accepts
+ * @param heapBytes the coordinator's heap, from which the limits in bytes follow
  */
-public record QueueLimits(int running, int waiting) {
+public record QueueLimits(int running, int waiting, long heapBytes) {
     /** Tiny jobs spend their time on round trips, so dozens at once cost nothing. Large ones only share the cores. */
     public static final QueueLimits DEFAULT = new QueueLimits(32, 256);
+
+    /** The heap that a task takes once it has run: its votes, its agreed result and this site's attempt. */
+    private static final int TASK_BYTES = 1 << 10;
 
     public QueueLimits {
         checkArgument(running >= 1 && waiting >= 0, "a site runs at least one job, and queues none or more");
     }
 
+    /** For the heap of 1 GiB that a coordinator has unless its operator gives it more. */
+    public QueueLimits(int running, int waiting) {
+        this(running, waiting, 1L << 30);
+    }
+
     public long capacity() {
         return (long) running + waiting;
+    }
+
+    /**
+     * The most tasks of one job, and of all that the site starts of its own accord. It is only a sixth of the heap,
+     * because a site also follows the jobs that its peers start, and at worst each of four starts other ones.
+     */
+    public long tasks() {
+        return heapBytes / 6 / TASK_BYTES;
+    }
+
+    /** For the specifications of the jobs that have not ended. A site holds each twice. */
+    public long specificationBytes() {
+        return heapBytes / 16;
+    }
+
+    /** For what datasets and ended jobs leave in memory for good. */
+    public long permanentBytes() {
+        return heapBytes / 4;
     }
 }

@@ -18,6 +18,12 @@ final class Resender {
     /** Well under the transport's limit, and 40 ms on a link. */
     private static final int MAX_BACKING_BYTES_PER_PAGE = 1 << 20;
 
+    /**
+     * Half of what may wait for a link. A batch is repeated on each page that needs it, so a liar that scatters its votes
+     * over large batches could make one answer gigabytes long. The peer asks again for what it still lacks.
+     */
+    private static final int MAX_BACKING_BYTES_PER_ANSWER = 16 << 20;
+
     private static final int MAX_TASKS_PER_PAGE = VoteBatches.MAX_VOTES_PER_BATCH / Ballot.MAX_VOTES_PER_SITE;
 
     private final Context context;
@@ -28,6 +34,7 @@ final class Resender {
     private final Set<Signed> backing = new HashSet<>();
     private VotingMessage.Builder page = VotingMessage.newBuilder();
     private int backingBytes;
+    private int earlierBackingBytes;
     private int tasksOnPage;
 
     Resender(Context context, BoundJob job, Tally tally) {
@@ -44,7 +51,10 @@ final class Resender {
             if (isPageFull()) {
                 turnPage();
             }
-            add(task, request.getWithBacking(), ownDisputes.get(task));
+            add(
+                    task,
+                    request.getWithBacking() && earlierBackingBytes < MAX_BACKING_BYTES_PER_ANSWER,
+                    ownDisputes.get(task));
         }
         turnPage();
         for (int number = 0; number < pages.size(); number++) {
@@ -94,6 +104,7 @@ final class Resender {
         page = VotingMessage.newBuilder();
         votes.clear();
         backing.clear();
+        earlierBackingBytes += backingBytes;
         backingBytes = 0;
         tasksOnPage = 0;
     }

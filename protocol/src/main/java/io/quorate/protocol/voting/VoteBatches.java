@@ -13,6 +13,9 @@ record VoteBatches(Context context, BoundJob job) {
     /** 4,096 votes of 35 bytes take 6 ms on a 200 Mbit/s link. */
     static final int MAX_VOTES_PER_BATCH = 4_096;
 
+    /** So many votes, with room for the job's key. */
+    static final int MAX_BATCH_BYTES = 36 * MAX_VOTES_PER_BATCH;
+
     /** Each costs its receiver a signature check, during which it sends no heartbeat. */
     static final int MAX_BATCHES_PER_MESSAGE = 128;
 

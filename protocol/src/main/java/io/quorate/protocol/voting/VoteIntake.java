@@ -63,7 +63,12 @@ final class VoteIntake {
     }
 
     void fromPeer(String from, VotingMessage message) {
-        if (message.getBatchesCount() > VoteBatches.MAX_BATCHES_PER_MESSAGE) {
+        // A correct site sends one batch of its own at a time. Dozens of full ones would hold the core for seconds.
+        long ownBytes = message.getBatchesList().stream()
+                .filter(batch -> batch.getSigner().equals(from))
+                .mapToLong(batch -> batch.getPayload().size())
+                .sum();
+        if (message.getBatchesCount() > VoteBatches.MAX_BATCHES_PER_MESSAGE || ownBytes > VoteBatches.MAX_BATCH_BYTES) {
             return;
         }
         Map<Integer, TaskResult> reveals = revealsOf(message);

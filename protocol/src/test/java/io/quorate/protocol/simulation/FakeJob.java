@@ -40,7 +40,18 @@ final class FakeJob {
 
     /** Splits that are larger than the files leave the number of maps as it is. */
     FakeJob(String id, String code, FakeDataset dataset, List<Integer> partitions, long splitBytes) {
-        specification = Specification.newBuilder()
+        this(id, code, dataset, partitions, splitBytes, Specification.getDefaultInstance());
+    }
+
+    /** @param extras parameters and shipped files */
+    FakeJob(
+            String id,
+            String code,
+            FakeDataset dataset,
+            List<Integer> partitions,
+            long splitBytes,
+            Specification extras) {
+        specification = extras.toBuilder()
                 .setDataset(dataset.name())
                 .setManifestDigest(dataset.manifestDigest())
                 .setCodeDigest(Digests.sha256(ByteString.copyFromUtf8(code)))

@@ -8,11 +8,14 @@ import com.google.protobuf.Descriptors.FieldDescriptor;
 import io.quorate.protocol.core.Timing;
 import io.quorate.protocol.model.Digests;
 import io.quorate.protocol.model.Names;
+import io.quorate.protocol.site.Event;
+import io.quorate.protocol.site.SiteCore;
 import io.quorate.protocol.voting.QueueLimits;
 import io.quorate.protocol.wire.Announcement;
 import io.quorate.protocol.wire.Announcements;
 import io.quorate.protocol.wire.Challenge;
 import io.quorate.protocol.wire.CustodyMessage;
+import io.quorate.protocol.wire.EngineEvent;
 import io.quorate.protocol.wire.Fetch;
 import io.quorate.protocol.wire.Heartbeat;
 import io.quorate.protocol.wire.JobProgress;
@@ -21,6 +24,7 @@ import io.quorate.protocol.wire.RegisterMessage;
 import io.quorate.protocol.wire.Resend;
 import io.quorate.protocol.wire.VoteBatch;
 import io.quorate.protocol.wire.VotingMessage;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
@@ -129,6 +133,63 @@ class ResourceScenarioTest {
         assertThat(victim().bytesInMemory() - before).isLessThan(100_000);
     }
 
+    @Test
+    void aMessageWithManyFullBatchesOfTheSendersVotesIsNotCounted() {
+        scenario = scenarioOf(20_000);
+        FakeJob job = bind(1, HOUR_MILLIS).get(0);
+        VotingMessage.Builder message = votingOn(job);
+        for (int seal = 0; seal < 50; seal++) {
+            VoteBatch batch = VoteBatch.newBuilder()
+                    .setJobKey(Digests.jobKey(job.id(), job.specificationDigest()))
+                    .addAllTasks(IntStream.range(0, 4_096).boxed().toList())
+                    .setSeals(filled(4_096 * Digests.BYTES, seal))
+                    .build();
+            message.addBatches(scenario.world.keys().sign("d", batch));
+        }
+        lie(message);
+        scenario.pass(500);
+
+        assertThat(victim().core().jobChart(job.id()).orElseThrow().getSitesList())
+                .allMatch(site -> site.getVotedCount() == 0);
+    }
+
+    /** The liar's votes are right, but each task's lies in another of 100 padded batches. */
+    @Test
+    void scatteredVotesDoNotMakeAnAnswerHuge() {
+        scenario = scenarioOf(20_000);
+        FakeJob job = bind(1, HOUR_MILLIS).get(0);
+        ByteString key = Digests.jobKey(job.id(), job.specificationDigest());
+        SiteCore core = victim().core();
+        for (int first = 0; first < 100; first++) {
+            VoteBatch.Builder batch = VoteBatch.newBuilder().setJobKey(key);
+            List<ByteString> seals = new ArrayList<>();
+            for (int vote = 0; vote < 4_096; vote++) {
+                int task = first + 100 * (vote % 200);
+                batch.addTasks(task);
+                seals.add(Digests.seal("d", key, task, job.truth(task)));
+            }
+            batch.setSeals(ByteString.copyFrom(seals));
+            core.handle(
+                    fromLiar(votingOn(job).addBatches(scenario.world.keys().sign("d", batch.build()))),
+                    victim().nowMillis());
+        }
+        for (int task = 0; task < 20_000; task++) {
+            EngineEvent.Builder event = EngineEvent.newBuilder();
+            event.getAttemptBuilder().setJobId(job.id()).setTask(task).setResult(job.truth(task));
+            core.handle(new Event.FromEngine(event.build()), victim().nowMillis());
+        }
+        core.advance(victim().nowMillis());
+
+        Resend.Builder everything =
+                Resend.newBuilder().setTasks(filled(20_000 / Byte.SIZE, -1)).setWithBacking(true);
+        core.handle(fromLiar(votingOn(job).setResend(everything)), victim().nowMillis());
+
+        assertThat(core.advance(victim().nowMillis()).messages().stream()
+                        .mapToLong(envelope -> envelope.message().getSerializedSize())
+                        .sum())
+                .isBetween(1L << 20, 32L << 20);
+    }
+
     /** The oracle fails this if the store is read on for pieces that the ration no longer lets out. */
     @Test
     void requestsThatAreRefusedSoonCostNoReads() {
@@ -223,6 +284,11 @@ class ResourceScenarioTest {
                                 .addItems(Announcement.newBuilder().setName(outcome)));
         }
         return message.build();
+    }
+
+    private static Event fromLiar(VotingMessage.Builder message) {
+        return new Event.FromPeer(
+                "d", PeerMessage.newBuilder().setVoting(message).build());
     }
 
     private static JobProgress.Builder claimOn(FakeJob job) {

@@ -1,0 +1,198 @@
+package io.quorate.protocol.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import io.quorate.protocol.core.Timing;
+import io.quorate.protocol.model.Digests;
+import io.quorate.protocol.model.Names;
+import io.quorate.protocol.site.SiteCore;
+import io.quorate.protocol.voting.QueueLimits;
+import io.quorate.protocol.wire.Announcements;
+import io.quorate.protocol.wire.JobBinding;
+import io.quorate.protocol.wire.PeerMessage;
+import io.quorate.protocol.wire.Proposal;
+import io.quorate.protocol.wire.Request;
+import io.quorate.protocol.wire.Specification;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** Neither what clients ask for, nor a loss of all output, fills a site's heap. */
+class HeapScenarioTest {
+    private static final int HOUR_MILLIS = 3_600_000;
+    private static final int TARGET_MAPS = 90_000;
+
+    private Scenario scenario = scenarioOf(2);
+
+    @Test
+    void aJobWithMoreTasksThanTheHeapHoldsIsRefused() {
+        scenario = scenarioOf(1_000_000);
+
+        assertThat(offer(scenario.job("huge")))
+                .isInstanceOfSatisfying(
+                        SiteCore.Refused.class,
+                        refused -> assertThat(refused.reason()).contains("1000006 tasks", "larger splits"));
+    }
+
+    @Test
+    void jobsOfTheTargetsSizeAreAllBoundAndBeginOneAtATimeEvenWithADeadline() {
+        scenario = scenarioOf(TARGET_MAPS);
+        List<FakeJob> jobs = new ArrayList<>();
+        for (int number = 0; number < 6; number++) {
+            FakeJob job = new FakeJob("job-" + number, "code-" + number, scenario.dataset, List.of(4_000));
+            jobs.add(bind(job.taking(HOUR_MILLIS).withDeadline(number % 2 * 100L * HOUR_MILLIS)));
+        }
+        assertThat(jobs).filteredOn(this::waits).hasSize(5);
+
+        FakeDataset small = FakeDataset.of("small", "other", 2);
+        scenario.world.client().adopt(small, scenario.world.federation().sites());
+        scenario.pass(1_000);
+        assertThat(waits(bind(new FakeJob("passing", "passing", small, List.of(1)))))
+                .isFalse();
+
+        scenario.world.client().cancel("job-0", false);
+        scenario.pass(2_000);
+        assertThat(jobs).filteredOn(this::waits).hasSize(4);
+    }
+
+    @Test
+    void theQueueTakesFewOfTheLargestSpecificationsButAllOrdinaryOnes() {
+        assertThat(countTaken(20_000)).isBetween(10L, 30L);
+        scenario = scenarioOf(2);
+        assertThat(countTaken(1_000)).isEqualTo(QueueLimits.DEFAULT.capacity());
+    }
+
+    @Test
+    void offersThatNameThousandsOfMissingFilesLeaveLittleBehind() {
+        long before = victim().bytesInMemory();
+        for (int offer = 0; offer < 20; offer++) {
+            Specification.Builder files = Specification.newBuilder();
+            for (int file = 0; file < 5_000; file++) {
+                files.addFilesBuilder()
+                        .setName("f%04d".formatted(file))
+                        .setDigest(Digests.sha256(ByteString.copyFromUtf8(offer + " " + file)));
+            }
+            offer(jobWith("same", files.build()));
+        }
+
+        assertThat(victim().bytesInMemory() - before).isLessThan(4 << 20);
+    }
+
+    @Test
+    void namesAreNotBoundWithoutEnd() {
+        scenario.world.queueLimits = new QueueLimits(32, 256, 256 << 10);
+        scenario.world.nodes().forEach(this::restart);
+        for (int number = 0; number < 20; number++) {
+            scenario.world
+                    .client()
+                    .adopt(
+                            FakeDataset.of("more-" + number, "same", 2),
+                            scenario.world.federation().sites());
+            scenario.pass(1_000);
+        }
+
+        assertThat(victim().core().decidedNames(Names.DATASET)).hasSize(8);
+        assertThat(offer(scenario.job("late")).toString()).contains("Refused", "larger heap");
+    }
+
+    /** Every site restores what it can meanwhile, and the slow engines keep that from ending. */
+    @Test
+    void aPeerThatSaysItHasLostAllOutputKeepsFewJobsInMemoryAlsoAfterARestart() {
+        List<FakeJob> jobs = IntStream.range(0, 12)
+                .mapToObj(number -> jobWith("job-" + number, parameters(28_000))
+                        .preferring(List.of("d", "b", "a", "c"))
+                        .writing(100_000_000, 50_000_000)
+                        .taking(10))
+                .toList();
+        jobs.forEach(scenario::run);
+        scenario.pass(40_000);
+        jobs.forEach(job -> job.taking(600_000));
+
+        Node liar = scenario.site("d");
+        // Its honest announcements would replace the claims.
+        liar.turnByzantine().withheld.add(Liar.Withheld.CUSTODY);
+        claimToHaveLost(jobs);
+        assertThat(victim().bytesInMemory()).isLessThan(20 << 20);
+
+        victim().crash();
+        victim().start();
+        scenario.pass(5_000);
+        claimToHaveLost(jobs);
+        assertThat(victim().bytesInMemory()).isLessThan(20 << 20);
+
+        liar.store().full = true;
+        liar.store().loseParts();
+        jobs.forEach(job -> job.taking(10));
+        scenario.await(() -> scenario.fewestCopies() >= 2);
+    }
+
+    private void claimToHaveLost(List<FakeJob> jobs) {
+        PeerMessage.Builder message = PeerMessage.newBuilder();
+        Announcements.Builder lost = message.getCustodyBuilder().getAnnouncementsBuilder();
+        jobs.forEach(
+                job -> lost.addItemsBuilder().setName(Names.OUTCOME + job.id()).setSequence(1));
+        // One message wakes only a few jobs.
+        for (int repeat = 0; repeat < 3; repeat++) {
+            scenario.world.network().send(scenario.site("d"), "a", message.build());
+        }
+        scenario.pass(20_000);
+        assertThat(victim().core().view().getCustody().getShortOutputsList()).hasSize(jobs.size());
+    }
+
+    private long countTaken(int parameters) {
+        Specification extras = parameters(parameters);
+        return IntStream.range(0, 300)
+                .filter(number -> offer(jobWith("job-" + number, extras)) instanceof SiteCore.Taken)
+                .count();
+    }
+
+    private static Specification parameters(int count) {
+        Specification.Builder extras = Specification.newBuilder();
+        IntStream.range(0, count).forEach(each -> extras.addParametersBuilder().setName("%05d".formatted(each)));
+        return extras.build();
+    }
+
+    private FakeJob jobWith(String id, Specification extras) {
+        return new FakeJob(id, id, scenario.dataset, List.of(1), scenario.dataset.splitBytes(), extras);
+    }
+
+    private SiteCore.Answer offer(FakeJob job) {
+        Request request = Request.newBuilder().setSubmitJob(job.request()).build();
+        victim().core().blobStored(job.specification().getCodeDigest());
+        return victim().core()
+                .offer(
+                        Proposal.newBuilder()
+                                .setName(Names.JOB + job.id())
+                                .setJob(JobBinding.newBuilder()
+                                        .setRequest(scenario.world.keys().sign(Keys.CLIENT, request)))
+                                .build(),
+                        victim().nowMillis());
+    }
+
+    private FakeJob bind(FakeJob job) {
+        scenario.submit(job);
+        scenario.await(() -> scenario.world.oracle().knows(victim(), Names.JOB + job.id()));
+        scenario.pass(1_000);
+        return job;
+    }
+
+    private boolean waits(FakeJob job) {
+        return scenario.view("a", job).getWarningsList().toString().contains("waits in the queue");
+    }
+
+    private static Scenario scenarioOf(int maps) {
+        return new Scenario(new World.Shape(4, 1, 2, Timing.DEFAULT, 250), maps);
+    }
+
+    private Node victim() {
+        return scenario.site("a");
+    }
+
+    private void restart(Node node) {
+        node.crash();
+        node.start();
+        scenario.await(node::isCaughtUp);
+    }
+}

@@ -1,0 +1,30 @@
+package io.quorate.store;
+
+/** Stops a listing, or the reading of a manifest, once its files take more than so many bytes of heap. For one use. */
+final class FileListLimit {
+    /** About what one file's objects take, without the characters of its path. */
+    private static final int FILE_BYTES = 320;
+
+    private final String subject;
+    private final long maxBytes;
+    private long usedBytes;
+
+    FileListLimit(String subject, long maxBytes) {
+        this.subject = subject;
+        this.maxBytes = maxBytes;
+    }
+
+    void addFile(int pathBytes) {
+        usedBytes += FILE_BYTES + pathBytes;
+        requireRoomFor(usedBytes);
+    }
+
+    void requireRoomFor(long bytes) {
+        if (bytes > maxBytes) {
+            throw new TooManyFilesException(
+                    subject + " has more files than this site has memory for, which is fewer than "
+                            + maxBytes / FILE_BYTES
+                            + "; use fewer and larger files, or give every coordinator a larger heap (QUORATE_SITE_OPTIONS=-Xmx4g)");
+        }
+    }
+}
