@@ -98,6 +98,9 @@ abstract class DarkSites {
     void aTaskThatKillsItsJvmEverywhereFailsItsOwnJobOnly() {
         lab().put("halt", Map.of("one", "1\n"));
         Drill bystander = new Drill(lab()).startAndHold(Drill.Moment.BETWEEN_ROUNDS);
+        List<ProcessHandle> executors = lab().processes().stream()
+                .filter(process -> Lab.commandLine(process).matches("(?s).*(engine\\.Main|ExecutorBackend).*"))
+                .toList();
         lab().run(
                         "submit halt --input halt --jar %s --class io.quorate.acceptance.jobs.Halting --prefer a,b --detach",
                         JobJar.PATH)
@@ -107,6 +110,10 @@ abstract class DarkSites {
 
         assertThat(lab().run("wait halt --json --timeout 4m").expect(1).status().state())
                 .isEqualTo("failed");
+        // A process that nobody has reaped still counts as alive, but has no command.
+        assertThat(executors)
+                .as("the job has killed an executor")
+                .anyMatch(process -> process.info().command().isEmpty());
         bystander.expectRightResult();
     }
 }

@@ -6,10 +6,21 @@ import io.quorate.faults.control.Node;
 import io.quorate.faults.control.TaskPlace;
 import java.io.IOException;
 import java.util.Optional;
+import java.util.regex.Pattern;
 
 /** The faults of a machine that runs tasks. */
 public final class TaskFaults implements TaskHook {
+    // These jobs wait for files, or halt, only so that a test can strike. They stand for jobs that share the executor's
+    // JVM.
+    private static final Pattern FAULT_TEST_JOBS =
+            Pattern.compile("io\\.quorate\\.acceptance\\.jobs\\.(Staged|Gated|Watched|Halting)");
+
     private final Optional<Node> node = Node.ofThisProcess();
+
+    @Override
+    public boolean overridesCodeScan(String className) {
+        return FAULT_TEST_JOBS.matcher(className).matches();
+    }
 
     @Override
     public void beforeProbe() throws IOException {
