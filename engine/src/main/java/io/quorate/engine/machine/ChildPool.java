@@ -48,14 +48,19 @@ final class ChildPool {
     }
 
     static long usualHeapBytes(int cores) {
-        return Math.max(LEAST_HEAP_BYTES, LARGEST_HEAP_BYTES / HEAPS_PER_CORE / cores);
+        return budgetBytes(LARGEST_HEAP_BYTES, cores) / HEAPS_PER_CORE / cores;
+    }
+
+    /** For all children of an executor together. */
+    static long budgetBytes(long executorHeapBytes, int cores) {
+        return Math.max(LEAST_HEAP_BYTES * HEAPS_PER_CORE * cores, executorHeapBytes);
     }
 
     /** Returns an idle child of the job unless a fresh one is wanted, or else one that has not started yet. */
     ChildComputer take(int serial, long heapBytes, boolean fresh, int cores, Progress progress) throws IOException {
         List<ChildComputer> evicted = new ArrayList<>();
         try {
-            return reserve(serial, heapBytes, fresh, usualHeapBytes(cores) * HEAPS_PER_CORE * cores, progress, evicted);
+            return reserve(serial, heapBytes, fresh, budgetBytes(LARGEST_HEAP_BYTES, cores), progress, evicted);
         } catch (InterruptedException e) {
             throw new InterruptedIOException("interrupted while waiting for memory for a child JVM");
         } finally {

@@ -24,6 +24,14 @@ public record MachineSettings(
     public static final List<String> PINNED_JVM_OPTIONS =
             List.of("-Dfile.encoding=UTF-8", "-Duser.timezone=UTC", "-XX:-OmitStackTraceInFastThrow");
 
+    // A JVM's classes, compiled code and stacks. Spark's default for an executor is twice this, or a tenth of its heap.
+    private static final long NON_HEAP_BYTES = 192L << 20;
+
+    /** The memory that an executor and its child JVMs may hold, apart from the executor's heap. */
+    public static long bytesBesideHeap(long heapBytes, int cores) {
+        return ChildPool.budgetBytes(heapBytes, cores) + (cores + 2) * NON_HEAP_BYTES + heapBytes / 10;
+    }
+
     public Store openStore() throws IOException {
         return Store.open(store, hadoop, StoreKey.fromHex(storeKeyHex));
     }

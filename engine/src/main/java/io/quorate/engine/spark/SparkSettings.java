@@ -19,6 +19,12 @@ final class SparkSettings {
         SparkConf conf = new SparkConf(false).setAppName("quorate");
         setDefaults(conf, settings, scratch);
         settings.spark().forEach(conf::set);
+        if (settings.master().equals(Optional.of("yarn"))) {
+            // YARN kills a container whose processes together hold more than the heap and this.
+            long heapBytes = conf.getSizeAsMb("spark.executor.memory") << 20;
+            long besideHeap = MachineSettings.bytesBesideHeap(heapBytes, conf.getInt("spark.executor.cores", 1));
+            conf.setIfMissing("spark.executor.minMemoryOverhead", (besideHeap >> 20) + "m");
+        }
         conf.setMaster(settings.master().orElse("local[" + settings.cores() + "]"));
         conf.set("spark.serializer", "org.apache.spark.serializer.JavaSerializer");
         conf.set("spark.shuffle.manager", SheafShuffleManager.class.getName());
