@@ -70,9 +70,30 @@ A child exits at its first `OutOfMemoryError`, so that the size of its heap cann
 - We took `Runtime.maxMemory` for a constant. The parallel collector changes it, so children of the "wrong" size were replaced in the middle of a job.
 - `MessageDigest` looked harmless, but `getProvider` hands out a `Map` that the whole JVM uses. What a member returns matters as much as what it does.
 
+## What a review found
+
+Someone who had not written this attacked it through the command line, on a lab of four sites. The first four jobs committed a wrong answer with a valid receipt.
+
+| Attack | What happened | Change |
+|---|---|---|
+| `static final String` from the clock; two constants that depend on each other | The kept loader gave the next job the first job's time, or 10 in place of 11 | A loader is kept only if no code assigns a static field |
+| A subclass of `Charset` that calls itself UTF-8 | The thread kept its decoder, and the next job decoded with it | Only a few classes of the JDK may be extended |
+| A `finally` that throws, inside `catch (RuntimeException e)` | A neighbour's `OutOfMemoryError` became a fallback value | See below |
+| Appending to a file in the working folder | Each task saw what earlier tasks of its child had written | A child empties its folders after each task |
+| Hanging inside `synchronized (System.err)`; closing that stream | A later job made no attempt in 40 s, at sites that were "ready"; the engine's log went silent | A job that uses the standard streams runs in children |
+| `sh -c 'sleep 4711 &'` | The process outlived its job | Processes inherit a variable by which they are found and killed |
+| Reflection into `java.util` | The job failed, since children lacked the engine's `--add-opens` | They inherit those options |
+
+No scan of handlers can show that an Error never turns into an exception, since any call in a `finally` may throw, and the JDK wraps Errors too.
+Sending every job with a `catch` to children would slow down most jobs. Instead, each job holds a soft reference, which the JVM clears before any
+`OutOfMemoryError`. Once it is cleared, a job that has any handler moves to children, and its running tasks are repeated. The built-in jobs have no handler.
+
+Hadoop's children took 4.4 and 4.5 core-seconds on 1 MiB, and 14.8 and 14.9 on 1.5 GiB (2 cores, load 35).
+
 ## What remains
 
 - This is no sandbox. Jobs in children can still meet at an absolute path or on the network, and a hostile one can change any file of its user.
+- A task that hangs while it holds the monitor of a JDK class or of a string can make a neighbour wait for the task limit, before that moves to children.
 - A class that names a sibling in its nest is judged with that sibling, and so may run in children without need.
 - A client calls a job's `plan` in its own JVM, to learn its rounds. A program that submits several jobs is not protected from them. Coordinators run no job's code.
 - A JDK class whose initialiser failed stays broken in that executor. Jobs that need it then run in children, until the executor restarts.

@@ -117,6 +117,40 @@ class IsolationTest {
     }
 
     @Test
+    void aNeighbourThatFillsTheHeapChangesNoJobThatTurnsTheErrorIntoAnException() throws Exception {
+        run("fills-again", Neighbours.FillsTheHeap.class, "a");
+
+        assertThat(run("hides", Neighbours.HidesErrors.class, "a", "b").result())
+                .isEqualTo("a\t1\nb\t1\n");
+    }
+
+    @Test
+    void aTaskFindsNoFileOfAnEarlierTaskInItsChild() throws Exception {
+        assertThat(run("appends", Neighbours.AppendsToFiles.class, "work", "work", "temp", "temp")
+                        .result())
+                .isEqualTo("temp\t1\nwork\t1\n");
+    }
+
+    @Test
+    void aProcessThatATaskLeavesBehindEndsWithItsJob() throws Exception {
+        TestJob job = run("leaves", Neighbours.LeavesAProcess.class, "a");
+        ProcessHandle process = ProcessHandle.of(Long.parseLong(job.result().replace("\t1\n", "")))
+                .orElseThrow();
+        try {
+            job.close();
+            // A process that nobody has reaped still counts as alive, but has no command.
+            Rig.eventually(() -> process.info().command().isEmpty());
+        } finally {
+            process.destroyForcibly();
+        }
+    }
+
+    @Test
+    void aChildOpensThePackagesThatTheEngineHasOpened() throws Exception {
+        assertThat(run("reflects", Neighbours.Reflects.class, "a").result()).isEqualTo("a true\t1\n");
+    }
+
+    @Test
     void aFailureThatAFreshJvmDoesNotRepeatIsNeverReported() throws Exception {
         assertThat(run("stale", Neighbours.FailsOnItsSecondLine.class, "a", "b", "c")
                         .result())

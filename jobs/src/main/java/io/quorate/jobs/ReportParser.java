@@ -28,8 +28,9 @@ final class ReportParser {
     /** The commas between the three unused fields. */
     private static final int LAST_COMMAS = 2;
 
-    private static final long NEW = ",NEW,".chars().asLongStream().reduce(0, (word, next) -> word << 8 | next);
-    private static final long CXL = ",CXL,".chars().asLongStream().reduce(0, (word, next) -> word << 8 | next);
+    // Compile-time constants, so that a machine may keep this class for the next job.
+    private static final long NEW = (long) ',' << 32 | 'N' << 24 | 'E' << 16 | 'W' << 8 | ',';
+    private static final long CXL = (long) ',' << 32 | 'C' << 24 | 'X' << 16 | 'L' << 8 | ',';
     private static final int INVALID = -1;
 
     /** Not static: sites keep a job's compiled classes for the next night only if all static fields are constants. */

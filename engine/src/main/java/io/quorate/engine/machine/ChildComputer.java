@@ -11,6 +11,7 @@ import java.io.File;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.lang.management.ManagementFactory;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -34,6 +35,8 @@ final class ChildComputer implements Computer, Closeable {
     private static final String REDIRECT = "exec \"$@\" 3<&0 4>&1 </dev/null >&2";
     // The JVM creates this file when its heap is full, and then exits, so that no job can catch the error and go on.
     private static final String OUT_OF_MEMORY = "out-of-memory";
+    // Every process that a task starts inherits this variable, and so can be found after its parent has ended.
+    private static final String OWNER_VARIABLE = "QUORATE_CHILD";
     // Twenty times the JVM's thresholds. Every child compiles for itself, so only code that stays hot is worth it.
     private static final List<String> LATE_COMPILATION = List.of(
             "-XX:Tier4InvocationThreshold=100000",
@@ -149,12 +152,12 @@ final class ChildComputer implements Computer, Closeable {
     }
 
     private void start() throws IOException {
-        Path work = Files.createDirectories(scratch.resolve("work"));
-        Path temporary = Files.createDirectories(scratch.resolve("tmp"));
+        Path work = Files.createDirectories(scratch.resolve(ChildMain.WORKING_FOLDER));
+        Path temporary = Files.createDirectories(scratch.resolve(ChildMain.TEMPORARY_FOLDER));
         List<String> command = new ArrayList<>(List.of("/bin/sh", "-c", REDIRECT, "sh"));
         command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
         ManagementFactory.getRuntimeMXBean().getInputArguments().stream()
-                .filter(option -> option.startsWith("-D") || option.startsWith("-Xss"))
+                .filter(option -> option.matches("(?s)(-D|-Xss|--add-opens=).*"))
                 .forEach(command::add);
         command.addAll(MachineSettings.PINNED_JVM_OPTIONS);
         command.addAll(List.of("-Duser.dir=" + work, "-Duser.home=" + work, "-Djava.io.tmpdir=" + temporary));
@@ -170,6 +173,7 @@ final class ChildComputer implements Computer, Closeable {
         command.add(jobs.downloads().toAbsolutePath().toString());
         ProcessBuilder builder = new ProcessBuilder(command).directory(work.toFile());
         builder.environment().put("TMPDIR", temporary.toString());
+        builder.environment().put(OWNER_VARIABLE, scratch.toString());
         child = builder.redirectError(ProcessBuilder.Redirect.INHERIT).start();
         pipe = new ChildPipe(child.getInputStream(), child.getOutputStream());
         pipe.send(settings);
@@ -240,11 +244,30 @@ final class ChildComputer implements Computer, Closeable {
         }
     }
 
+    /** Ends whatever the tasks of the child with this folder have started and left running. */
+    static void killProcessesOfTasks(Path scratch) {
+        String mark = OWNER_VARIABLE + "=" + scratch + "\0";
+        ProcessHandle.allProcesses()
+                .filter(process -> !process.equals(ProcessHandle.current())
+                        && environmentOf(process).contains(mark))
+                .forEach(ProcessHandle::destroyForcibly);
+    }
+
+    private static String environmentOf(ProcessHandle process) {
+        try {
+            return new String(
+                    Files.readAllBytes(Path.of("/proc/" + process.pid() + "/environ")), StandardCharsets.UTF_8);
+        } catch (IOException endedOrAnotherUsers) {
+            return "";
+        }
+    }
+
     @Override
     public void close() {
         kill();
         if (child != null) {
             child.onExit().join();
+            killProcessesOfTasks(scratch);
         }
         try {
             LocalJobs.deleteFolder(scratch);

@@ -1,5 +1,7 @@
 package io.quorate.engine.machine;
 
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
 import io.quorate.engine.work.Orders;
 import io.quorate.kernel.Piece;
 import io.quorate.kernel.PieceSource;
@@ -16,6 +18,7 @@ import java.util.Locale;
 import java.util.Optional;
 import java.util.Properties;
 import java.util.TimeZone;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 
 /** A JVM that serves one job. It takes its orders from {@link ChildComputer}, and dies with its parent. */
@@ -25,6 +28,12 @@ final class ChildMain {
 
     /** Another, with what the task has to say should it be found hanging. */
     static final String HANG_EXPLANATION = "hang-explanation";
+
+    static final String WORKING_FOLDER = "work";
+    static final String TEMPORARY_FOLDER = "tmp";
+
+    // Libraries unpack their native code when they are loaded. Loading them again for that would only unpack it again.
+    private static final Pattern NATIVE_LIBRARY = Pattern.compile(".*\\.so(\\.lck)?");
 
     private final ChildPipe pipe = new ChildPipe(new FileInputStream("/dev/fd/3"), new FileOutputStream("/dev/fd/4"));
     private final Thread worker = Thread.currentThread();
@@ -44,6 +53,14 @@ final class ChildMain {
         try {
             new ChildMain(Path.of(arguments[0])).serve(Path.of(arguments[1]));
         } catch (ChildPipe.BrokenException parentIsGone) {
+            halt(Path.of(arguments[0]));
+        }
+    }
+
+    private static void halt(Path scratch) {
+        try {
+            ChildComputer.killProcessesOfTasks(scratch);
+        } finally {
             Runtime.getRuntime().halt(0);
         }
     }
@@ -62,15 +79,35 @@ final class ChildMain {
         while (true) {
             TaskOrder order = (TaskOrder) pipe.receive();
             Computer.Ending ending = compute(computer, order);
-            // The next task must start as this one did, wherever it runs. The classes go with the defaults, because
-            // a class initialiser that set a default has to run again.
-            if (!(ending instanceof Computer.Success) || !currentDefaults().equals(defaults)) {
-                jobs.of(order.job()).retireLoader();
-                System.setProperties((Properties) properties.clone());
-                MachineSettings.pinLocaleAndTimeZone();
+            // The next task must start as this one did, wherever it runs. The classes go with the defaults and
+            // files, because a class initialiser that set a default or wrote a file has to run again.
+            try {
+                if (deleteFilesOfTask()
+                        || !(ending instanceof Computer.Success)
+                        || !currentDefaults().equals(defaults)) {
+                    jobs.of(order.job()).retireLoader();
+                    System.setProperties((Properties) properties.clone());
+                    MachineSettings.pinLocaleAndTimeZone();
+                }
+            } finally {
+                // A file that cannot be deleted ends this JVM, but is not the task's failure.
+                pipe.send(ending);
             }
-            pipe.send(ending);
         }
+    }
+
+    /** Returns whether the task has left any. */
+    private boolean deleteFilesOfTask() throws IOException {
+        boolean found = false;
+        for (String folder : List.of(WORKING_FOLDER, TEMPORARY_FOLDER)) {
+            for (Path file : MoreFiles.listFiles(Files.createDirectories(scratch.resolve(folder)))) {
+                if (!NATIVE_LIBRARY.matcher(file.toString()).matches()) {
+                    MoreFiles.deleteRecursively(file, RecursiveDeleteOption.ALLOW_INSECURE);
+                    found = true;
+                }
+            }
+        }
+        return found;
     }
 
     private static List<Object> currentDefaults() {
@@ -154,6 +191,6 @@ final class ChildMain {
                 break;
             }
         }
-        Runtime.getRuntime().halt(0);
+        halt(scratch);
     }
 }

@@ -16,7 +16,7 @@ import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.objectweb.asm.ClassReader;
 import org.objectweb.asm.ClassVisitor;
-import org.objectweb.asm.FieldVisitor;
+import org.objectweb.asm.Label;
 import org.objectweb.asm.MethodVisitor;
 import org.objectweb.asm.Opcodes;
 import org.objectweb.asm.Type;
@@ -29,13 +29,14 @@ import org.objectweb.asm.Type;
 final class CodeScan extends ClassVisitor {
     /**
      * @param objection why the job must run in child JVMs, if it must
-     * @param stateless whether its classes can keep nothing from one job for the next: all static fields are constants
+     * @param stateless whether its classes can keep nothing from one job for the next: no code assigns a static field.
+     *     Even a final one could hold the date, or depend on which class the first job initialised first
+     * @param catches whether it has any exception handler
      */
-    record Result(Optional<String> objection, boolean stateless) {}
+    record Result(Optional<String> objection, boolean stateless, boolean catches) {}
 
     private static final Pattern ALLOWED = readRules(false);
     private static final Pattern DENIED = readRules(true);
-    private static final Pattern IMMUTABLE_TYPE = Pattern.compile("[ZBCSIJFD]|Ljava/lang/String;");
 
     // Tags of constants, from section 4.4 of the JVM specification.
     private static final int CLASS = 7;
@@ -51,6 +52,7 @@ final class CodeScan extends ClassVisitor {
     private String current = "";
     private Optional<String> objection = Optional.empty();
     private boolean stateless = true;
+    private boolean catches;
 
     private CodeScan(JobClassLoader loader) {
         super(Opcodes.ASM9);
@@ -60,12 +62,12 @@ final class CodeScan extends ClassVisitor {
     /** Runs none of the job's code. */
     static Result of(JobClassLoader loader, String className) throws IOException {
         CodeScan scan = new CodeScan(loader);
-        scan.objection = loader.findJdkService().map(name -> "its jar offers the JDK the service " + name);
+        scan.objection = loader.findIndirectCode().map(source -> "its jar has " + source);
         scan.reach(Type.getObjectType(className.replace('.', '/')));
         while (scan.objection.isEmpty() && !scan.unread.isEmpty()) {
             scan.read(scan.unread.remove());
         }
-        return new Result(scan.objection, scan.stateless && scan.objection.isEmpty());
+        return new Result(scan.objection, scan.stateless && scan.objection.isEmpty(), scan.catches);
     }
 
     private void reach(Type type) {
@@ -130,15 +132,8 @@ final class CodeScan extends ClassVisitor {
     @Override
     public void visit(int version, int access, String name, String signature, String parent, String[] interfaces) {
         check(parent, "*");
+        check(parent, "<extends>");
         List.of(interfaces).forEach(each -> check(each, "*"));
-    }
-
-    @Override
-    public FieldVisitor visitField(int access, String name, String descriptor, String signature, Object value) {
-        boolean constant = (access & Opcodes.ACC_FINAL) != 0
-                && IMMUTABLE_TYPE.matcher(descriptor).matches();
-        stateless &= constant || (access & Opcodes.ACC_STATIC) == 0;
-        return null;
     }
 
     @Override
@@ -146,7 +141,18 @@ final class CodeScan extends ClassVisitor {
         if (name.equals("finalize") && descriptor.equals("()V")) {
             object("has a finalizer, which would run after its job");
         }
-        return new ErrorHandlerCheck(() -> object("may go on after an Error in " + name));
+        return new MethodVisitor(api, new ErrorHandlerCheck(() -> object("may go on after an Error in " + name))) {
+            @Override
+            public void visitFieldInsn(int opcode, String owner, String field, String type) {
+                stateless &= opcode != Opcodes.PUTSTATIC;
+            }
+
+            @Override
+            public void visitTryCatchBlock(Label start, Label end, Label handler, String type) {
+                catches = true;
+                super.visitTryCatchBlock(start, end, handler, type);
+            }
+        };
     }
 
     private void object(String reason) {

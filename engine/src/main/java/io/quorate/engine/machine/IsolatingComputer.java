@@ -54,7 +54,7 @@ final class IsolatingComputer implements Computer {
             return computeInChild(order, input, output, progress);
         }
         Ending ending = inThisJvm.compute(order, input, output, progress);
-        if (failureIn(ending).isEmpty()) {
+        if (failureIn(ending).isEmpty() && !job.mayHaveCaughtLackOfMemory()) {
             return ending;
         }
         job.stopSharingJvm();
@@ -99,10 +99,12 @@ final class IsolatingComputer implements Computer {
 
     private static Ending unconfirmed(TaskOrder order, Ending ending) {
         LOG.info(
-                "{} of job {} failed, and runs again in a fresh JVM: {}",
+                "{} of job {} runs again in a fresh JVM: {}",
                 order.job().layout().describe(order.task()),
                 order.job().id(),
-                failureIn(ending).orElseThrow().getDetail().lines().findFirst().orElse(""));
+                failureIn(ending)
+                        .flatMap(failure -> failure.getDetail().lines().findFirst())
+                        .orElse("the heap has been full"));
         return new Unconfirmed();
     }
 

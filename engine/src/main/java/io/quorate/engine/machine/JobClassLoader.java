@@ -8,19 +8,29 @@ import java.net.URLConnection;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
-import java.util.zip.ZipEntry;
+import java.util.Set;
+import java.util.jar.Attributes;
+import java.util.jar.JarEntry;
+import java.util.jar.JarFile;
+import java.util.jar.Manifest;
+import java.util.stream.Collectors;
 import java.util.zip.ZipException;
-import java.util.zip.ZipFile;
 
 /** Shows a job its own jars, the job API and the JDK. Whatever else a site happens to have must not change a result. */
 final class JobClassLoader extends URLClassLoader {
     private static final String API_PACKAGE = Job.class.getPackageName() + ".";
+    private static final Set<String> JDK_PACKAGES = ModuleLayer.boot().modules().stream()
+            .flatMap(module -> module.getPackages().stream())
+            .collect(Collectors.toUnmodifiableSet());
 
     static {
         registerAsParallelCapable();
         // Or a jar from which a job has read a resource by its URL stays open, and on the disk, for the JVM's life.
         URLConnection.setDefaultUseCaches("jar", false);
     }
+
+    /** Whether the scan found an exception handler. It is noted here because a loader may outlive its job. */
+    volatile boolean catches;
 
     private final List<Path> jars;
     private volatile boolean closed;
@@ -35,25 +45,38 @@ final class JobClassLoader extends URLClassLoader {
 
     /** Whether a class, named as in a class file, comes from the JDK or the job API, whatever the job's jars hold. */
     boolean isProvided(String internalName) {
-        return internalName.startsWith("java/")
-                || internalName.replace('/', '.').startsWith(API_PACKAGE)
-                || getParent().getResource(internalName + ".class") != null;
+        String name = internalName.replace('/', '.');
+        return name.startsWith("java.")
+                || name.startsWith(API_PACKAGE)
+                || JDK_PACKAGES.contains(name.substring(0, Math.max(0, name.lastIndexOf('.'))));
     }
 
-    /** The JDK may create such a service by itself, and so run code to which no class of the job refers. */
-    Optional<String> findJdkService() throws IOException {
-        Optional<String> service = Optional.empty();
-        for (int index = 0; index < jars.size() && service.isEmpty(); index++) {
-            try (ZipFile jar = new ZipFile(jars.get(index).toFile())) {
-                service = jar.stream()
-                        .map(ZipEntry::getName)
+    /** Names a service that the JDK may create by itself, or a list of further jars. Both bring in unscanned code. */
+    Optional<String> findIndirectCode() throws IOException {
+        Optional<String> found = Optional.empty();
+        for (int index = 0; index < jars.size() && found.isEmpty(); index++) {
+            try (JarFile jar = new JarFile(jars.get(index).toFile(), false)) {
+                found = jar.stream()
+                        .map(JarEntry::getName)
                         .filter(name -> name.contains("META-INF/services/java."))
                         .findFirst();
+                if (namesOtherJars(jar)) {
+                    found = Optional.of("a Class-Path in its manifest");
+                }
             } catch (ZipException notAJar) {
                 // The loader passes over it too.
             }
         }
-        return service;
+        return found;
+    }
+
+    private static boolean namesOtherJars(JarFile jar) {
+        try {
+            Manifest manifest = jar.getManifest();
+            return manifest != null && manifest.getMainAttributes().containsKey(Attributes.Name.CLASS_PATH);
+        } catch (IOException malformed) {
+            return true;
+        }
     }
 
     boolean isClosed() {

@@ -14,6 +14,7 @@ import io.quorate.protocol.wire.Specification;
 import io.quorate.store.Store;
 import java.io.IOException;
 import java.io.InputStream;
+import java.lang.ref.SoftReference;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -75,6 +76,9 @@ final class LocalJobs {
             if (isClosed.test(serial)) {
                 jobs.get(serial).discard();
                 jobs.remove(serial);
+            } else {
+                // Reading a soft reference keeps the collector from clearing it for its age.
+                jobs.get(serial).canary.get();
             }
         }
     }
@@ -152,6 +156,8 @@ final class LocalJobs {
         private final Path downloadFolder;
         /** Held while fetching. The job's own lock will not do: a class initialiser that hangs never releases it. */
         private final Object fetching = new Object();
+        /** The JVM clears every soft reference before it throws an OutOfMemoryError, in whichever thread. */
+        private final SoftReference<Object> canary = new SoftReference<>(new Object());
 
         private volatile boolean runsApart;
         /** Null until it is needed. A loader that has been closed is replaced before the next task. */
@@ -204,6 +210,7 @@ final class LocalJobs {
             }
             JobClassLoader fresh = newLoader();
             CodeScan.Result scan = CodeScan.of(fresh, className);
+            fresh.catches = scan.catches();
             if (scan.objection().isPresent()
                     && TaskHooks.INSTALLED
                             .filter(hook -> hook.overridesCodeScan(className))
@@ -217,6 +224,14 @@ final class LocalJobs {
             } else {
                 use(scan.stateless() ? keep(program, fresh) : fresh, scan.stateless());
             }
+        }
+
+        /**
+         * Whether the job may have gone on after an OutOfMemoryError that a neighbour caused. It need not catch the Error
+         * for that: a {@code finally} block or the JDK can throw an ordinary exception in its place.
+         */
+        boolean mayHaveCaughtLackOfMemory() {
+            return loader != null && loader.catches && canary.get() == null;
         }
 
         /** For after a failure, which may have left a class of the job, or of the JDK, unable to initialise here. */

@@ -82,7 +82,8 @@ class CodeScanTest {
                 "try (var in = new BufferedReader(new InputStreamReader(context.openFile(\"a\")))) { in.readLine(); }",
                 "try (var a = context.openFile(\"a\"); var b = context.openFile(\"b\")) { a.read(); b.read(); }",
                 "synchronized (this) { Files.readAllLines(context.pathOfFile(\"a\")); }",
-                "try { Long.parseLong(\"a\"); } catch (RuntimeException e) {} finally { System.err.println(1); }"
+                "try { Long.parseLong(\"a\"); } catch (RuntimeException e) {} finally { line.hash(); }",
+                "class Own extends IllegalStateException {} new Own(); new LinkedHashMap<String, String>() {}"
             })
     void ordinaryCodeSharesTheJvm(String body) throws Exception {
         assertThat(scan(body).objection()).isEmpty();
@@ -112,6 +113,10 @@ class CodeScanTest {
             Files.writeString(context.pathOfFile("a"), "")                           # writeString
             new ByteArrayOutputStream() {}                                           # ByteArrayOutputStream
             Map<?, ?> all = java.security.MessageDigest.getInstance("").getProvider() # getProvider
+            abstract class Own extends java.nio.charset.Charset { Own() { super("UTF-8", null); } } Own.class.getName() # Charset
+            new OutputStreamWriter(System.err).close()                               # System.err
+            synchronized (System.out) { line.hash(); }                               # System.out
+            new Exception().printStackTrace()                                        # printStackTrace
             line.array()                                                             # array
             new Object() { protected void finalize() {} }                            # finalizer
             try { line.hash(); } catch (Throwable e) {}                              # after an Error
@@ -131,6 +136,26 @@ class CodeScanTest {
         assertThat(scan("").objection()).isPresent();
     }
 
+    /** The loader takes such a class from the JDK, so the scan must not judge the jar's copy of it. */
+    @Test
+    void aClassOfTheJdksToolsCountsAsProvided() throws Exception {
+        try (JobClassLoader loader = new JobClassLoader(List.of())) {
+            assertThat(loader.loadClass("com.sun.tools.javac.Main")).isNotNull();
+            assertThat(loader.isProvided("com/sun/tools/javac/Main")).isTrue();
+        }
+    }
+
+    /** Its classes could come from files that its digests do not cover, and be kept for the next job. */
+    @Test
+    void aJarThatNamesOtherJarsMakesAJobRunApart() throws Exception {
+        scan("");
+        Path manifest = Files.writeString(folder.resolve("manifest"), "Class-Path: files/0\n");
+        run("jar", "ufm", folder.resolve("probe.jar").toString(), manifest.toString());
+
+        assertThat(scan(folder.resolve("probe.jar"), "Probe").objection().orElse("none"))
+                .contains("Class-Path");
+    }
+
     @Test
     void aClassThatCannotBeReadMakesAJobRunApart() throws Exception {
         assertThat(scan(Files.writeString(folder.resolve("a.jar"), "no jar"), "Probe")
@@ -140,8 +165,10 @@ class CodeScanTest {
 
     @ParameterizedTest
     @CsvSource({
-        "static final long a = System.nanoTime(), true",
-        "static int a, false",
+        "static final long a = 1, true",
+        "static final long a = System.nanoTime(), false",
+        "static final String a = LocalDate.now().toString(), false",
+        "static int a; { a++; }, false",
         "static final int[] a = {}, false"
     })
     void onlyCodeWhoseStaticFieldsAreConstantsIsStateless(String field, boolean stateless) throws Exception {

@@ -10,7 +10,9 @@ import java.io.FileDescriptor;
 import java.io.FileOutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
@@ -103,17 +105,23 @@ public final class Neighbours {
         }
     }
 
-    /** Its only static field is a constant, so its classes may be kept for the next job. */
+    /** Its initialiser assigns no static field, so its classes may be kept for the next job. */
     static final class Table {
-        static final int SIZE = new byte[250 << 20].length;
+        static {
+            Arrays.fill(new byte[250 << 20], (byte) 1);
+        }
 
         private Table() {}
+
+        static String lookUp(String line) {
+            return line;
+        }
     }
 
     public static final class NeedsTable extends Answering {
         @Override
         String answer(String line) {
-            return Table.SIZE > 0 ? line : "";
+            return Table.lookUp(line);
         }
     }
 
@@ -121,10 +129,56 @@ public final class Neighbours {
         @Override
         String answer(String line) {
             try {
-                return Table.SIZE > 0 ? line : "";
+                return Table.lookUp(line);
             } catch (OutOfMemoryError | NoClassDefFoundError e) {
                 return "no table";
             }
+        }
+    }
+
+    /** Catches no Error, but its {@code finally} throws an exception in the Error's place. */
+    public static final class HidesErrors extends Answering {
+        @Override
+        String answer(String line) {
+            byte[] table = null;
+            try {
+                try {
+                    table = new byte[250 << 20];
+                } finally {
+                    Arrays.fill(table, (byte) 0);
+                }
+                return line;
+            } catch (RuntimeException e) {
+                return "no table";
+            }
+        }
+    }
+
+    /** Answers with all that its files hold, in the working folder and in the temporary one. */
+    public static final class AppendsToFiles extends Answering {
+        @Override
+        String answer(String line) throws Exception {
+            Path file = Path.of(line.equals("work") ? "" : System.getProperty("java.io.tmpdir"))
+                    .resolve("notes");
+            Files.writeString(file, line, StandardOpenOption.CREATE, StandardOpenOption.APPEND);
+            return Files.readString(file);
+        }
+    }
+
+    /** Starts a process whose parent ends at once, and answers with its ID. */
+    public static final class LeavesAProcess extends Answering {
+        @Override
+        String answer(String line) throws Exception {
+            Process shell = new ProcessBuilder("sh", "-c", "sleep 600 >/dev/null 2>&1 & echo $!").start();
+            return shell.inputReader().readLine();
+        }
+    }
+
+    /** Needs a package that the engine's JVM has opened, as many serialisation libraries do. */
+    public static final class Reflects extends Answering {
+        @Override
+        String answer(String line) throws Exception {
+            return line + " " + ArrayList.class.getDeclaredField("size").trySetAccessible();
         }
     }
 
