@@ -96,4 +96,4 @@ Hadoop's children took 4.4 and 4.5 core-seconds on 1 MiB, and 14.8 and 14.9 on 1
 - A task that hangs while it holds the monitor of a JDK class or of a string can make a neighbour wait for the task limit, before that moves to children.
 - A class that names a sibling in its nest is judged with that sibling, and so may run in children without need.
 - A client calls a job's `plan` in its own JVM, to learn its rounds. A program that submits several jobs is not protected from them. Coordinators run no job's code.
-- A JDK class whose initialiser failed stays broken in that executor. Jobs that need it then run in children, until the executor restarts.
+- A class of the JDK or the kernel whose initialiser failed stays broken in that executor. Jobs that need it then run in children, until the executor restarts.

@@ -124,6 +124,15 @@ class IsolationTest {
                 .isEqualTo("a\t1\nb\t1\n");
     }
 
+    /** A neighbour can fill the heap while the kernel initialises a class, such as a decoder's. */
+    @Test
+    void aClassOfTheKernelThatFailedToInitialiseStopsNoJob() throws Exception {
+        TestJob job = open("broken-class", Neighbours.ReadsDefaults.class, "a");
+        job.arm(0, "BROKEN_CLASS");
+
+        assertThat(job.run(0, false).hasResult()).isTrue();
+    }
+
     @Test
     void aTaskFindsNoFileOfAnEarlierTaskInItsChild() throws Exception {
         assertThat(run("appends", Neighbours.AppendsToFiles.class, "work", "work", "temp", "temp")

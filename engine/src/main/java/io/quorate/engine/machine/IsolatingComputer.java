@@ -53,7 +53,18 @@ final class IsolatingComputer implements Computer {
         if (probation || !job.mayShareJvm()) {
             return computeInChild(order, input, output, progress);
         }
-        Ending ending = inThisJvm.compute(order, input, output, progress);
+        Ending ending;
+        try {
+            ending = inThisJvm.compute(order, input, output, progress);
+        } catch (LinkageError e) {
+            // A class of the kernel whose initialiser has failed stays broken in this JVM, but not in a child.
+            LOG.warn(
+                    "Job {} moves to child JVMs, since a class is broken in this one",
+                    order.job().id(),
+                    e);
+            job.stopSharingJvm();
+            return new Unconfirmed();
+        }
         if (failureIn(ending).isEmpty() && !job.mayHaveCaughtLackOfMemory()) {
             return ending;
         }

@@ -83,7 +83,7 @@ class CodeScanTest {
                 "try (var a = context.openFile(\"a\"); var b = context.openFile(\"b\")) { a.read(); b.read(); }",
                 "synchronized (this) { Files.readAllLines(context.pathOfFile(\"a\")); }",
                 "try { Long.parseLong(\"a\"); } catch (RuntimeException e) {} finally { line.hash(); }",
-                "class Own extends IllegalStateException {} new Own(); new LinkedHashMap<String, String>() {}"
+                "class Own extends Exception {} new Own(); new LinkedHashMap<String, String>() {}"
             })
     void ordinaryCodeSharesTheJvm(String body) throws Exception {
         assertThat(scan(body).objection()).isEmpty();
