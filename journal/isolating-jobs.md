@@ -51,7 +51,7 @@ A new loader costs about 0.6 core-seconds in each JVM. So the built-in jobs gave
 
 With 900 MiB, Hadoop took 13.2 and 12.7 against 6.4 and 5.9, and streaming 19.7 and 18.1 against 12.4 and 12.2 (second and third jobs).
 The cost therefore looks fixed, at 1.5 to 4 core-seconds for each child, but we did not measure a long job. These jobs ended about 1 to 4 s later.
-Not built: an archive of classes for children, or a spare child that is started ahead of time.
+Not built: a spare child that is started ahead of time.
 
 ## Failures
 
@@ -89,6 +89,7 @@ Sending every job with a `catch` to children would slow down most jobs. Instead,
 `OutOfMemoryError`. Once it is cleared, a job that has any handler moves to children, and its running tasks are repeated. The built-in jobs have no handler.
 
 Hadoop's children took 4.4 and 4.5 core-seconds on 1 MiB, and 14.8 and 14.9 on 1.5 GiB (2 cores, load 35).
+A class-data archive gave 4.0, 4.1 and 3.6 on 1 MiB, against 4.2, 4.3 and 4.1 just before (load 10). Making it took 14 core-seconds and 77 MiB, so we left it out.
 
 ## What remains
 
