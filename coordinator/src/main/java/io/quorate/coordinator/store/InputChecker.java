@@ -29,6 +29,9 @@ final class InputChecker {
     // 256 MiB: more than a split by default, and a fraction of a second to read.
     private static final int CHUNKS_PER_SUSPECT = 4_096;
 
+    // Its digests take 2 MiB, in about three copies, and a site restores those of 16 files at once.
+    private static final long MAX_REINDEXED_FILE_BYTES = 4L << 30;
+
     // Enough to see a pattern, in one line of `quorate sites`.
     private static final int MAX_DIFFERING_PATHS = 10;
 
@@ -106,13 +109,18 @@ final class InputChecker {
                 .setPath(file.getPath())
                 .setLengthBytes(file.getLengthBytes());
         try (InputFile input = inputs.open(root, file)) {
-            if (input.chunks() > 1 && input.chunkDigests().isEmpty()) {
-                return damage.setDigestsLost(true).build();
-            }
+            boolean hasAllDigests = input.chunks() == 1;
             long chunk = 0;
             for (long suspect : suspects) {
                 long end = Math.min(input.chunks(), suspect + CHUNKS_PER_SUSPECT);
                 for (chunk = Math.max(chunk, suspect); chunk < end; chunk++) {
+                    if (!hasAllDigests && input.indexedDigests(chunk, 1).isEmpty()) {
+                        requireRoomForDigests(file);
+                        if (input.chunkDigests().isEmpty()) {
+                            return damage.clearChunks().setDigestsLost(true).build();
+                        }
+                        hasAllDigests = true;
+                    }
                     if (!input.isIntact(chunk)) {
                         damage.addChunks(chunk);
                     }
@@ -120,5 +128,13 @@ final class InputChecker {
             }
         }
         return damage.build();
+    }
+
+    /** Making an index again, from the file or from a peer's digests, holds all of it in memory. */
+    static void requireRoomForDigests(ManifestFile file) throws IOException {
+        if (file.getLengthBytes() > MAX_REINDEXED_FILE_BYTES) {
+            throw new IOException("input file " + file.getPath()
+                    + " and its index are both damaged, and it is too large to be repaired without its index");
+        }
     }
 }

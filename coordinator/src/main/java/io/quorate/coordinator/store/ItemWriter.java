@@ -97,7 +97,11 @@ final class ItemWriter {
     }
 
     private void repair(InputChunk chunk, ByteString bytes) throws IOException {
-        try (InputFile input = store.inputs().open(chunk.getRoot(), fileOf(chunk))) {
+        ManifestFile file = fileOf(chunk);
+        try (InputFile input = store.inputs().open(chunk.getRoot(), file)) {
+            if (input.indexedDigests(chunk.getChunk(), 1).isEmpty()) {
+                InputChecker.requireRoomForDigests(file);
+            }
             input.repair(chunk.getChunk(), bytes);
         }
     }

@@ -2,12 +2,16 @@ package io.quorate.coordinator.store;
 
 import static io.quorate.protocol.model.Manifests.CHUNK_BYTES;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import com.sun.management.ThreadMXBean;
 import io.quorate.protocol.model.Digests;
 import io.quorate.protocol.model.Manifests;
+import io.quorate.protocol.wire.CheckInput;
+import io.quorate.protocol.wire.DamagedInput;
 import io.quorate.protocol.wire.FetchedPiece;
+import io.quorate.protocol.wire.InputChecked;
 import io.quorate.protocol.wire.InputChunk;
 import io.quorate.protocol.wire.ManifestFile;
 import io.quorate.protocol.wire.ReadPiece;
@@ -15,9 +19,11 @@ import io.quorate.protocol.wire.StoredItem;
 import io.quorate.store.Store;
 import io.quorate.store.StoreKey;
 import java.io.IOException;
+import java.io.RandomAccessFile;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -26,7 +32,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** A peer's request costs a site about one piece, however large the file is. */
+/** A peer's request, or a damaged chunk, costs a site little memory, however large the file is. */
 class ItemReaderTest {
     @TempDir
     Path folder;
@@ -58,6 +64,36 @@ class ItemReaderTest {
         assertThat(piece.getLengthBytes()).isEqualTo(digests.size());
         assertThat(piece.getData()).isEqualTo(digests.substring(7 * CHUNK_BYTES, 8 * CHUNK_BYTES));
         assertThat(allocatedBytes).isLessThan(digests.size() / 4);
+    }
+
+    @Test
+    void findingADamagedChunkOfAHundredGibibytesTakesLittleMemory() throws IOException {
+        long chunks = Manifests.countChunks(100L << 30);
+        ByteString ofZeros = Digests.sha256(ByteString.copyFrom(new byte[CHUNK_BYTES]));
+        ByteString digests = ByteString.copyFrom(Collections.nCopies((int) chunks, ofZeros));
+        ManifestFile file = fileOf(100L << 30, digests);
+        store.inputs().restoreIndex(file, digests);
+        try (RandomAccessFile sparse = new RandomAccessFile(
+                Files.createDirectory(folder.resolve("night")).resolve("file").toFile(), "rw")) {
+            sparse.seek(file.getLengthBytes() - 1);
+            sparse.write(1);
+        }
+        InputChecker checker = new InputChecker(store, new ManifestCache(store.blobs()));
+        CheckInput check = CheckInput.newBuilder()
+                .setRoot("night")
+                .setManifestDigest(firstChunkOf(file).getManifestDigest())
+                .addSuspects(DamagedInput.newBuilder().setChunk(chunks - 1))
+                .build();
+
+        ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+        long before = threads.getCurrentThreadAllocatedBytes();
+        InputChecked found = checker.check(check);
+
+        assertThat(threads.getCurrentThreadAllocatedBytes() - before).isLessThan(digests.size() / 4);
+        assertThat(found.getDamaged(0).getChunksList()).containsExactly(chunks - 1);
+
+        Files.delete(folder.resolve("indexes/" + Digests.hex(file.getDigest())));
+        assertThatThrownBy(() -> checker.check(check)).hasMessageContaining("too large to be repaired");
     }
 
     @Test
