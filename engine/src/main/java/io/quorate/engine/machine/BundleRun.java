@@ -142,7 +142,7 @@ final class BundleRun {
         }
     }
 
-    private Outcome withoutOutput(int task, Ending ending) {
+    Outcome withoutOutput(int task, Ending ending) {
         if (ending instanceof Computer.DamagedSegment damage) {
             Source source = bundle.upstream().sources().stream()
                     .filter(each -> each.tasks().contains(damage.upstreamTask()))

@@ -19,6 +19,7 @@ import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
@@ -115,6 +116,17 @@ public final class Workshop {
         return isCancelled.getAsBoolean() ? new Report.Skipped() : new Watch(assignment, bundle).run(isCancelled);
     }
 
+    /** As above, for a bundle whose input and output Spark shuffles. It returns only a hang or a breakdown. */
+    public Report perform(Assignment assignment, BooleanSupplier isUnwanted, TaskStreams streams)
+            throws InterruptedException {
+        cores = assignment.machine().cores();
+        Bundle bundle = (Bundle) assignment.work();
+        Watch watch = new Watch(assignment, bundle);
+        watch.streams = Optional.of(streams);
+        return watch.run(
+                () -> isUnwanted.getAsBoolean() || orders.isClosed(bundle.job().serial()));
+    }
+
     /** Called by one thread, after each pulse. Never waits for a disk, lest the machine seem silent. */
     public void obey(Orders latest) {
         orders = latest;
@@ -185,6 +197,7 @@ public final class Workshop {
         private final KernelComputer inThisJvm = new KernelComputer(store, jobs, settings.compress());
         private final BundleRun tasks;
         private final AtomicReference<Thread> worker = new AtomicReference<>();
+        private Optional<TaskStreams> streams = Optional.empty();
 
         Watch(Assignment assignment, Bundle bundle) {
             this.assignment = assignment;
@@ -225,7 +238,9 @@ public final class Workshop {
         private Report work() throws IOException {
             worker.set(Thread.currentThread());
             try (inThisJvm) {
-                return tasks.run();
+                return streams.isEmpty()
+                        ? tasks.run()
+                        : new StreamedRun(tasks, computer, progress, streams.get()).run(bundle.tasks());
             } finally {
                 synchronized (this) {
                     worker.set(null);

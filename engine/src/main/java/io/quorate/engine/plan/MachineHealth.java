@@ -10,6 +10,7 @@ import io.quorate.engine.work.Report.Probed.Finding;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 
@@ -115,6 +116,11 @@ public final class MachineHealth {
                 state.pulsesSinceProbe = 0;
             }
         }
+    }
+
+    /** A task has failed there, so the executor is probed soon. */
+    public void doubt(String executor) {
+        Optional.ofNullable(executors.get(executor)).ifPresent(state -> state.doubted = true);
     }
 
     /** To be called for every assignment, probe or not. */

@@ -6,29 +6,29 @@ import java.util.HashMap;
 import java.util.Map;
 
 /** The tasks of one job that get a fresh JVM: they may harm the one that they run in, or their failure is unconfirmed. */
-final class Probation {
+public final class Probation {
     private static final int KILLS_TO_CONVICT = 3;
 
     private final Map<Integer, Integer> kills = new HashMap<>();
     private final BitSet suspects = new BitSet();
     private final BitSet convicts = new BitSet();
 
-    void suspect(int task) {
+    public void suspect(int task) {
         suspects.set(task);
     }
 
     /** Notes that a signal ended the task's child JVM, and tells whether that is too often to be an operator. */
-    boolean isKilledAgain(int task) {
+    public boolean isKilledAgain(int task) {
         return kills.merge(task, 1, Integer::sum) >= KILLS_TO_CONVICT;
     }
 
-    void succeeded(int task) {
+    public void succeeded(int task) {
         kills.remove(task);
         suspects.clear(task);
         convicts.clear(task);
     }
 
-    void failed(int task, FailureKind kind) {
+    public void failed(int task, FailureKind kind) {
         switch (kind) {
             case FAILURE_KIND_DEAD_JVM, FAILURE_KIND_HANG, FAILURE_KIND_OUT_OF_MEMORY -> convicts.set(task);
             default -> {}
@@ -36,7 +36,7 @@ final class Probation {
     }
 
     /** Where one task of a job is known to do harm, the others probably would too. */
-    boolean covers(int task) {
+    public boolean covers(int task) {
         return suspects.get(task) || !convicts.isEmpty();
     }
 }

@@ -25,7 +25,7 @@ import java.util.TreeMap;
 import java.util.function.Consumer;
 
 /** Cuts the hashing of a folder into steps of about equal cost, whether it holds one file or a million. */
-final class SurveyPlan implements Backlog {
+public final class SurveyPlan implements Backlog {
     // A tenth of a second of hashing, and a whole number of chunks.
     static final long STEP_BYTES = 2048L * Manifests.CHUNK_BYTES;
     // Opening and syncing a file costs about as much as hashing this.
@@ -44,20 +44,29 @@ final class SurveyPlan implements Backlog {
     private int files;
     private boolean answered;
 
-    SurveyPlan(SurveyFiles request, Consumer<Surveyed> answer) {
+    public SurveyPlan(SurveyFiles request, Consumer<Surveyed> answer) {
         this.root = request.getRoot();
         this.onlyNewFiles = request.getOnlyNewFiles();
         this.answer = answer;
         steps.add(new SurveyStep.ListFiles(root, onlyNewFiles));
     }
 
-    boolean isAnswered() {
+    public boolean isAnswered() {
         return answered;
     }
 
     @Override
     public Optional<Work> next(Machine machine) {
         return Optional.ofNullable(steps.poll());
+    }
+
+    /** For a caller that runs many steps at once, and gives every one an answer. */
+    public List<Work> take(int most) {
+        List<Work> taken = new ArrayList<>();
+        while (taken.size() < most && !steps.isEmpty()) {
+            taken.add(steps.remove());
+        }
+        return taken;
     }
 
     @Override

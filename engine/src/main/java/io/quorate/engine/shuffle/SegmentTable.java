@@ -58,7 +58,8 @@ public final class SegmentTable implements Serializable {
         return different;
     }
 
-    private long[] byPartition(int partitions) {
+    /** The start of each segment's digest, or zero where there is no segment. */
+    public long[] byPartition(int partitions) {
         long[] digests = new long[partitions];
         for (ByteBuffer table = ByteBuffer.wrap(bytes); table.remaining() >= ENTRY_BYTES; ) {
             int partition = table.getInt();

@@ -18,7 +18,7 @@ import org.slf4j.LoggerFactory;
  * which an engine never does, and for ever if it was killed too. So each executor holds a lock in its
  * folders, and the next one deletes those whose lock is free.
  */
-final class ExecutorFolders {
+public final class ExecutorFolders {
     private static final Logger LOG = LoggerFactory.getLogger(ExecutorFolders.class);
 
     private static final String LOCK = "quorate.lock";
@@ -33,6 +33,29 @@ final class ExecutorFolders {
         lock.lock();
         locks.add(lock);
         Files.move(draft, own.resolve(LOCK));
+    }
+
+    /**
+     * For an executor that cannot ask Spark for its folders. Its own is the one on each disk that nobody has claimed,
+     * unless there are several. Returns those that it has claimed, after deleting the orphans beside them.
+     */
+    public List<Path> claimUnclaimed(List<Path> disks) throws IOException {
+        List<Path> own = new ArrayList<>();
+        for (Path disk : disks) {
+            List<Path> unclaimed = children(disk, "blockmgr-*").stream()
+                    .filter(folder -> !Files.exists(folder.resolve(LOCK)))
+                    .toList();
+            if (unclaimed.size() == 1) {
+                own.add(unclaimed.get(0));
+            }
+        }
+        deleteOrphans(own);
+        for (Path folder : own) {
+            claim(folder);
+            // Spark makes its one subfolder only once, and a cleaner of temporary files would remove it while empty.
+            Files.write(Files.createDirectories(folder.resolve("00")).resolve(LOCK), new byte[0]);
+        }
+        return own;
     }
 
     /** A standalone worker's executors have their folders at {@code <local dir>/spark-…/executor-…/blockmgr-…}. */

@@ -6,18 +6,28 @@ import io.quorate.engine.machine.MachineSettings;
 import java.io.File;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.spark.SparkConf;
 
 /** Spark's configuration: our defaults, then the operator's, then what the engine cannot work without. */
-final class SparkSettings {
+public final class SparkSettings {
     private SparkSettings() {}
 
     static SparkConf of(Settings settings, Path scratch) {
+        SparkConf conf = shared(settings, scratch, Map.of(), EnginePlugin.class);
+        conf.set("spark.shuffle.manager", SheafShuffleManager.class.getName());
+        conf.set("spark.dynamicAllocation.enabled", "false");
+        return conf;
+    }
+
+    /** What both schedulers need. Each has a plugin, and may have further defaults. */
+    public static SparkConf shared(Settings settings, Path scratch, Map<String, String> defaults, Class<?> plugin) {
         SparkConf conf = new SparkConf(false).setAppName("quorate");
         setDefaults(conf, settings, scratch);
+        defaults.forEach(conf::set);
         settings.spark().forEach(conf::set);
         if (settings.master().equals(Optional.of("yarn"))) {
             // YARN kills a container whose processes together hold more than the heap and this.
@@ -27,9 +37,7 @@ final class SparkSettings {
         }
         conf.setMaster(settings.master().orElse("local[" + settings.cores() + "]"));
         conf.set("spark.serializer", "org.apache.spark.serializer.JavaSerializer");
-        conf.set("spark.shuffle.manager", SheafShuffleManager.class.getName());
-        conf.set("spark.dynamicAllocation.enabled", "false");
-        prepend(conf, "spark.plugins", EnginePlugin.class.getName(), ",");
+        prepend(conf, "spark.plugins", plugin.getName(), ",");
         prepend(conf, "spark.executor.extraClassPath", classpath(settings), File.pathSeparator);
         prepend(conf, "spark.executor.extraJavaOptions", executorOptions(settings), " ");
         return conf;
