@@ -1,0 +1,27 @@
+package io.quorate.engine.stages;
+
+import io.quorate.engine.work.Machine;
+import io.quorate.engine.work.Orders;
+import io.quorate.engine.work.Report;
+import java.io.Serializable;
+import java.util.List;
+
+/**
+ * What an executor tells the driver every {@link Orders#PULSE_MILLIS}.
+ *
+ * @param progressed whether a task has advanced since the last heartbeat
+ * @param failed whether a task has failed since then
+ * @param probes the results of the probes that have ended since then
+ */
+public record Heartbeat(Machine machine, boolean progressed, boolean failed, List<Report> probes)
+        implements Serializable {
+
+    /**
+     * The driver's answer.
+     *
+     * @param admitted whether the executor may start runs, which is once its first probes have been judged
+     * @param probe whether it should run a probe now
+     * @param restart whether it should end, so that the cluster starts another
+     */
+    public record Reply(Orders orders, boolean admitted, boolean probe, boolean restart) implements Serializable {}
+}

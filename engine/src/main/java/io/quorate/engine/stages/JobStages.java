@@ -1,0 +1,371 @@
+package io.quorate.engine.stages;
+
+import static com.google.common.base.Preconditions.checkState;
+
+import io.quorate.engine.plan.Probation;
+import io.quorate.engine.work.Assignment;
+import io.quorate.engine.work.Bundle;
+import io.quorate.engine.work.Edition;
+import io.quorate.engine.work.Machine;
+import io.quorate.engine.work.OpenedJob;
+import io.quorate.engine.work.Outcome;
+import io.quorate.protocol.model.TaskLayout;
+import io.quorate.protocol.wire.Attempt;
+import io.quorate.protocol.wire.EngineEvent;
+import io.quorate.protocol.wire.RunTasks;
+import io.quorate.protocol.wire.Trouble;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+
+/**
+ * The stages of one open job. Spark decides when and where a batch runs, and runs it again if it fails or its output
+ * is lost. Each run first asks here which of its tasks are still wanted, and then reports each as it ends.
+ *
+ * <p>A stage cannot be changed once Spark has it. So when it no longer fits, it is <em>withdrawn</em>: its tasks that
+ * have not started wait for a new stage, and its remaining batches run nothing. That happens when a batch is slow, when
+ * a batch lands on a machine that it must avoid, and when an output that the stage reads has been replaced.
+ */
+public final class JobStages {
+    /** Bounds what one damaged block or lost executor makes the engine do again. */
+    private static final int MOST_MAPS_IN_A_BATCH = 256;
+
+    /** Sites run their maps in orders that differ by one batch's time. That must stay well under a peer's allowance. */
+    private static final int LEAST_BATCHES_FOR_EACH_CORE = 8;
+
+    /** Two to three seconds. No task waits longer behind the others of its batch. */
+    private static final int SLOW_RUN_TICKS = 6;
+
+    /** Beyond this, tasks are collected for a tick, so that a trickle of requests does not make a shuffle of each. */
+    private static final int MOST_STAGES_AT_ONCE = 6;
+
+    /** Five seconds between tries to replace a lost output that could not be made. */
+    private static final int RETRY_TICKS = 10;
+
+    private record BatchId(int stage, int batch) {}
+
+    private final OpenedJob job;
+    private final TaskLayout layout;
+    private final ExecutorRegistry executors;
+    private final Effects effects;
+    private final List<RoundState> rounds = new ArrayList<>();
+    private final List<Stage> stages = new ArrayList<>();
+    private final Set<Integer> unfinishedStages = new HashSet<>();
+    private final Map<BatchId, Long> latestRuns = new HashMap<>();
+    private final Map<Long, Run> runs = new TreeMap<>();
+    private final Probation probation = new Probation();
+    private final ReadFailures readFailures;
+
+    private int mostMapsInABatch = MOST_MAPS_IN_A_BATCH;
+    private long ticks;
+
+    JobStages(OpenedJob job, Collection<Integer> suspects, ExecutorRegistry executors, Effects effects) {
+        this.job = job;
+        this.layout = job.layout();
+        this.executors = executors;
+        this.effects = effects;
+        this.readFailures = new ReadFailures(job, effects);
+        for (int round = 0; round <= layout.lastRound(); round++) {
+            rounds.add(new RoundState(layout, round));
+        }
+        suspects.forEach(probation::suspect);
+    }
+
+    OpenedJob job() {
+        return job;
+    }
+
+    void ask(RunTasks request) {
+        Stage.Request how = new Stage.Request(request.getAgain(), Set.copyOf(request.getAvoidMachinesList()));
+        for (int task : request.getTasksList()) {
+            if (layout.contains(task)) {
+                rounds.get(layout.roundOf(task)).ask(task, how);
+            } else {
+                report(trouble(job.id(), task, "", "job " + job.id() + " has no task " + task));
+            }
+        }
+    }
+
+    void tick() {
+        for (Run run : runs.values()) {
+            if (++run.ticks >= SLOW_RUN_TICKS && run.tasks.size() > 1) {
+                int offered = run.stage.batches().get(0).size();
+                mostMapsInABatch = Math.min(mostMapsInABatch, Math.max(1, offered / 4));
+                withdraw(run.stage);
+            }
+        }
+        if (++ticks % RETRY_TICKS == 0) {
+            for (int round = 1; round < rounds.size(); round++) {
+                RoundState upstream = rounds.get(round - 1);
+                if (rounds.get(round).hasWaiting()) {
+                    upstream.lost().forEach(task -> upstream.ask(task, Stage.Request.PLAIN));
+                }
+            }
+        }
+        submitWaiting();
+    }
+
+    void step() {
+        if (unfinishedStages.size() < MOST_STAGES_AT_ONCE) {
+            submitWaiting();
+        }
+    }
+
+    private void submitWaiting() {
+        for (int round = 0; round < rounds.size(); round++) {
+            if (rounds.get(round).hasWaiting()
+                    && (round == 0 || rounds.get(round - 1).isComplete())) {
+                submitWaiting(round);
+            }
+        }
+    }
+
+    /** Answers from the outputs that are still good, and makes stages of the other tasks. */
+    private void submitWaiting(int round) {
+        RoundState state = rounds.get(round);
+        RoundInput input = round == 0 ? RoundInput.NONE : rounds.get(round - 1).asInput();
+        Map<Stage.Request, List<Integer>> alike = new LinkedHashMap<>();
+        state.takeWaiting().forEach((task, request) -> {
+            Optional<RoundState.Output> good = state.output(task)
+                    .filter(output -> !request.again() && output.inputFingerprint() == inputFingerprint(task));
+            if (good.isPresent()) {
+                report(consuming(good.get().attempt(), input).toBuilder()
+                        .setRepeated(true)
+                        .build());
+            } else {
+                alike.computeIfAbsent(request, key -> new ArrayList<>()).add(task);
+            }
+        });
+        alike.forEach((request, tasks) -> {
+            List<Machine> machines = executors.restriction(request.avoided());
+            Stage stage = new Stage(job, stages.size(), round, batches(round, tasks), input, request, machines);
+            stages.add(stage);
+            unfinishedStages.add(stage.number());
+            tasks.forEach(task -> state.assign(task, stage));
+            effects.stages().add(stage);
+        });
+    }
+
+    private long inputFingerprint(int task) {
+        int round = layout.roundOf(task);
+        return round == 0 ? 0 : rounds.get(round - 1).fingerprintOf(layout.indexOf(task));
+    }
+
+    /** Batches of maps shrink towards the end of the stage, so that all cores finish together. */
+    private List<List<Integer>> batches(int round, List<Integer> tasks) {
+        int most = round == 0 ? mostMapsInABatch : 1;
+        int shares = LEAST_BATCHES_FOR_EACH_CORE * executors.cores();
+        List<List<Integer>> batches = new ArrayList<>();
+        for (int from = 0; from < tasks.size(); ) {
+            int to = from + Math.min(most, (tasks.size() - from + shares - 1) / shares);
+            batches.add(List.copyOf(tasks.subList(from, to)));
+            from = to;
+        }
+        return batches;
+    }
+
+    /**
+     * Spark has started a run. It replaces any earlier run of the same batch, and whatever that one wrote.
+     *
+     * @return the tasks to run, which may be none. Empty if the run must fail, because Spark has given it up already
+     */
+    public Optional<Assignment> start(int stageNumber, int batch, long runId, String executor) {
+        Optional<Machine> machine = executors.find(executor);
+        BatchId batchId = new BatchId(stageNumber, batch);
+        if (machine.isEmpty() || latestRuns.getOrDefault(batchId, -1L) > runId) {
+            return Optional.empty();
+        }
+        Stage stage = stages.get(stageNumber);
+        Optional<Long> earlier = Optional.ofNullable(latestRuns.put(batchId, runId));
+        earlier.ifPresent(id -> replaceRun(id, stage));
+        boolean inputIsCurrent =
+                stage.round() == 0 || rounds.get(stage.round() - 1).isCurrent(stage.input());
+        boolean fits = inputIsCurrent
+                && executors.acceptable(stage.request().avoided()).contains(machine.get());
+        if (!fits && !assignedTasks(stage, batch).isEmpty()) {
+            withdraw(stage);
+        }
+        List<Integer> tasks = assignedTasks(stage, batch);
+        boolean isolated = tasks.stream().anyMatch(probation::covers);
+        long fingerprint = inputFingerprint(stage.batches().get(batch).get(0));
+        runs.put(runId, new Run(runId, stage, machine.get(), isolated, fingerprint, tasks));
+        boolean afresh = stage.request().again() || earlier.isPresent();
+        // The input travels with the stage, and slow runs are found here, so the bundle needs neither.
+        Bundle bundle = new Bundle(job, stage.round(), tasks, Edition.EMPTY, Map.of(), afresh, isolated, 0);
+        return Optional.of(new Assignment(runId, machine.get(), bundle));
+    }
+
+    private void replaceRun(long earlierId, Stage stage) {
+        // A run that never said that it had ended may have killed its JVM.
+        Optional.ofNullable(runs.remove(earlierId)).map(run -> run.tasks.peek()).ifPresent(probation::suspect);
+        RoundState state = rounds.get(stage.round());
+        // The last round's outputs are in the store, whatever becomes of the run.
+        for (int task : stage.writesShuffle() ? state.tasksOf(earlierId) : List.<Integer>of()) {
+            state.discard(task);
+            if (!state.isPending(task)) {
+                state.assign(task, stage);
+            }
+        }
+    }
+
+    private List<Integer> assignedTasks(Stage stage, int batch) {
+        return stage.batches().get(batch).stream()
+                .filter(task -> rounds.get(stage.round()).isAssigned(task, stage))
+                .toList();
+    }
+
+    private void withdraw(Stage stage) {
+        Set<Integer> running = new HashSet<>();
+        for (Run run : runs.values()) {
+            if (run.stage.number() == stage.number() && !run.tasks.isEmpty()) {
+                running.add(run.tasks.peek());
+                run.tasks.retainAll(List.of(run.tasks.peek()));
+            }
+        }
+        for (int batch = 0; batch < stage.batches().size(); batch++) {
+            assignedTasks(stage, batch).stream()
+                    .filter(task -> !running.contains(task))
+                    .forEach(rounds.get(stage.round())::putBack);
+        }
+    }
+
+    /** What a run is told when it has reported a task. */
+    public enum Next {
+        RUN_NEXT_TASK,
+        FINISH,
+        /** The run has been replaced, so Spark must not keep what it wrote. */
+        FAIL
+    }
+
+    /** The running task of a run has ended. */
+    public Next taskEnded(long runId, TaskReport report) {
+        Run run = runs.get(runId);
+        if (run == null || run.tasks.isEmpty()) {
+            return Next.FAIL;
+        }
+        int task = run.tasks.remove();
+        RoundState state = rounds.get(run.stage.round());
+        if (report instanceof TaskReport.Computed computed) {
+            Attempt attempt = consuming(computed.attempt(), run.stage.input());
+            checkState(attempt.getTask() == task, "run %s reports task %s, not %s", runId, attempt.getTask(), task);
+            state.put(
+                    task,
+                    new RoundState.Output(
+                            attempt,
+                            run.stage.number(),
+                            run.id,
+                            run.machine,
+                            computed.fingerprints(),
+                            run.inputFingerprint));
+            probation.succeeded(task);
+            answer(run.stage, attempt);
+        } else if (report instanceof TaskReport.InputMissing missing) {
+            readFailed(run, task, missing.upstreamRuns(), false, "a block is incomplete");
+        } else {
+            endedWithoutOutput(run, task, ((TaskReport.NoOutput) report).outcome());
+        }
+        return run.tasks.isEmpty() ? Next.FINISH : Next.RUN_NEXT_TASK;
+    }
+
+    private void endedWithoutOutput(Run run, int task, Outcome outcome) {
+        if (outcome instanceof Outcome.Fruitless fruitless) {
+            failed(run.stage, fruitless.attempt());
+        } else if (outcome instanceof Outcome.Killed killed && probation.isKilledAgain(task)) {
+            failed(run.stage, killed.ifRepeated());
+        } else if (outcome instanceof Outcome.Unreadable damage) {
+            readFailed(run, task, List.of(damage.bundle()), true, damage.description());
+        } else {
+            probation.suspect(task);
+            rounds.get(run.stage.round()).putBack(task);
+        }
+    }
+
+    private void readFailed(Run run, int task, List<Long> upstreamRuns, boolean altered, String description) {
+        RoundState state = rounds.get(run.stage.round());
+        if (readFailures.isTooOften(task)) {
+            String text = "its input was unreadable again: " + description;
+            failed(run.stage, trouble(job.id(), task, run.machine.name(), text));
+            return;
+        }
+        RoundState upstream = rounds.get(run.stage.round() - 1);
+        state.putBack(task);
+        for (long upstreamRun : upstreamRuns) {
+            if (readFailures.needsAnotherReader(upstream, upstreamRun, run.machine.name(), altered, description)) {
+                state.avoid(task, run.machine.name());
+            }
+        }
+    }
+
+    /** Spark could not fetch what this run wrote. If its executor has died, Spark's recomputation is all that is needed. */
+    void fetchFailed(long runId) {
+        for (RoundState round : rounds) {
+            round.holderOf(runId)
+                    .flatMap(holder -> executors.find(holder.executor()))
+                    .ifPresent(holder ->
+                            readFailures.replace(round, runId, holder.name(), false, "Spark could not fetch a block"));
+        }
+    }
+
+    private void failed(Stage stage, Attempt attempt) {
+        probation.failed(attempt.getTask(), attempt.getResult().getFailure());
+        answer(stage, consuming(attempt, stage.input()));
+    }
+
+    private void answer(Stage stage, Attempt attempt) {
+        rounds.get(stage.round()).release(attempt.getTask());
+        readFailures.forget(attempt.getTask());
+        report(attempt);
+    }
+
+    /** If the run failed, Spark will try the batch again, so its tasks stay with their stage. */
+    public void runEnded(long runId, boolean succeeded) {
+        Run run = runs.remove(runId);
+        if (run != null && succeeded) {
+            run.tasks.forEach(rounds.get(run.stage.round())::putBack);
+        }
+    }
+
+    /** The error says why Spark gave the stage up, if it did. */
+    public void stageEnded(int stageNumber, Optional<String> error) {
+        Stage stage = stages.get(stageNumber);
+        unfinishedStages.remove(stageNumber);
+        runs.values().removeIf(run -> run.stage.number() == stageNumber || unfinishedStages.isEmpty());
+        for (int batch = 0; batch < stage.batches().size(); batch++) {
+            for (int task : assignedTasks(stage, batch)) {
+                if (error.isPresent()) {
+                    failed(stage, trouble(job.id(), task, "", "Spark gave its stage up: " + error.get()));
+                } else {
+                    rounds.get(stage.round()).putBack(task);
+                }
+            }
+        }
+        if (unfinishedStages.isEmpty()) {
+            // Spark may have been making a finished stage's lost outputs again, for a stage that has now ended.
+            rounds.forEach(RoundState::putAllBack);
+        }
+    }
+
+    private static Attempt consuming(Attempt attempt, RoundInput input) {
+        return attempt.toBuilder().setConsumed(input.wanted().lineage()).build();
+    }
+
+    static Attempt trouble(String jobId, int task, String machine, String description) {
+        return Attempt.newBuilder()
+                .setJobId(jobId)
+                .setTask(task)
+                .setMachine(machine)
+                .setTrouble(Trouble.newBuilder().setDescription(description))
+                .build();
+    }
+
+    private void report(Attempt attempt) {
+        effects.events().add(EngineEvent.newBuilder().setAttempt(attempt).build());
+    }
+}

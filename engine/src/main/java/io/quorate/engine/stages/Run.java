@@ -1,0 +1,31 @@
+package io.quorate.engine.stages;
+
+import io.quorate.engine.work.Machine;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+
+/** One attempt by Spark at a batch, from its start to its end. */
+final class Run {
+    final long id;
+    final Stage stage;
+    final Machine machine;
+    final boolean isolated;
+
+    /** Of the segments that its reduce reads. */
+    final long inputFingerprint;
+
+    /** The running task, then those that have not started. */
+    final Deque<Integer> tasks;
+
+    int ticks;
+
+    Run(long id, Stage stage, Machine machine, boolean isolated, long inputFingerprint, List<Integer> tasks) {
+        this.id = id;
+        this.stage = stage;
+        this.machine = machine;
+        this.isolated = isolated;
+        this.inputFingerprint = inputFingerprint;
+        this.tasks = new ArrayDeque<>(tasks);
+    }
+}

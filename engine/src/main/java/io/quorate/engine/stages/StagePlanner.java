@@ -1,0 +1,182 @@
+package io.quorate.engine.stages;
+
+import io.quorate.engine.plan.MachineHealth;
+import io.quorate.engine.work.Assignment;
+import io.quorate.engine.work.Machine;
+import io.quorate.engine.work.OpenedJob;
+import io.quorate.engine.work.Orders;
+import io.quorate.engine.work.Probe;
+import io.quorate.protocol.wire.Attempt;
+import io.quorate.protocol.wire.EngineEvent;
+import io.quorate.protocol.wire.MachineProblems;
+import io.quorate.protocol.wire.Machines;
+import io.quorate.protocol.wire.OpenJob;
+import io.quorate.protocol.wire.RunTasks;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+
+/** The open jobs and the executors. Tell it what happened, then call {@link #step}. Not thread-safe. */
+public final class StagePlanner {
+    /** Half a minute for a dead executor to be replaced, and five for a cluster to provide the first. */
+    private static final int DESERTED_AFTER_TICKS = 60;
+
+    private static final int FIRST_EXECUTOR_TICKS = 600;
+
+    private final ExecutorRegistry executors = new ExecutorRegistry();
+    private final MachineHealth health = new MachineHealth();
+    private final Map<String, JobStages> jobs = new LinkedHashMap<>();
+    private final Effects effects = new Effects();
+
+    private List<String> quarantined = List.of();
+    private Map<String, String> announcedProblems = Map.of();
+    private List<String> announcedMachines = List.of();
+    private int patienceTicks = FIRST_EXECUTOR_TICKS;
+    private int lastSerial;
+
+    /**
+     * Opens a job, unless it is open.
+     *
+     * @param suspects the tasks that were running when an earlier engine died
+     */
+    public void open(OpenJob request, Collection<Integer> suspects) {
+        jobs.computeIfAbsent(request.getJobId(), id -> {
+            OpenedJob job = new OpenedJob(++lastSerial, id, request.getSpecification(), request.getDatasetRoot());
+            return new JobStages(job, suspects, executors, effects);
+        });
+    }
+
+    public void run(RunTasks request) {
+        JobStages job = jobs.get(request.getJobId());
+        if (job != null) {
+            job.ask(request);
+            return;
+        }
+        for (int task : request.getTasksList()) {
+            Attempt attempt = JobStages.trouble(request.getJobId(), task, "", "the job is not open in the engine");
+            effects.events().add(EngineEvent.newBuilder().setAttempt(attempt).build());
+        }
+    }
+
+    /** Returns the jobs that it has closed. */
+    public List<OpenedJob> close(Predicate<String> which) {
+        return List.copyOf(jobs.keySet()).stream()
+                .filter(which)
+                .map(id -> jobs.remove(id).job())
+                .toList();
+    }
+
+    /** Empty if the job has been closed since, even if it is open again. */
+    public Optional<JobStages> find(int serial) {
+        return jobs.values().stream()
+                .filter(each -> each.job().serial() == serial)
+                .findFirst();
+    }
+
+    /** Spark could not fetch a block of what this run wrote. */
+    public void fetchFailed(long run) {
+        jobs.values().forEach(job -> job.fetchFailed(run));
+    }
+
+    public void quarantine(List<String> machines) {
+        quarantined = machines;
+        announceChanges();
+    }
+
+    /** The only machines that may be given work; empty if any may. */
+    public List<Machine> restriction() {
+        return executors.restriction(Set.of());
+    }
+
+    public Heartbeat.Reply heartbeat(Heartbeat beat) {
+        Machine machine = beat.machine();
+        health.heardFrom(machine);
+        beat.probes().forEach(result -> health.ended(new Assignment(0, machine, new Probe()), result));
+        if (beat.failed()) {
+            health.doubt(machine.executor());
+        }
+        if (beat.progressed()) {
+            health.progressed(machine.executor());
+        }
+        if (health.isJudged(machine)) {
+            executors.add(machine);
+        }
+        announceChanges();
+        // Both lists can name only the machine that has just spoken.
+        MachineHealth.Step due = health.step();
+        return new Heartbeat.Reply(
+                orders(),
+                health.isJudged(machine),
+                !due.probes().isEmpty(),
+                !due.restarts().isEmpty());
+    }
+
+    public void executorRemoved(String executor) {
+        health.executorRemoved(executor);
+        executors.remove(executor);
+        announceChanges();
+    }
+
+    /** Tells a coordinator that has just connected how the machines are. */
+    public void connected() {
+        announcedProblems = Map.of();
+        announceProblems();
+        announceMachines();
+    }
+
+    private void announceChanges() {
+        executors.quarantine(health.toAvoid(quarantined));
+        announceProblems();
+        if (!executors.names().equals(announcedMachines)) {
+            announceMachines();
+        }
+    }
+
+    private void announceProblems() {
+        if (!health.problems().equals(announcedProblems)) {
+            announcedProblems = health.problems();
+            MachineProblems.Builder problems = MachineProblems.newBuilder().putAllByName(announcedProblems);
+            effects.events()
+                    .add(EngineEvent.newBuilder().setMachineProblems(problems).build());
+        }
+    }
+
+    private void announceMachines() {
+        announcedMachines = executors.names();
+        Machines.Builder machines = Machines.newBuilder().addAllNames(announcedMachines);
+        effects.events().add(EngineEvent.newBuilder().setMachines(machines).build());
+    }
+
+    /** To be called every {@link Orders#PULSE_MILLIS}, and never in bursts to catch up. */
+    public void tick() {
+        patienceTicks = announcedMachines.isEmpty() ? Math.max(0, patienceTicks - 1) : DESERTED_AFTER_TICKS;
+        health.tick();
+        announceChanges();
+        jobs.values().forEach(JobStages::tick);
+    }
+
+    /** Whether there has been no executor for so long that the cluster may have forgotten this engine. */
+    public boolean isDeserted() {
+        return patienceTicks == 0;
+    }
+
+    /** Returns all that has followed since the last step. */
+    public Effects step() {
+        jobs.values().forEach(JobStages::step);
+        Effects taken = new Effects(List.copyOf(effects.stages()), List.copyOf(effects.events()));
+        effects.stages().clear();
+        effects.events().clear();
+        return taken;
+    }
+
+    private Orders orders() {
+        Set<Integer> open =
+                jobs.values().stream().map(each -> each.job().serial()).collect(Collectors.toUnmodifiableSet());
+        return new Orders(lastSerial, open, Set.of());
+    }
+}
