@@ -29,7 +29,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** The one thread that tells the {@link Planner} what the coordinator and Spark say, and does what it decides. */
-final class Engine implements ControlServer.Listener, SparkHost.Listener {
+final class Engine implements Scheduler, SparkHost.Listener {
     private static final Logger LOG = LoggerFactory.getLogger(Engine.class);
 
     private static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(Orders.PULSE_MILLIS);
@@ -56,8 +56,8 @@ final class Engine implements ControlServer.Listener, SparkHost.Listener {
         this.spark = new SparkHost(settings, work.scratch(), this);
     }
 
-    /** Returns only when a new engine would do better, with the reason. */
-    String run() throws InterruptedException {
+    @Override
+    public String run() throws InterruptedException {
         long tickAt = System.nanoTime();
         List<Runnable> batch = new ArrayList<>();
         while (true) {
@@ -134,7 +134,7 @@ final class Engine implements ControlServer.Listener, SparkHost.Listener {
         }
     }
 
-    private static void log(EngineEvent event) {
+    static void log(EngineEvent event) {
         if (event.hasMachines()) {
             LOG.info("Machines alive: {}", event.getMachines().getNamesList());
         } else if (event.hasMended()) {

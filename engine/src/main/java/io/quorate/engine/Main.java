@@ -34,7 +34,8 @@ public final class Main {
             }
             try (WorkDirectory work = claimed.orElseThrow()) {
                 limitShutdown();
-                Engine engine = new Engine(settings, work);
+                Scheduler engine =
+                        settings.sparkSchedules() ? new StageEngine(settings, work) : new Engine(settings, work);
                 ControlServer server = new ControlServer(engine);
                 work.announce(server.port(), server.token());
                 String reason = engine.run();

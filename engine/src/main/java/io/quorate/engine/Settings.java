@@ -22,6 +22,7 @@ import java.util.TreeMap;
  * @param memory each executor's heap, in Spark's notation
  * @param machine the name of the embedded engine's one machine
  * @param rehearsalScenes how many made-up jobs each new executor runs while the site is idle
+ * @param sparkSchedules whether tasks run as Spark's stages, and not under our own scheduler
  * @param spark the {@code spark.*} properties, by their whole names
  */
 public record Settings(
@@ -33,6 +34,7 @@ public record Settings(
         String executorClasspath,
         String executorJavaOptions,
         int rehearsalScenes,
+        boolean sparkSchedules,
         Map<String, String> spark,
         MachineSettings machineSettings) {
 
@@ -52,6 +54,7 @@ public record Settings(
             "task.limit.seconds",
             "rehearsal.scenes",
             "compression",
+            "scheduler",
             "executor.classpath",
             "executor.java.options");
 
@@ -86,6 +89,7 @@ public record Settings(
                 properties.getProperty("executor.classpath", ""),
                 properties.getProperty("executor.java.options", ""),
                 atLeast(0, properties, "rehearsal.scenes", DEFAULT_REHEARSAL_SCENES),
+                sparkSchedules(properties),
                 spark,
                 new MachineSettings(
                         absolute(required(properties, "store")),
@@ -97,6 +101,13 @@ public record Settings(
 
     public boolean isEmbedded() {
         return master.isEmpty();
+    }
+
+    private static boolean sparkSchedules(Properties properties) {
+        String name = optional(properties, "scheduler").orElse("quorate");
+        checkArgument(
+                name.equals("quorate") || name.equals("spark"), "'scheduler' must be quorate or spark, not '%s'", name);
+        return name.equals("spark");
     }
 
     private static boolean compresses(Properties properties) {

@@ -29,7 +29,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** The contract of engine.proto, against one real embedded engine that none of these tests may kill. */
 class EmbeddedEngineTest {
-    private static Rig rig;
+    static Rig rig;
 
     @BeforeAll
     static void start(@TempDir Path folder) throws Exception {

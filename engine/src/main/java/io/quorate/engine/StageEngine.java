@@ -1,0 +1,191 @@
+package io.quorate.engine;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import io.quorate.engine.ControlServer.Connection;
+import io.quorate.engine.stages.Effects;
+import io.quorate.engine.stages.Stage;
+import io.quorate.engine.stages.StagePlanner;
+import io.quorate.engine.stages.spark.SparkDriver;
+import io.quorate.engine.work.Assignment;
+import io.quorate.engine.work.Orders;
+import io.quorate.protocol.wire.EngineCommand;
+import io.quorate.protocol.wire.EngineEvent;
+import io.quorate.protocol.wire.SurveyFiles;
+import java.io.IOException;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The engine in which Spark schedules the tasks. It joins the coordinator, the {@link StagePlanner} and Spark. */
+final class StageEngine implements Scheduler, SparkDriver.Owner {
+    private static final Logger LOG = LoggerFactory.getLogger(StageEngine.class);
+
+    /** Maps wait no longer than this to learn where their splits lie. */
+    private static final long LOCATING_SECONDS = 5;
+
+    private final Settings settings;
+    private final StagePlanner planner = new StagePlanner();
+    private final Markers markers;
+    private final Locator locator;
+    private final Map<Long, Assignment> markedRuns = new HashMap<>();
+    private final Set<SurveyFiles> surveys = new HashSet<>();
+
+    /** Null while Spark starts, when executors may call already. */
+    private final SparkDriver spark;
+
+    private Optional<Connection> coordinator = Optional.empty();
+
+    StageEngine(Settings settings, WorkDirectory work) throws IOException {
+        this.settings = settings;
+        this.markers = new Markers(work.markers());
+        this.locator = new Locator(settings.machineSettings());
+        this.spark = new SparkDriver(settings, work.scratch(), this);
+    }
+
+    @Override
+    public String run() throws InterruptedException {
+        boolean mayHaveNoExecutor = spark.releasesIdleExecutors();
+        while (!spark.isStopped()) {
+            Thread.sleep(Orders.PULSE_MILLIS);
+            act(planner::tick);
+            if (!mayHaveNoExecutor && decide(StagePlanner::isDeserted).orElse(false)) {
+                return "Spark has long given the engine no machine";
+            }
+        }
+        return "Spark has stopped";
+    }
+
+    @Override
+    public synchronized <T> Optional<T> decide(Function<StagePlanner, T> decision) {
+        // The markers must stay as they are, since the task that stopped Spark may be among them.
+        if (spark != null && spark.isStopped()) {
+            return Optional.empty();
+        }
+        try {
+            T result = decision.apply(planner);
+            Effects effects = planner.step();
+            effects.events().forEach(this::send);
+            effects.stages().forEach(stage -> spark.submit(stage, () -> locate(stage)));
+            return Optional.of(result);
+        } catch (RuntimeException | Error e) {
+            Main.halt("The engine broke", e);
+            throw e;
+        }
+    }
+
+    private void act(Runnable action) {
+        decide(unused -> {
+            action.run();
+            return true;
+        });
+    }
+
+    private void send(EngineEvent event) {
+        Engine.log(event);
+        if (event.hasMachineProblems()) {
+            LOG.warn(
+                    "Machines that cannot run a task: {}",
+                    event.getMachineProblems().getByNameMap());
+        }
+        coordinator.ifPresent(connection -> connection.send(event));
+    }
+
+    /** The hosts of each batch's first split. */
+    private Map<Integer, List<String>> locate(Stage stage) {
+        Map<Integer, List<String>> hosts = new ConcurrentHashMap<>();
+        if (stage.round() > 0
+                || settings.isEmbedded()
+                || settings.machineSettings().hasLocalStore()) {
+            return hosts;
+        }
+        List<Integer> maps = stage.batches().stream().map(batch -> batch.get(0)).toList();
+        CountDownLatch done = new CountDownLatch(1);
+        locator.locate(stage.job(), maps, some -> {
+            hosts.putAll(some);
+            if (some.isEmpty() || hosts.size() == maps.size()) {
+                done.countDown();
+            }
+        });
+        if (!Uninterruptibles.awaitUninterruptibly(done, LOCATING_SECONDS, TimeUnit.SECONDS)) {
+            LOG.warn(
+                    "The store is slow to say where the splits of job {} lie",
+                    stage.job().id());
+        }
+        return hosts;
+    }
+
+    @Override
+    public void runStarted(Assignment assignment) {
+        if (settings.isEmbedded()) {
+            markers.mark(assignment);
+            markedRuns.put(assignment.id(), assignment);
+        }
+    }
+
+    @Override
+    public void runEnded(long run) {
+        Optional.ofNullable(markedRuns.remove(run)).ifPresent(markers::clear);
+    }
+
+    @Override
+    public void connected(Connection connection) {
+        act(() -> {
+            coordinator.ifPresent(Connection::close);
+            coordinator = Optional.of(connection);
+            planner.connected();
+        });
+    }
+
+    @Override
+    public void received(Connection connection, EngineCommand command) {
+        act(() -> {
+            if (coordinator.equals(Optional.of(connection))) {
+                obey(command);
+            }
+        });
+    }
+
+    private void obey(EngineCommand command) {
+        switch (command.getKindCase()) {
+            case OPEN_JOB ->
+                planner.open(
+                        command.getOpenJob(),
+                        markers.tasksOf(command.getOpenJob().getJobId()));
+            case RUN_TASKS -> planner.run(command.getRunTasks());
+            case CLOSE_JOB -> closeJobs(command.getCloseJob()::equals);
+            case KEEP_JOBS ->
+                closeJobs(Predicate.not(Set.copyOf(command.getKeepJobs().getIdsList())::contains));
+            case QUARANTINE -> planner.quarantine(command.getQuarantine().getNamesList());
+            case SURVEY -> survey(command.getSurvey());
+            case PING ->
+                send(EngineEvent.newBuilder().setPong(command.getPing()).build());
+            case KIND_NOT_SET -> LOG.warn("Ignoring a command that this version of the engine does not know");
+        }
+    }
+
+    private void closeJobs(Predicate<String> which) {
+        planner.close(which).forEach(spark::close);
+        markers.clearJobs(which);
+    }
+
+    private void survey(SurveyFiles request) {
+        if (surveys.add(request)) {
+            spark.survey(
+                    request,
+                    answer -> act(() -> {
+                        surveys.remove(request);
+                        send(EngineEvent.newBuilder().setSurveyed(answer).build());
+                    }));
+        }
+    }
+}

@@ -1,0 +1,242 @@
+package io.quorate.engine.stages.spark;
+
+import com.google.common.collect.AbstractIterator;
+import com.google.common.collect.Iterables;
+import io.quorate.engine.machine.TaskStreams;
+import io.quorate.engine.shuffle.SegmentTable;
+import io.quorate.engine.stages.Fingerprints;
+import io.quorate.engine.stages.JobStages.Next;
+import io.quorate.engine.stages.TaskReport;
+import io.quorate.engine.work.Assignment;
+import io.quorate.engine.work.Bundle;
+import io.quorate.engine.work.Edition;
+import io.quorate.engine.work.Outcome;
+import io.quorate.engine.work.Report;
+import io.quorate.kernel.Piece;
+import io.quorate.protocol.model.TaskLayout;
+import io.quorate.protocol.wire.Attempt;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.Collections;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Supplier;
+import org.apache.spark.TaskContext;
+import org.apache.spark.util.TaskCompletionListener;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import scala.Tuple2;
+
+/**
+ * The body of one Spark task: it runs a batch, and is the iterator of the records that the batch writes.
+ *
+ * <p>Spark's thread reads and writes the shuffle, since Spark notices a failed fetch only there. The job's code runs
+ * on another thread, which can be abandoned if it hangs. Two pipes join them.
+ */
+final class BatchRun extends AbstractIterator<Tuple2<Integer, ShuffleRecord>> implements TaskStreams {
+    private static final Logger LOG = LoggerFactory.getLogger(BatchRun.class);
+
+    /** Spark gives a stage up when a task has failed four times. */
+    private static final int RETRIES_BY_SPARK = 2;
+
+    private final ExecutorAgent.Services services = ExecutorAgent.services();
+    private final RecordPipe input = new RecordPipe();
+    private final RecordPipe output = new RecordPipe();
+    private final int job;
+    private final long run;
+
+    private TaskLayout layout;
+    private int round;
+    private int lastTask;
+
+    /** By partition. Empty if the run writes nothing. */
+    private long[] piecesWritten = new long[0];
+
+    private int endsWritten;
+    private boolean succeeded;
+
+    /** Once this is set, the job's thread reports nothing more. Guarded by {@link #reporting}. */
+    private volatile boolean stopped;
+
+    /** The last task is reported with the end of the run, when Spark has stored the output. */
+    private volatile Optional<TaskReport> lastReport = Optional.empty();
+
+    private final Object reporting = new Object();
+
+    private BatchRun(int job, long run) {
+        this.job = job;
+        this.run = run;
+    }
+
+    /** @param shuffled all that the stage's shuffles hold for this batch's reduce */
+    static Iterator<Tuple2<Integer, ShuffleRecord>> start(
+            int job,
+            int stage,
+            int batch,
+            Edition wanted,
+            TaskContext context,
+            Supplier<Iterator<Tuple2<Integer, ShuffleRecord>>> shuffled)
+            throws IOException {
+        BatchRun self = new BatchRun(job, context.taskAttemptId());
+        context.addTaskCompletionListener((TaskCompletionListener) self::end);
+        String executor = self.services.machine().executor();
+        if (!(self.services.ask(new Messages.RunStarted(job, stage, batch, self.run, executor))
+                instanceof Assignment assignment)) {
+            throw new IOException("the driver no longer wants this run");
+        }
+        Bundle bundle = ((Bundle) assignment.work()).withUpstream(wanted);
+        if (bundle.tasks().isEmpty()) {
+            return Collections.emptyIterator();
+        }
+        self.launch(new Assignment(assignment.id(), assignment.machine(), bundle), bundle);
+        if (bundle.round() > 0) {
+            int partition = self.layout.indexOf(bundle.tasks().get(0));
+            self.feed(shuffled, new InputCheck(wanted, partition), context);
+        }
+        self.input.end();
+        return self;
+    }
+
+    private void launch(Assignment assignment, Bundle bundle) {
+        layout = bundle.job().layout();
+        round = bundle.round();
+        lastTask = Iterables.getLast(bundle.tasks());
+        piecesWritten = new long[round == layout.lastRound() ? 0 : layout.size(round + 1)];
+        services.threads().execute(() -> {
+            try {
+                // Only a task that hung or broke down is reported here. The others have reported themselves.
+                if (services.workshop().perform(assignment, () -> stopped, this) instanceof Report.Ran ran) {
+                    for (Outcome outcome : ran.outcomes()) {
+                        stopWith(new TaskReport.NoOutput(outcome));
+                    }
+                }
+            } catch (IOException | InterruptedException | RuntimeException e) {
+                LOG.warn("Run {} of job {} broke down", run, bundle.job().id(), e);
+            } finally {
+                input.breakOff();
+                if (stopped) {
+                    output.end();
+                } else {
+                    output.breakOff();
+                }
+            }
+        });
+    }
+
+    /** The kernel runs none of a reducer's code before the end of its input, and gets that only if all is there. */
+    private void feed(
+            Supplier<Iterator<Tuple2<Integer, ShuffleRecord>>> shuffled, InputCheck check, TaskContext context)
+            throws IOException {
+        try {
+            for (var records = shuffled.get(); !input.isBroken() && records.hasNext(); ) {
+                ShuffleRecord record = records.next()._2();
+                if (check.accept(record)) {
+                    input.write(record);
+                }
+            }
+        } catch (Exception e) {
+            // Spark recomputes what it cannot fetch, and retries after any other error. When its retries have not
+            // helped, the driver has all that is missing made again. In local mode that happens at once, because a
+            // failed fetch would make Spark give up its only executor for good.
+            boolean isLocalMode = services.machine().executor().equals("driver");
+            if (context.isInterrupted() || (!isLocalMode && context.attemptNumber() < RETRIES_BY_SPARK)) {
+                throw e;
+            }
+            LOG.warn("A reduce cannot read its input: {}", e.toString());
+        }
+        List<Long> incomplete = check.incompleteRuns();
+        if (!incomplete.isEmpty() && !input.isBroken()) {
+            stopWith(new TaskReport.InputMissing(incomplete));
+            input.breakOff();
+        }
+        input.flush();
+    }
+
+    @Override
+    protected Tuple2<Integer, ShuffleRecord> computeNext() {
+        try {
+            Optional<ShuffleRecord> piece = output.read();
+            if (piece.isPresent()) {
+                piecesWritten[piece.get().partition()]++;
+                return new Tuple2<>(piece.get().partition(), piece.get());
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        if (endsWritten < piecesWritten.length) {
+            int partition = endsWritten++;
+            return new Tuple2<>(partition, ShuffleRecord.end(run, partition, piecesWritten[partition]));
+        }
+        succeeded = true;
+        return endOfData();
+    }
+
+    /** Spark calls this however its task ends. */
+    private void end(TaskContext context) {
+        synchronized (reporting) {
+            stopped = true;
+        }
+        input.breakOff();
+        output.breakOff();
+        boolean stored = succeeded && !context.isFailed();
+        services.tell(new Messages.RunEnded(
+                job, run, stored, stored ? lastReport.stream().toList() : List.of()));
+    }
+
+    @Override
+    public Piece read() throws IOException {
+        return input.read().map(ShuffleRecord::toPiece).orElse(null);
+    }
+
+    @Override
+    public void write(Piece piece) throws IOException {
+        output.write(ShuffleRecord.of(run, piece));
+    }
+
+    @Override
+    public boolean computed(Attempt attempt, SegmentTable segments) throws IOException {
+        output.flush();
+        TaskReport report = new TaskReport.Computed(attempt, Fingerprints.of(layout, round, segments));
+        if (attempt.getTask() != lastTask) {
+            return report(report);
+        }
+        synchronized (reporting) {
+            lastReport = stopped ? Optional.empty() : Optional.of(report);
+            stopped = true;
+            return false;
+        }
+    }
+
+    @Override
+    public boolean failed(Outcome outcome) throws IOException {
+        services.taskFailed().set(true);
+        return report(new TaskReport.NoOutput(outcome));
+    }
+
+    /** Returns whether to run the next task. */
+    private boolean report(TaskReport report) throws IOException {
+        synchronized (reporting) {
+            if (stopped) {
+                return false;
+            }
+            Next next = Next.FAIL;
+            try {
+                next = (Next) services.ask(new Messages.TaskEnded(job, run, report));
+                return next == Next.RUN_NEXT_TASK;
+            } finally {
+                stopped = next != Next.RUN_NEXT_TASK;
+                if (next == Next.FAIL) {
+                    output.breakOff();
+                }
+            }
+        }
+    }
+
+    private void stopWith(TaskReport report) throws IOException {
+        synchronized (reporting) {
+            report(report);
+            stopped = true;
+        }
+    }
+}

@@ -1,0 +1,210 @@
+package io.quorate.engine.stages.spark;
+
+import com.google.common.base.Splitter;
+import com.google.common.util.concurrent.ThreadFactoryBuilder;
+import io.quorate.engine.machine.Workshop;
+import io.quorate.engine.spark.ExecutorFolders;
+import io.quorate.engine.stages.Heartbeat;
+import io.quorate.engine.work.Assignment;
+import io.quorate.engine.work.Machine;
+import io.quorate.engine.work.Orders;
+import io.quorate.engine.work.Probe;
+import io.quorate.engine.work.Report;
+import io.quorate.engine.work.Scene;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
+import org.apache.spark.FetchFailed;
+import org.apache.spark.TaskFailedReason;
+import org.apache.spark.api.plugin.ExecutorPlugin;
+import org.apache.spark.api.plugin.PluginContext;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Sets an executor up for running tasks, and then sends its heartbeats and runs its probes. */
+final class ExecutorAgent implements ExecutorPlugin {
+    private static final Logger LOG = LoggerFactory.getLogger(ExecutorAgent.class);
+    private static final long STARTING_POLL_MILLIS = 20;
+    private static final int EXIT_CODE = 70;
+
+    /** What the Spark tasks of one executor share. */
+    record Services(
+            PluginContext driver,
+            Machine machine,
+            Workshop workshop,
+            ExecutorService threads,
+            AtomicBoolean taskFailed) {
+        Object ask(Object message) throws IOException {
+            try {
+                return driver.ask(message);
+            } catch (Exception e) {
+                throw new IOException("the driver did not answer", e);
+            }
+        }
+
+        /** For news that the driver can do without. */
+        void tell(Object message) {
+            try {
+                driver.send(message);
+            } catch (IOException e) {
+                LOG.debug("Cannot send {} to the driver", message, e);
+            }
+        }
+    }
+
+    private static final CompletableFuture<Services> SERVICES = new CompletableFuture<>();
+
+    private final ExecutorFolders folders = new ExecutorFolders();
+    private final AtomicInteger sparkTasks = new AtomicInteger();
+    private final Queue<Report> probes = new ConcurrentLinkedQueue<>();
+    private final ExecutorService threads = Executors.newCachedThreadPool(
+            new ThreadFactoryBuilder().setNameFormat("agent-%d").setDaemon(true).build());
+    private volatile boolean stopped;
+
+    /** Waits until this executor has been admitted, since Spark may send it tasks before that. */
+    static Services services() {
+        return SERVICES.join();
+    }
+
+    @Override
+    public void init(PluginContext driver, Map<String, String> unused) {
+        threads.execute(() -> {
+            try {
+                live(driver);
+                if (stopped) {
+                    return;
+                }
+                LOG.warn("This executor ends, because it cannot run a task or cannot stop one");
+            } catch (Exception | Error e) {
+                LOG.error("This executor cannot run tasks", e);
+            }
+            Runtime.getRuntime().halt(EXIT_CODE);
+        });
+    }
+
+    /** Returns when this executor should end. */
+    private void live(PluginContext driver) throws Exception {
+        Path scratch = scratch(driver);
+        Object answer = driver.ask(new Messages.Hello(driver.executorID()));
+        while (answer instanceof Messages.Refused) {
+            Thread.sleep(STARTING_POLL_MILLIS);
+            answer = driver.ask(new Messages.Hello(driver.executorID()));
+        }
+        Messages.Welcome welcome = (Messages.Welcome) answer;
+        String name = driver.conf()
+                .get(StageSettings.MACHINE_NAME, System.getenv().getOrDefault("QUORATE_MACHINE", welcome.host()));
+        Machine machine = new Machine(driver.executorID(), name, welcome.host(), 0, welcome.cores());
+        Workshop workshop = new Workshop(welcome.settings(), new LocalBlocks(scratch), scratch);
+        Services services = new Services(driver, machine, workshop, threads, new AtomicBoolean());
+        while (!stopped && !workshop.needsRestart()) {
+            if (heartbeat(services) instanceof Heartbeat.Reply reply) {
+                if (reply.restart()) {
+                    return;
+                }
+                workshop.obey(reply.orders());
+                if (reply.probe()) {
+                    threads.execute(() -> probes.add(probe(services)));
+                }
+                if (reply.admitted() && SERVICES.complete(services)) {
+                    threads.execute(() -> warmUp(workshop, machine, welcome.warmUpJobs()));
+                }
+            }
+            Thread.sleep(Orders.PULSE_MILLIS);
+        }
+    }
+
+    private Object heartbeat(Services services) {
+        try {
+            List<Report> ended = List.copyOf(probes);
+            Object reply = services.ask(new Heartbeat(
+                    services.machine(),
+                    services.workshop().takeProgress(),
+                    services.taskFailed().getAndSet(false),
+                    ended));
+            ended.forEach(unused -> probes.remove());
+            return reply;
+        } catch (IOException | OutOfMemoryError e) {
+            // Spark ends an executor whose driver is really gone.
+            LOG.debug("The driver did not answer a heartbeat", e);
+            return new Messages.Refused();
+        }
+    }
+
+    private static Report probe(Services services) {
+        try {
+            return services.workshop().perform(new Assignment(0, services.machine(), new Probe()), () -> false);
+        } catch (InterruptedException | RuntimeException | Error e) {
+            LOG.warn("A probe broke down", e);
+            return new Report.Lost();
+        }
+    }
+
+    /** Gets the kernel compiled while this executor has no task, so that a standby does not start cold. */
+    private void warmUp(Workshop workshop, Machine machine, int jobs) {
+        try {
+            for (int job = 0; job < jobs; job++) {
+                while (sparkTasks.get() > 0) {
+                    Thread.sleep(Orders.PULSE_MILLIS);
+                }
+                Assignment scene = new Assignment(0, machine, new Scene(job, job == jobs - 1));
+                if (!(workshop.perform(scene, () -> sparkTasks.get() > 0) instanceof Report.Ran)) {
+                    return;
+                }
+            }
+        } catch (InterruptedException e) {
+            LOG.debug("The warm-up was interrupted", e);
+        }
+    }
+
+    @Override
+    public void onTaskStart() {
+        sparkTasks.incrementAndGet();
+    }
+
+    @Override
+    public void onTaskSucceeded() {
+        sparkTasks.decrementAndGet();
+    }
+
+    @Override
+    public void onTaskFailed(TaskFailedReason reason) {
+        sparkTasks.decrementAndGet();
+        if (reason instanceof FetchFailed failure) {
+            // Spark names a shuffle file after the attempt that wrote it.
+            services().tell(new Messages.FetchFailed(failure.mapId()));
+        }
+    }
+
+    /** A folder for spills and jars on Spark's own disks, which a standalone worker and YARN name in variables. */
+    private Path scratch(PluginContext driver) throws IOException {
+        String disks = Stream.of("SPARK_EXECUTOR_DIRS", "LOCAL_DIRS", "SPARK_LOCAL_DIRS")
+                .map(System::getenv)
+                .filter(Objects::nonNull)
+                .findFirst()
+                .orElseGet(() -> driver.conf().get("spark.local.dir"));
+        List<Path> roots =
+                Splitter.onPattern("[,:]").splitToStream(disks).map(Path::of).toList();
+        // A shuffle service goes on serving the files of an executor that has died.
+        boolean filesDieWithExecutor = !driver.conf().getBoolean("spark.shuffle.service.enabled", false);
+        List<Path> own = filesDieWithExecutor ? folders.claimUnclaimed(roots) : List.of();
+        return own.isEmpty()
+                ? Files.createTempDirectory(Files.createDirectories(roots.get(0)), "quorate-")
+                : own.get(0).resolve("quorate");
+    }
+
+    @Override
+    public void shutdown() {
+        stopped = true;
+    }
+}

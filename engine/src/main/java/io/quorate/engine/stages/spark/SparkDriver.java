@@ -1,0 +1,248 @@
+package io.quorate.engine.stages.spark;
+
+import com.google.common.util.concurrent.ThreadFactoryBuilder;
+import io.quorate.engine.Settings;
+import io.quorate.engine.spark.ExecutorFolders;
+import io.quorate.engine.stages.Heartbeat;
+import io.quorate.engine.stages.JobStages;
+import io.quorate.engine.stages.Stage;
+import io.quorate.engine.stages.StagePlanner;
+import io.quorate.engine.work.Assignment;
+import io.quorate.engine.work.Machine;
+import io.quorate.engine.work.OpenedJob;
+import io.quorate.protocol.wire.SurveyFiles;
+import io.quorate.protocol.wire.Surveyed;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.apache.spark.SparkContext;
+import org.apache.spark.api.java.JavaSparkContext;
+import org.apache.spark.api.plugin.DriverPlugin;
+import org.apache.spark.api.plugin.PluginContext;
+import org.apache.spark.scheduler.SparkListener;
+import org.apache.spark.scheduler.SparkListenerExecutorAdded;
+import org.apache.spark.scheduler.SparkListenerExecutorRemoved;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Submits stages and surveys as Spark jobs, and tells the planner what Spark and the executors say. */
+public final class SparkDriver {
+    private static final Logger LOG = LoggerFactory.getLogger(SparkDriver.class);
+
+    /** Spark never forgets a pool, so jobs take turns at these. Two jobs in one pool are served oldest first. */
+    private static final int POOLS = 32;
+
+    /** Time for cancelled tasks to stop, so that none writes a file after the job's files were deleted. */
+    private static final long DELETE_AFTER_SECONDS = 1;
+
+    /** Gives one thread at a time the planner, and then does what the planner has decided. */
+    public interface Owner {
+        /** Empty if Spark is stopping, when nothing that it says counts. */
+        <T> Optional<T> decide(Function<StagePlanner, T> decision);
+
+        void runStarted(Assignment assignment);
+
+        void runEnded(long run);
+    }
+
+    private final Settings settings;
+    private final Owner owner;
+    private final JavaSparkContext spark;
+    private final ExecutorFolders folders = new ExecutorFolders();
+    private final Map<Integer, JobShuffles> jobs = new ConcurrentHashMap<>();
+
+    /** Spark's actions block, so each unfinished stage has a thread. */
+    private final ExecutorService threads = Executors.newCachedThreadPool(
+            new ThreadFactoryBuilder().setNameFormat("stage-%d").setDaemon(true).build());
+
+    public SparkDriver(Settings settings, Path scratch, Owner owner) throws IOException {
+        this.settings = settings;
+        this.owner = owner;
+        StagePlugin.setDriver(new Endpoint());
+        this.spark = new JavaSparkContext(StageSettings.of(settings, scratch));
+        if (!settings.isEmbedded()) {
+            folders.claimUnclaimed(List.of(scratch));
+        }
+    }
+
+    public boolean isStopped() {
+        return spark.sc().isStopped();
+    }
+
+    public boolean releasesIdleExecutors() {
+        return spark.getConf().getBoolean("spark.dynamicAllocation.enabled", false);
+    }
+
+    /** Returns at once. The supplier tells which hosts have each map's split, and may wait for the store. */
+    public void submit(Stage stage, Supplier<Map<Integer, List<String>>> hostsByTask) {
+        OpenedJob job = stage.job();
+        JobShuffles shuffles = jobs.computeIfAbsent(job.serial(), serial -> new JobShuffles(spark));
+        threads.execute(() -> {
+            Optional<String> error = Optional.empty();
+            try {
+                List<String> executors = locationsOf(stage.machines());
+                Map<Integer, List<String>> hosts = executors.isEmpty() ? hostsByTask.get() : Map.of();
+                label(job.id(), nameOf(stage), stage.request().again() ? "again" : "job-" + job.serial() % POOLS);
+                spark.sc().addJobTag(tagOf(job));
+                shuffles.define(
+                                stage,
+                                batch -> hosts.getOrDefault(
+                                        stage.batches().get(batch).get(0), executors))
+                        .run();
+            } catch (Exception | Error e) {
+                error = Optional.of(firstLineOf(e));
+                if (jobs.containsKey(job.serial())) {
+                    LOG.warn("Spark has given up the stage '{}'", nameOf(stage), e);
+                }
+            }
+            Optional<String> failure = error;
+            tellJob(job.serial(), stages -> stages.stageEnded(stage.number(), failure));
+        });
+    }
+
+    /** Spark puts whole stack traces into its messages, and logs them itself. */
+    static String firstLineOf(Throwable error) {
+        return error.toString().lines().findFirst().orElse("");
+    }
+
+    private static String nameOf(Stage stage) {
+        int tasks = stage.batches().stream().mapToInt(List::size).sum();
+        return "%s: %d of %d %s%s"
+                .formatted(
+                        stage.job().id(),
+                        tasks,
+                        stage.job().layout().size(stage.round()),
+                        stage.round() == 0 ? "maps" : "reduces of round " + stage.round(),
+                        stage.request().again() ? ", again" : "");
+    }
+
+    /** Names, in Spark's pages and event log, whatever this thread submits next. */
+    private void label(String group, String name, String pool) {
+        spark.setJobGroup(group, name, true);
+        spark.setCallSite(name);
+        spark.setLocalProperty("spark.scheduler.pool", pool);
+        spark.sc().clearJobTags();
+    }
+
+    /** A job's ID would not do, since a job can be closed and opened again. */
+    private static String tagOf(OpenedJob job) {
+        return "quorate-" + job.serial();
+    }
+
+    /** In Spark's notation for a preferred location that is one executor. */
+    private static List<String> locationsOf(List<Machine> machines) {
+        return machines.stream()
+                .map(machine -> "executor_" + machine.host() + "_" + machine.executor())
+                .toList();
+    }
+
+    /** Stops the job's tasks, and deletes its shuffle files. */
+    public void close(OpenedJob job) {
+        JobShuffles shuffles = jobs.remove(job.serial());
+        if (shuffles != null) {
+            spark.sc().cancelJobsWithTag(tagOf(job));
+            CompletableFuture.delayedExecutor(DELETE_AFTER_SECONDS, TimeUnit.SECONDS, threads)
+                    .execute(shuffles::delete);
+        }
+    }
+
+    public void survey(SurveyFiles request, Consumer<Surveyed> answer) {
+        threads.execute(() -> {
+            label("dataset " + request.getRoot(), "Hashing the files under " + request.getRoot(), "hashing");
+            HashingJob.run(
+                    spark,
+                    request,
+                    () -> locationsOf(owner.decide(StagePlanner::restriction).orElse(List.of())),
+                    answer);
+        });
+    }
+
+    private void tell(Consumer<StagePlanner> news) {
+        owner.decide(planner -> {
+            news.accept(planner);
+            return true;
+        });
+    }
+
+    private void tellJob(int serial, Consumer<JobStages> news) {
+        tell(planner -> planner.find(serial).ifPresent(news));
+    }
+
+    /** Hears from Spark of executors that come and go, and from their agents of all else. */
+    private final class Endpoint extends SparkListener implements DriverPlugin {
+        private final Map<String, Messages.Welcome> executors = new ConcurrentHashMap<>();
+
+        @Override
+        public Map<String, String> init(SparkContext starting, PluginContext unused) {
+            starting.addSparkListener(this);
+            return Map.of();
+        }
+
+        @Override
+        public void onExecutorAdded(SparkListenerExecutorAdded added) {
+            String host = added.executorInfo().executorHost();
+            int cores = added.executorInfo().totalCores();
+            executors.put(
+                    added.executorId(),
+                    new Messages.Welcome(host, cores, settings.rehearsalScenes(), settings.machineSettings()));
+        }
+
+        @Override
+        public void onExecutorRemoved(SparkListenerExecutorRemoved removed) {
+            LOG.info("Executor {} is gone: {}", removed.executorId(), removed.reason());
+            executors.remove(removed.executorId());
+            tell(planner -> planner.executorRemoved(removed.executorId()));
+        }
+
+        @Override
+        public Object receive(Object message) {
+            if (message instanceof Messages.RunEnded ended) {
+                tell(planner -> {
+                    owner.runEnded(ended.run());
+                    planner.find(ended.job()).ifPresent(job -> {
+                        ended.last().forEach(report -> job.taskEnded(ended.run(), report));
+                        job.runEnded(ended.run(), ended.succeeded());
+                    });
+                });
+            } else if (message instanceof Messages.FetchFailed failure) {
+                tell(planner -> planner.fetchFailed(failure.run()));
+            } else {
+                return owner.decide(planner -> answer(planner, message)).orElseGet(Messages.Refused::new);
+            }
+            // Those two are one-way, and Spark warns of any answer to them.
+            return null;
+        }
+
+        private Object answer(StagePlanner planner, Object message) {
+            if (message instanceof Messages.TaskEnded ended) {
+                return planner.find(ended.job())
+                        .map(job -> job.taskEnded(ended.run(), ended.report()))
+                        .orElse(JobStages.Next.FAIL);
+            }
+            if (message instanceof Messages.RunStarted run) {
+                Optional<Assignment> assignment = planner.find(run.job())
+                        .flatMap(job -> job.start(run.stage(), run.batch(), run.run(), run.executor()));
+                assignment.ifPresent(owner::runStarted);
+                return assignment.isPresent() ? assignment.get() : new Messages.Refused();
+            }
+            if (message instanceof Heartbeat beat) {
+                // An executor that Spark has given up may wake once more.
+                return executors.containsKey(beat.machine().executor())
+                        ? planner.heartbeat(beat)
+                        : new Messages.Refused();
+            }
+            Object welcome = executors.get(((Messages.Hello) message).executor());
+            return welcome != null ? welcome : new Messages.Refused();
+        }
+    }
+}
