@@ -54,6 +54,7 @@ on which every vote rests; [catch-up](catch-up.md), where our first rule was uns
 | [site-engine](site-engine.md) | Why Spark, and how much of it? |
 | [isolating-jobs](isolating-jobs.md) | How is a job kept from changing another's result, or causing its failure? |
 | [without-sparks-scheduler](without-sparks-scheduler.md) | What did Spark's scheduler cost, and what does going without it? |
+| [spark-stages](spark-stages.md) | Can Spark's own scheduler and shuffle keep the engine's promises, through public calls alone? |
 | [sort-and-segments](sort-and-segments.md) | How are records sorted, merged and laid out? |
 | [kernel-speed](kernel-speed.md) | Where did a task's CPU go, step by step? |
 | [two-rounds-for-skew](two-rounds-for-skew.md) | How is a key with 30% of the data kept from one reducer? |

@@ -1,0 +1,84 @@
+# Maps and reduces as Spark's stages
+
+Date: 2027-01-05
+Status: Built, behind `engine.scheduler = "spark"`. The default is unchanged until both schedulers have been timed on a quiet host.
+Problem: Our own scheduler and shuffle reader use Spark's private classes, so they run on one Spark version and show nothing in Spark's pages.
+Options: Keep ours; fixed stages that Spark runs unaided; stages whose tasks ask the driver what is still wanted.
+Result: The third. One build passes the embedded and cluster tests on Spark 3.5, 4.0 and 4.3. It is slower so far, most of all with tiny segments.
+
+## How we knew
+
+[site-engine](site-engine.md) rejected Spark's scheduler from a list of expected difficulties, and said that it had measured nothing.
+This is the other side, built so that the two can be compared. Each difficulty on that list has an answer below.
+
+## The design
+
+A *stage* is some tasks of one round. A *batch* is the tasks that one Spark task runs in a row: up to 256 maps, or one reduce. A *run* is one
+attempt by Spark at a batch. A round's input is a list of shuffles, and the run that is wanted of each task.
+
+| Difficulty | Answer |
+|---|---|
+| Spark recomputes silently | Every run asks the driver which of its tasks are still wanted, and reports each. A recomputed output is a new attempt |
+| A reduce must say what it consumed | Records carry their run's ID, and each run ends each partition with a count. A reduce takes only the wanted runs. If one is incomplete, no reducer code runs |
+| A recomputed round would read an outvoted map | A run whose stage's input is no longer current runs nothing. Its tasks go into a new stage |
+| A stage is fixed once submitted | It can be *withdrawn*: its remaining batches run nothing, and their tasks go into a new stage. The same step serves a slow batch, a new quarantine and a replaced input |
+| "Not on that machine" | The stage names the other executors as preferred, and Spark waits a day for an executor that is named. It does not wait for a host, so input locality stays a preference |
+| "This one first" | Tasks that are asked for again have a pool of their own in Spark's fair scheduler |
+| A task that kills its JVM is retried in the next | A run that never said that it had ended makes its task a suspect, which runs in a child JVM |
+| Which reduces does a replaced map change? | The driver keeps a sum of segment digests for each partition. In a large job partitions share sums, to stay within 16 MiB a round |
+| Replacements pile up | A shuffle with no wanted output leaves the list. Beyond six unfinished stages, requests are collected for half a second |
+
+Stages that never ask the driver were not built. They cannot keep the rule that no reduce starts on a replaced output, since Spark starts
+a stage's tasks long after it is submitted. The question costs one round trip for each task.
+
+Running a task is the `machine` package, as before, so isolation, hang detection and probes are the same code under both schedulers.
+
+## Staying on public calls
+
+- Spark's fastest shuffle writer needs a serializer that overrides a private method. So records go through its sorter of objects instead.
+- `ShuffleDependency`'s constructor differs between versions, and `submitMapStage` is private. So a stage is a `ShuffledRDD` with one more, empty partition, and a job reads that.
+- `getPreferredLocations` returns another type in Scala 2.12. An interface with that signature makes the compiler emit both methods.
+- Three conventions are relied on that no signature shows: `executor_HOST_ID` as a location, a shuffle file's ID being its attempt's, and the names of Spark's scratch folders.
+- The filter that hangs up on strangers at Spark's ports reads private fields, so this scheduler does without it.
+
+## Measurements
+
+The host had 32 cores and a load average of 30 to 90, so these are rough. Settlement on 2 GB (85 maps, 33 reduces), in a lab with two cores
+a site and no warm-up, one job after another, every answer checked. CPU is that of one active site's engine and executors.
+
+| Wall s / core-s | First job | Third | Sixth | Eighth |
+|---|---|---|---|---|
+| Ours, embedded (two labs) | 7.1 / 12.0, 6.7 / 12.6 | 4.2 / 4.9, 4.2 / 5.0 | 4.0 / 4.9, 4.3 / 5.0 | |
+| Spark's, embedded (three labs) | 8.3 / 17.5, 7.9 / 14.8, 8.9 / 16.3 | 4.8 / 7.2, 4.8 / 6.5, 5.2 / 6.8 | 4.5 / 6.3, 4.3 / 5.8, 5.0 / 6.0 | 4.6 / 6.1 |
+| Ours, two machines | 8.5 / 15.4 | 4.6 / 7.4 | 4.8 / 6.0 | 4.2 / 5.5 |
+| Spark's, two machines | 8.3 / 23.6 | 5.1 / 9.5 | 4.7 / 7.6 | 4.5 / 7.4 |
+
+By thread, over three later embedded jobs: ours took 4.7 core-seconds a job in tasks and 0.1 in the compiler. Spark's took 4.1 in tasks, 0.9 in
+Spark's task threads (which now write and read the shuffle), 0.6 in the compiler and 0.5 in the driver and elsewhere. So over a third of the difference is
+Spark's code still being compiled. The warm-up jobs do not pass through Spark, and will not help with that.
+
+The engine alone, embedded and cold, one run each, with equal results:
+
+| Wall s / core-s | Ours | Spark's |
+|---|---|---|
+| One segment of 600 MB through two rounds, in a heap of 512 MB | 7.2 / 10.3 | 10.6 / 15.2 |
+| 90,000 maps of 64 records by 4,000 partitions, four cores: the maps | 3.2 / 18 | 9.9 / 54 |
+| The same, the whole job | 11.6 / 52 | 53.7 / 148 |
+
+A large output is written twice, since Spark's sorter spills it although it is in order already. With tiny segments, a profile of the first 25 s
+found 40% of the samples of Spark's task threads in its estimate of the sorter's size, and 30% in sorting and writing. Packing a batch's tiny pieces
+for one partition into one record would shrink the second part only, since the estimates grow with the logarithm of the count; it is not built. Each of the 4,000 reduces is also a Spark task with a shuffle file of its own.
+
+## What went wrong
+
+- In local mode, one failed fetch made Spark unregister its only block manager, and registering it again failed with an error. There a reduce now
+  catches the failure, and all that it lacks is made again. Spark logs an error about that.
+- Every map was first reported before Spark had written its file. The last task of a run is now reported with the run's end.
+- Spark recomputed a damaged file without a word to the coordinator. A failed fetch from a live executor is now reported as a mended output.
+- `PartitionPruningRDD` serialises its filter, though only the driver calls it.
+
+## When one scheduler is deleted
+
+Spark's is `StageEngine`, `stages`, and `StreamedRun` and `TaskStreams` in `machine`. Ours is `Engine`, `Milestones`, `plan` and `spark`, less five classes
+that both use: `Probation`, `SurveyPlan`, `MachineHealth`, `SparkSettings` and `ExecutorFolders`. The probe and the warm-up jobs still write our
+shuffle files, through `LocalBlocks`. Most of `shuffle` and `BundleRun` can go once they pass their pieces in memory.
