@@ -1,0 +1,73 @@
+package io.quorate.engine;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.ExtendWith;
+import org.junit.jupiter.api.io.TempDir;
+
+/** What a provider's Spark sees of a job. */
+@ExtendWith(UnderSpark.class)
+class SparkStagesTest {
+    private static Rig rig;
+
+    @BeforeAll
+    static void start(@TempDir Path folder) throws Exception {
+        rig = new Rig(
+                        folder,
+                        List.of("-Xmx512m", "-XX:TieredStopAtLevel=1"),
+                        "cores=1",
+                        "spark.eventLog.enabled=true",
+                        "spark.eventLog.compress=false",
+                        "spark.eventLog.rolling.enabled=false",
+                        "spark.eventLog.dir=" + folder)
+                .start();
+    }
+
+    @AfterAll
+    static void stop() throws IOException {
+        rig.close();
+    }
+
+    private static void awaitEvent(String... texts) throws Exception {
+        Rig.eventually(() -> Files.readAllLines(rig.files(".inprogress").get(0)).stream()
+                .anyMatch(event -> List.of(texts).stream().allMatch(event::contains)));
+    }
+
+    @Test
+    void everyRoundIsAStageUnderTheJobsId() throws Exception {
+        TestJob job = new TestJob(rig, "night-1", 4, TestJob.ordinaryFiles(20));
+
+        job.run(job.all());
+
+        job.assertRightAndNeverFailed();
+        awaitEvent("SparkListenerJobStart", "\"spark.jobGroup.id\":\"night-1\"");
+        awaitEvent("SparkListenerStageCompleted", "Hashing the files under in/night-1");
+        awaitEvent("SparkListenerStageCompleted", "night-1: 20 of 20 maps", "shuffle.write.bytesWritten");
+        awaitEvent("SparkListenerStageCompleted", "night-1: 4 of 4 reduces of round 1", "shuffle.read");
+        awaitEvent("SparkListenerStageCompleted", "night-1: 1 of 1 reduces of round 2", "shuffle.read");
+    }
+
+    @Test
+    void aClosedJobGivesItsCoreBackThoughItsTaskGoesOn() throws Exception {
+        TestJob next = new TestJob(rig, "next", 2, TestJob.ordinaryFiles(2));
+        TestJob closed = new TestJob(rig, "closed", 2, TestJob.ordinaryFiles(20));
+        closed.arm(0, "HOLD");
+        closed.ask(closed.all(), false);
+        closed.awaitHeld(0);
+
+        closed.close();
+        next.run(next.all());
+
+        Files.delete(closed.fault(0, "HOLD"));
+        next.assertRightAndNeverFailed();
+        assertThat(closed.attempts()).isEmpty();
+        awaitEvent("SparkListenerStageCompleted", "closed: 20 of 20 maps", "cancelled");
+    }
+}
