@@ -53,6 +53,9 @@ a site and no warm-up, one job after another, every answer checked. CPU is that 
 | Ours, two machines | 8.5 / 15.4 | 4.6 / 7.4 | 4.8 / 6.0 | 4.2 / 5.5 |
 | Spark's, two machines | 8.3 / 23.6 | 5.1 / 9.5 | 4.7 / 7.6 | 4.5 / 7.4 |
 
+Those labs ran before probes, isolation and the keyed check of input were added. One embedded lab of each afterwards, at a load of 30 to 35, gave
+6.4 / 11.8, 4.8 / 5.6 and 4.2 / 5.2 for ours, and 7.6 / 16.9, 4.6 / 7.0 and 4.3 / 6.2 for Spark's.
+
 By thread, over three later embedded jobs: ours took 4.7 core-seconds a job in tasks and 0.1 in the compiler. Spark's took 4.1 in tasks, 0.9 in
 Spark's task threads (which now write and read the shuffle), 0.6 in the compiler and 0.5 in the driver and elsewhere. So over a third of the difference is
 Spark's code still being compiled. The warm-up jobs do not pass through Spark, and will not help with that.
@@ -69,7 +72,18 @@ A large output is written twice, since Spark's sorter spills it although it is i
 found 40% of the samples of Spark's task threads in its estimate of the sorter's size, and 30% in sorting and writing. Packing a batch's tiny pieces
 for one partition into one record would shrink the second part only, since the estimates grow with the logarithm of the count; it is not built. Each of the 4,000 reduces is also a Spark task with a shuffle file of its own.
 
+With a corrupt map at one active site and a machine killed during the maps at the other, the same job committed the right answer: in 11 s embedded, and
+in 14 s on two machines.
+
 ## What went wrong
+
+Two cases of `SecurityIT` fail under this scheduler, and are not mended:
+
+- `theEnginesSparkPortsHangUpOnAnythingButAHandshake`, for want of the filter.
+- `aStrangersConnectionsCostFewFilesAndThreadsAndKeepNobodyOut` allows the engine 120 more threads, and saw 169. The test forces a collection of garbage, at which
+  Spark frees old broadcasts through two pools of its own. In a lab, that alone started 90 threads, with no stranger connected.
+
+These were mended:
 
 - In local mode, one failed fetch made Spark unregister its only block manager, and registering it again failed with an error. There a reduce now
   catches the failure, and all that it lacks is made again. Spark logs an error about that.
