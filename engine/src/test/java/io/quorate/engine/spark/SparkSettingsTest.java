@@ -24,6 +24,7 @@ class SparkSettingsTest {
                 "",
                 "",
                 0,
+                false,
                 Map.of("spark.executor.cores", cores),
                 new MachineSettings("/store", Map.of(), "", 1, false));
 
