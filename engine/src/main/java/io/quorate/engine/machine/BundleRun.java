@@ -61,9 +61,12 @@ final class BundleRun {
         this.computer = computer;
         this.progress = progress;
         this.isSilent = isSilent;
-        long share = (Runtime.getRuntime().maxMemory() - RESERVED_HEAP_BYTES)
-                / assignment.machine().cores();
-        this.shareBytes = Math.max(LEAST_SHARE_BYTES, Math.min(MOST_SHARE_BYTES, share));
+        this.shareBytes = shareBytes(assignment.machine());
+    }
+
+    static long shareBytes(Machine machine) {
+        long share = (Runtime.getRuntime().maxMemory() - RESERVED_HEAP_BYTES) / machine.cores();
+        return Math.max(LEAST_SHARE_BYTES, Math.min(MOST_SHARE_BYTES, share));
     }
 
     TaskOrder orderFor(int task) {

@@ -127,6 +127,11 @@ public final class Workshop {
                 () -> isUnwanted.getAsBoolean() || orders.isClosed(bundle.job().serial()));
     }
 
+    /** How much output a run may hold in memory: an eighth of a core's share of the heap. */
+    public long heldOutputBytes(Machine machine) {
+        return BundleRun.shareBytes(machine) / 8;
+    }
+
     /** Called by one thread, after each pulse. Never waits for a disk, lest the machine seem silent. */
     public void obey(Orders latest) {
         orders = latest;

@@ -30,8 +30,8 @@ import java.util.TreeMap;
  * is lost. Each run first asks here which of its tasks are still wanted, and then reports each as it ends.
  *
  * <p>A stage cannot be changed once Spark has it. So when it no longer fits, it is <em>withdrawn</em>: its tasks that
- * have not started wait for a new stage, and its remaining batches run nothing. That happens when a batch is slow, when
- * a batch lands on a machine that it must avoid, and when an output that the stage reads has been replaced.
+ * have not started wait for a new stage, and its remaining batches run nothing. That happens when a batch is slow or
+ * too large, when a batch lands on a machine that it must avoid, and when an output that the stage reads has been replaced.
  */
 public final class JobStages {
     /** Bounds what one damaged block or lost executor makes the engine do again. */
@@ -96,9 +96,7 @@ public final class JobStages {
     void tick() {
         for (Run run : runs.values()) {
             if (++run.ticks >= SLOW_RUN_TICKS && run.tasks.size() > 1) {
-                int offered = run.stage.batches().get(0).size();
-                mostMapsInABatch = Math.min(mostMapsInABatch, Math.max(1, offered / 4));
-                withdraw(run.stage);
+                shrinkBatches(run.stage);
             }
         }
         if (++ticks % RETRY_TICKS == 0) {
@@ -110,6 +108,12 @@ public final class JobStages {
             }
         }
         submitWaiting();
+    }
+
+    private void shrinkBatches(Stage stage) {
+        int offered = stage.batches().get(0).size();
+        mostMapsInABatch = Math.min(mostMapsInABatch, Math.max(1, offered / 4));
+        withdraw(stage);
     }
 
     void step() {
@@ -327,8 +331,9 @@ public final class JobStages {
     /** If the run failed, Spark will try the batch again, so its tasks stay with their stage. */
     public void runEnded(long runId, boolean succeeded) {
         Run run = runs.remove(runId);
-        if (run != null && succeeded) {
-            run.tasks.forEach(rounds.get(run.stage.round())::putBack);
+        if (run != null && succeeded && !run.tasks.isEmpty()) {
+            // The run ended early, most likely because the batch's output did not fit in memory.
+            shrinkBatches(run.stage);
         }
     }
 

@@ -34,26 +34,27 @@ import scala.Tuple2;
  * <p>Spark's thread reads and writes the shuffle, since Spark notices a failed fetch only there. The job's code runs
  * on another thread, which can be abandoned if it hangs. Two pipes join them.
  */
-final class BatchRun extends AbstractIterator<Tuple2<Integer, ShuffleRecord>> implements TaskStreams {
+final class BatchRun extends AbstractIterator<Tuple2<Integer, ShuffleBlock>> implements TaskStreams {
     private static final Logger LOG = LoggerFactory.getLogger(BatchRun.class);
 
     /** Spark gives a stage up when a task has failed four times. */
     private static final int RETRIES_BY_SPARK = 2;
 
     private final ExecutorAgent.Services services = ExecutorAgent.services();
-    private final RecordPipe input = new RecordPipe();
-    private final RecordPipe output = new RecordPipe();
+    private final PiecePipe input = new PiecePipe();
+    private final PiecePipe output = new PiecePipe();
     private final int job;
     private final long run;
+    private final ShuffleBlock block;
 
     private TaskLayout layout;
     private int round;
-    private int lastTask;
+    private ShuffleOutput pieces;
 
-    /** By partition. Empty if the run writes nothing. */
-    private long[] piecesWritten = new long[0];
+    /** Zero if the run writes nothing. */
+    private int partitions;
 
-    private int endsWritten;
+    private int nextPartition;
     private boolean succeeded;
 
     /** Once this is set, the job's thread reports nothing more. Guarded by {@link #reporting}. */
@@ -67,16 +68,17 @@ final class BatchRun extends AbstractIterator<Tuple2<Integer, ShuffleRecord>> im
     private BatchRun(int job, long run) {
         this.job = job;
         this.run = run;
+        this.block = new ShuffleBlock.Outgoing(run);
     }
 
     /** @param shuffled all that the stage's shuffles hold for this batch's reduce */
-    static Iterator<Tuple2<Integer, ShuffleRecord>> start(
+    static Iterator<Tuple2<Integer, ShuffleBlock>> start(
             int job,
             int stage,
             int batch,
             Edition wanted,
             TaskContext context,
-            Supplier<Iterator<Tuple2<Integer, ShuffleRecord>>> shuffled)
+            Supplier<Iterator<Tuple2<Integer, ShuffleBlock>>> shuffled)
             throws IOException {
         BatchRun self = new BatchRun(job, context.taskAttemptId());
         context.addTaskCompletionListener((TaskCompletionListener) self::end);
@@ -92,7 +94,7 @@ final class BatchRun extends AbstractIterator<Tuple2<Integer, ShuffleRecord>> im
         self.launch(new Assignment(assignment.id(), assignment.machine(), bundle), bundle);
         if (bundle.round() > 0) {
             int partition = self.layout.indexOf(bundle.tasks().get(0));
-            self.feed(shuffled, new InputCheck(wanted, partition), context);
+            self.feed(shuffled, new ShuffleInput(wanted, partition), context);
         }
         self.input.end();
         return self;
@@ -101,8 +103,9 @@ final class BatchRun extends AbstractIterator<Tuple2<Integer, ShuffleRecord>> im
     private void launch(Assignment assignment, Bundle bundle) {
         layout = bundle.job().layout();
         round = bundle.round();
-        lastTask = Iterables.getLast(bundle.tasks());
-        piecesWritten = new long[round == layout.lastRound() ? 0 : layout.size(round + 1)];
+        partitions = round == layout.lastRound() ? 0 : layout.size(round + 1);
+        long limitBytes = services.workshop().heldOutputBytes(assignment.machine());
+        pieces = ShuffleOutput.open(run, Iterables.getLast(bundle.tasks()), limitBytes, output);
         services.threads().execute(() -> {
             try {
                 // Only a task that hung or broke down is reported here. The others have reported themselves.
@@ -126,14 +129,11 @@ final class BatchRun extends AbstractIterator<Tuple2<Integer, ShuffleRecord>> im
 
     /** The kernel runs none of a reducer's code before the end of its input, and gets that only if all is there. */
     private void feed(
-            Supplier<Iterator<Tuple2<Integer, ShuffleRecord>>> shuffled, InputCheck check, TaskContext context)
+            Supplier<Iterator<Tuple2<Integer, ShuffleBlock>>> shuffled, ShuffleInput check, TaskContext context)
             throws IOException {
         try {
             for (var records = shuffled.get(); !input.isBroken() && records.hasNext(); ) {
-                ShuffleRecord record = records.next()._2();
-                if (check.accept(record)) {
-                    input.write(record);
-                }
+                check.read(((ShuffleBlock.Incoming) records.next()._2()).bytes(), input::write);
             }
         } catch (Exception e) {
             // Spark recomputes what it cannot fetch, and retries after any other error. When its retries have not
@@ -153,20 +153,16 @@ final class BatchRun extends AbstractIterator<Tuple2<Integer, ShuffleRecord>> im
         input.flush();
     }
 
+    /** Waits until the run can be written: until a task is streamed, or all have ended. */
     @Override
-    protected Tuple2<Integer, ShuffleRecord> computeNext() {
+    protected Tuple2<Integer, ShuffleBlock> computeNext() {
         try {
-            Optional<ShuffleRecord> piece = output.read();
-            if (piece.isPresent()) {
-                piecesWritten[piece.get().partition()]++;
-                return new Tuple2<>(piece.get().partition(), piece.get());
-            }
+            output.peek();
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
-        if (endsWritten < piecesWritten.length) {
-            int partition = endsWritten++;
-            return new Tuple2<>(partition, ShuffleRecord.end(run, partition, piecesWritten[partition]));
+        if (nextPartition < partitions) {
+            return new Tuple2<>(nextPartition++, block);
         }
         succeeded = true;
         return endOfData();
@@ -179,6 +175,7 @@ final class BatchRun extends AbstractIterator<Tuple2<Integer, ShuffleRecord>> im
         }
         input.breakOff();
         output.breakOff();
+        ShuffleOutput.close(run);
         boolean stored = succeeded && !context.isFailed();
         services.tell(new Messages.RunEnded(
                 job, run, stored, stored ? lastReport.stream().toList() : List.of()));
@@ -186,21 +183,21 @@ final class BatchRun extends AbstractIterator<Tuple2<Integer, ShuffleRecord>> im
 
     @Override
     public Piece read() throws IOException {
-        return input.read().map(ShuffleRecord::toPiece).orElse(null);
+        return input.read();
     }
 
     @Override
     public void write(Piece piece) throws IOException {
-        output.write(ShuffleRecord.of(run, piece));
+        pieces.add(piece);
     }
 
     @Override
     public boolean computed(Attempt attempt, SegmentTable segments) throws IOException {
-        output.flush();
         TaskReport report = new TaskReport.Computed(attempt, Fingerprints.of(layout, round, segments));
-        if (attempt.getTask() != lastTask) {
+        if (!pieces.endsWith(attempt.getTask())) {
             return report(report);
         }
+        output.flush();
         synchronized (reporting) {
             lastReport = stopped ? Optional.empty() : Optional.of(report);
             stopped = true;
@@ -211,6 +208,10 @@ final class BatchRun extends AbstractIterator<Tuple2<Integer, ShuffleRecord>> im
     @Override
     public boolean failed(Outcome outcome) throws IOException {
         services.taskFailed().set(true);
+        if (pieces.endsWith(outcome.task())) {
+            stopWith(new TaskReport.NoOutput(outcome));
+            return false;
+        }
         return report(new TaskReport.NoOutput(outcome));
     }
 

@@ -31,7 +31,7 @@ final class JobShuffles {
     private final JavaSparkContext spark;
 
     /** By the number of the stage that writes it. */
-    private final Map<Integer, JavaRDD<Tuple2<Integer, ShuffleRecord>>> shuffles = new HashMap<>();
+    private final Map<Integer, JavaRDD<Tuple2<Integer, ShuffleBlock>>> shuffles = new HashMap<>();
 
     JobShuffles(JavaSparkContext spark) {
         this.spark = spark;
@@ -42,7 +42,7 @@ final class JobShuffles {
         int job = stage.job().serial();
         int number = stage.number();
         Edition wanted = stage.input().wanted();
-        RDD<Tuple2<Integer, ShuffleRecord>> tasks = new PlacedRdd<>(
+        RDD<Tuple2<Integer, ShuffleBlock>> tasks = new PlacedRdd<>(
                 inputOf(stage),
                 locationsByBatch,
                 (batch, context, shuffled) -> BatchRun.start(job, number, batch, wanted, context, shuffled));
@@ -52,19 +52,19 @@ final class JobShuffles {
         // Spark runs a shuffle's stage only for a job that reads the shuffle. So one more partition, which stays
         // empty, gives a job something to read.
         int partitions = stage.job().layout().size(stage.round() + 1);
-        JavaRDD<Tuple2<Integer, ShuffleRecord>> shuffle = new ShuffledRDD<Integer, ShuffleRecord, ShuffleRecord>(
+        JavaRDD<Tuple2<Integer, ShuffleBlock>> shuffle = new ShuffledRDD<Integer, ShuffleBlock, ShuffleBlock>(
                         tasks,
                         new HashPartitioner(partitions + 1),
                         PlacedRdd.anyType(),
                         PlacedRdd.anyType(),
                         PlacedRdd.anyType())
-                .setSerializer(new RecordSerializer())
+                .setSerializer(new BlockSerializer())
                 .toJavaRDD();
         shuffles.put(number, shuffle);
         return () -> shuffle.collectPartitions(new int[] {partitions});
     }
 
-    private JavaRDD<Tuple2<Integer, ShuffleRecord>> inputOf(Stage stage) {
+    private JavaRDD<Tuple2<Integer, ShuffleBlock>> inputOf(Stage stage) {
         if (stage.round() == 0) {
             return spark.parallelize(Collections.emptyList(), stage.batches().size());
         }
@@ -76,7 +76,7 @@ final class JobShuffles {
     }
 
     /** As a balanced tree, since Spark walks and serialises RDDs by recursion. */
-    private JavaRDD<Tuple2<Integer, ShuffleRecord>> zip(List<Integer> stages) {
+    private JavaRDD<Tuple2<Integer, ShuffleBlock>> zip(List<Integer> stages) {
         int half = stages.size() / 2;
         return half == 0
                 ? shuffles.get(stages.get(0))

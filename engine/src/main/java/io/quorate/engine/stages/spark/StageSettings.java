@@ -45,15 +45,11 @@ final class StageSettings {
 
         // Pieces have checksums, and the kernel compresses them if the site wants that.
         defaults.put("spark.shuffle.compress", "false");
-        defaults.put("spark.shuffle.spill.compress", "false");
         defaults.put("spark.shuffle.checksum.enabled", "false");
         // The writer for few partitions would write a file for each, and then copy them all.
         defaults.put("spark.shuffle.sort.bypassMergeThreshold", "0");
-        defaults.put("spark.shuffle.file.buffer", "128k");
+        defaults.put("spark.shuffle.localDisk.file.output.buffer", "256k");
 
-        // The kernel takes half of the heap. Spark spills the records that it sorts beyond this share.
-        defaults.put("spark.memory.fraction", "0.25");
-        defaults.put("spark.memory.storageFraction", "0.1");
         defaults.put("spark.reducer.maxSizeInFlight", "16m");
         defaults.put("spark.network.maxRemoteBlockSizeFetchToMem", "16m");
         defaults.put("spark.shuffle.accurateBlockThreshold", "4m");

@@ -2,15 +2,17 @@ package io.quorate.engine.stages.spark;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.primitives.Bytes;
 import com.google.protobuf.ByteString;
 import io.quorate.engine.work.Edition;
 import io.quorate.engine.work.Machine;
+import io.quorate.kernel.Piece;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import org.apache.spark.serializer.SerializationStream;
 import org.junit.jupiter.api.Test;
 
 /** A reduce gets exactly the pieces of the wanted attempts, or learns that it did not. */
@@ -23,42 +25,33 @@ class ShuffleInputTest {
     private final List<Integer> accepted = new ArrayList<>();
 
     /** The pieces are empty, since their bytes are the kernel's to check. Task 1 has been replaced. */
-    private static byte[] block(long run, int partition) {
+    private static byte[] block(long run, int partition) throws IOException {
         ByteArrayOutputStream bytes = new ByteArrayOutputStream();
-        SerializationStream out = new RecordSerializer().newInstance().serializeStream(bytes);
+        BlockFormat.Writer out = new BlockFormat.Writer(bytes, run, partition);
         for (int task = 0; task < 3; task++) {
-            out.writeValue(new ShuffleRecord(run, task, partition, new byte[0]), PlacedRdd.anyType());
+            out.write(new Piece(task, partition, new byte[0], 0, 0));
         }
-        out.writeValue(ShuffleRecord.end(run, partition, 3), PlacedRdd.anyType());
+        out.end();
         return bytes.toByteArray();
     }
 
     /** Returns the incomplete runs. */
-    private List<Long> read(byte[]... blocks) {
-        InputCheck check = new InputCheck(WANTED, PARTITION);
+    private List<Long> read(byte[]... blocks) throws IOException {
+        ShuffleInput input = new ShuffleInput(WANTED, PARTITION);
         for (byte[] block : blocks) {
-            var pairs = new RecordSerializer()
-                    .newInstance()
-                    .deserializeStream(new ByteArrayInputStream(block))
-                    .asKeyValueIterator();
-            while (pairs.hasNext()) {
-                ShuffleRecord record = (ShuffleRecord) pairs.next()._2();
-                if (check.accept(record)) {
-                    accepted.add(record.task());
-                }
-            }
+            input.read(new ByteArrayInputStream(block), piece -> accepted.add(piece.task()));
         }
-        return check.incompleteRuns();
+        return input.incompleteRuns();
     }
 
     @Test
-    void takesOnlyTheWantedTasksOfTheWantedRuns() {
+    void takesOnlyTheWantedTasksOfTheWantedRuns() throws IOException {
         assertThat(read(block(RUN + 1, PARTITION), block(RUN, PARTITION))).isEmpty();
         assertThat(accepted).containsExactly(0, 2);
     }
 
     @Test
-    void noticesABlockThatIsAbsentRepeatedRecomputedOrMeantForAnotherPartition() {
+    void noticesABlockThatIsAbsentRepeatedRecomputedOrMeantForAnotherPartition() throws IOException {
         assertThat(read()).containsExactly(RUN);
         assertThat(read(block(RUN, PARTITION), block(RUN, PARTITION))).containsExactly(RUN);
         assertThat(read(block(RUN + 1, PARTITION))).containsExactly(RUN);
@@ -66,7 +59,7 @@ class ShuffleInputTest {
     }
 
     @Test
-    void noticesEveryCutAndEveryFlippedBit() {
+    void noticesEveryCutAndEveryFlippedBit() throws IOException {
         byte[] sound = block(RUN, PARTITION);
         for (int position = 0; position < sound.length; position++) {
             assertThat(read(Arrays.copyOf(sound, position))).containsExactly(RUN);
@@ -78,5 +71,12 @@ class ShuffleInputTest {
                 assertThat(read(flipped)).containsExactly(RUN);
             }
         }
+    }
+
+    @Test
+    void noticesAPieceThatIsMissingFromTheMiddleOfABlock() throws IOException {
+        byte[] sound = block(RUN, PARTITION);
+        byte[] withoutFirstPiece = Bytes.concat(Arrays.copyOf(sound, 12), Arrays.copyOfRange(sound, 24, sound.length));
+        assertThat(read(withoutFirstPiece)).containsExactly(RUN);
     }
 }

@@ -1,6 +1,5 @@
 package io.quorate.engine.stages.spark;
 
-import java.io.DataInputStream;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
@@ -8,7 +7,6 @@ import java.io.OutputStream;
 import java.io.Serializable;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
-import java.util.zip.CRC32C;
 import org.apache.spark.serializer.DeserializationStream;
 import org.apache.spark.serializer.SerializationStream;
 import org.apache.spark.serializer.Serializer;
@@ -16,26 +14,19 @@ import org.apache.spark.serializer.SerializerInstance;
 import scala.reflect.ClassTag;
 
 /**
- * Writes pairs of a partition and a {@link ShuffleRecord}. The checksum covers the header only, since a piece has a
- * checksum of its own. A damaged header ends its block, and {@link InputCheck} then misses the block's end record.
- *
- * <pre>| run (8) | task (4) | partition (4) | length (4) | CRC32C (4) | bytes |</pre>
+ * Joins Spark's shuffle files to {@link ShuffleOutput} and {@link ShuffleInput}. Writing a record writes its whole block,
+ * and reading one hands over the stream that holds the block.
  */
 @SuppressWarnings({"unchecked", "TypeParameterUnusedInFormals"}) // Spark's interface is for objects of any type.
-final class RecordSerializer extends Serializer implements Serializable {
+final class BlockSerializer extends Serializer implements Serializable {
     private static final long serialVersionUID = 1;
-    private static final int CHECKED_BYTES = 20;
-    private static final int HEADER_BYTES = CHECKED_BYTES + Integer.BYTES;
+    /** Spark catches it at once. It is shared, because making an exception costs more than reading a small block. */
+    @SuppressWarnings("StaticAssignmentOfThrowable")
+    private static final EOFException END_OF_BLOCK = new EOFException();
 
     @Override
     public SerializerInstance newInstance() {
         return new Instance();
-    }
-
-    private static int checksum(ByteBuffer header) {
-        CRC32C crc = new CRC32C();
-        crc.update(header.array(), header.arrayOffset(), CHECKED_BYTES);
-        return (int) crc.getValue();
     }
 
     /** Spark expects an IOException as it is, though Scala declares none: an EOFException ends a block. */
@@ -51,7 +42,7 @@ final class RecordSerializer extends Serializer implements Serializable {
 
         @Override
         public DeserializationStream deserializeStream(InputStream in) {
-            return new Reader(new DataInputStream(in));
+            return new Reader(in);
         }
 
         @Override
@@ -72,26 +63,22 @@ final class RecordSerializer extends Serializer implements Serializable {
 
     private static final class Writer extends SerializationStream {
         private final OutputStream out;
-        private final ByteBuffer header = ByteBuffer.allocate(HEADER_BYTES);
+        private int partition;
 
         Writer(OutputStream out) {
             this.out = out;
         }
 
-        /** The key is the partition, which the record holds too. */
         @Override
         public <T> SerializationStream writeKey(T key, ClassTag<T> type) {
+            partition = (Integer) key;
             return this;
         }
 
         @Override
         public <T> SerializationStream writeObject(T value, ClassTag<T> type) {
-            ShuffleRecord record = (ShuffleRecord) value;
-            header.clear().putLong(record.run()).putInt(record.task()).putInt(record.partition());
-            header.putInt(record.bytes().length).putInt(checksum(header));
             try {
-                out.write(header.array());
-                out.write(record.bytes());
+                ShuffleOutput.of(((ShuffleBlock.Outgoing) value).run()).writeBlock(partition, out);
             } catch (IOException e) {
                 throw undeclared(e);
             }
@@ -118,36 +105,26 @@ final class RecordSerializer extends Serializer implements Serializable {
     }
 
     private static final class Reader extends DeserializationStream {
-        private final DataInputStream in;
-        private final ByteBuffer header = ByteBuffer.allocate(HEADER_BYTES);
+        private final InputStream in;
+        private boolean handedOver;
 
-        Reader(DataInputStream in) {
+        Reader(InputStream in) {
             this.in = in;
         }
 
+        /** No reader needs the key, since a block names its partition. */
         @Override
         public <T> T readKey(ClassTag<T> type) {
-            try {
-                in.readFully(header.array());
-                if (header.getInt(CHECKED_BYTES) != checksum(header)) {
-                    throw new EOFException("a record's header fails its checksum");
-                }
-                return (T) Integer.valueOf(header.getInt(Long.BYTES + Integer.BYTES));
-            } catch (IOException e) {
-                throw undeclared(e);
+            if (handedOver) {
+                throw undeclared(END_OF_BLOCK);
             }
+            return (T) Integer.valueOf(0);
         }
 
         @Override
         public <T> T readObject(ClassTag<T> type) {
-            ShuffleRecord record = new ShuffleRecord(
-                    header.clear().getLong(), header.getInt(), header.getInt(), new byte[header.getInt()]);
-            try {
-                in.readFully(record.bytes());
-                return (T) record;
-            } catch (IOException e) {
-                throw undeclared(e);
-            }
+            handedOver = true;
+            return (T) new ShuffleBlock.Incoming(in);
         }
 
         @Override
