@@ -1,7 +1,10 @@
 package io.quorate.engine.stages;
 
 import static com.google.common.base.Preconditions.checkState;
+import static com.google.common.math.IntMath.divide;
+import static java.math.RoundingMode.CEILING;
 
+import com.google.common.primitives.Ints;
 import io.quorate.engine.plan.Probation;
 import io.quorate.engine.work.Assignment;
 import io.quorate.engine.work.Bundle;
@@ -35,7 +38,7 @@ import java.util.TreeMap;
  */
 public final class JobStages {
     /** Bounds what one damaged block or lost executor makes the engine do again. */
-    private static final int MOST_MAPS_IN_A_BATCH = 256;
+    private static final int MOST_MAPS_IN_A_BATCH = 1024;
 
     /** Sites run their maps in orders that differ by one batch's time. That must stay well under a peer's allowance. */
     private static final int LEAST_BATCHES_FOR_EACH_CORE = 8;
@@ -162,13 +165,19 @@ public final class JobStages {
         return round == 0 ? 0 : rounds.get(round - 1).fingerprintOf(layout.indexOf(task));
     }
 
-    /** Batches of maps shrink towards the end of the stage, so that all cores finish together. */
+    /**
+     * Every batch of maps adds a block to every partition, so there should be few. They shrink towards the end of the stage,
+     * down to an eighth of the first, so that all cores finish together.
+     */
     private List<List<Integer>> batches(int round, List<Integer> tasks) {
-        int most = round == 0 ? mostMapsInABatch : 1;
-        int shares = LEAST_BATCHES_FOR_EACH_CORE * executors.cores();
+        int cores = executors.cores();
+        int most = Math.min(
+                round == 0 ? mostMapsInABatch : 1, divide(tasks.size(), LEAST_BATCHES_FOR_EACH_CORE * cores, CEILING));
+        int least = divide(most, 8, CEILING);
         List<List<Integer>> batches = new ArrayList<>();
         for (int from = 0; from < tasks.size(); ) {
-            int to = from + Math.min(most, (tasks.size() - from + shares - 1) / shares);
+            int left = tasks.size() - from;
+            int to = from + Math.min(left, Ints.constrainToRange(left / (2 * cores), least, most));
             batches.add(List.copyOf(tasks.subList(from, to)));
             from = to;
         }
