@@ -1,8 +1,8 @@
 package io.quorate.engine;
 
-import com.google.common.util.concurrent.Uninterruptibles;
 import io.quorate.engine.ControlServer.Connection;
 import io.quorate.engine.stages.Effects;
+import io.quorate.engine.stages.JobStages;
 import io.quorate.engine.stages.Stage;
 import io.quorate.engine.stages.StagePlanner;
 import io.quorate.engine.stages.spark.SparkDriver;
@@ -10,6 +10,7 @@ import io.quorate.engine.work.Assignment;
 import io.quorate.engine.work.Orders;
 import io.quorate.protocol.wire.EngineCommand;
 import io.quorate.protocol.wire.EngineEvent;
+import io.quorate.protocol.wire.RunTasks;
 import io.quorate.protocol.wire.SurveyFiles;
 import java.io.IOException;
 import java.util.HashMap;
@@ -18,8 +19,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -75,7 +76,9 @@ final class StageEngine implements Scheduler, SparkDriver.Owner {
             T result = decision.apply(planner);
             Effects effects = planner.step();
             effects.events().forEach(this::send);
-            effects.stages().forEach(stage -> spark.submit(stage, () -> locate(stage)));
+            for (Stage stage : effects.stages()) {
+                planner.find(stage.job().serial()).ifPresent(job -> spark.submit(stage, job.hostsOf(stage)));
+            }
             return Optional.of(result);
         } catch (RuntimeException | Error e) {
             Main.halt("The engine broke", e);
@@ -100,28 +103,38 @@ final class StageEngine implements Scheduler, SparkDriver.Owner {
         coordinator.ifPresent(connection -> connection.send(event));
     }
 
-    /** The hosts of each batch's first split. */
-    private Map<Integer, List<String>> locate(Stage stage) {
-        Map<Integer, List<String>> hosts = new ConcurrentHashMap<>();
-        if (stage.round() > 0
-                || settings.isEmbedded()
-                || settings.machineSettings().hasLocalStore()) {
-            return hosts;
+    private void run(RunTasks request) {
+        planner.run(request);
+        if (!settings.isEmbedded() && !settings.machineSettings().hasLocalStore()) {
+            planner.find(request.getJobId()).ifPresent(job -> locate(job, request.getTasksList()));
         }
-        List<Integer> maps = stage.batches().stream().map(batch -> batch.get(0)).toList();
-        CountDownLatch done = new CountDownLatch(1);
-        locator.locate(stage.job(), maps, some -> {
+    }
+
+    private void locate(JobStages job, List<Integer> tasks) {
+        int maps = job.job().layout().size(0);
+        List<Integer> unknown = job.batching()
+                .startLocating(
+                        tasks.stream().filter(task -> task >= 0 && task < maps).toList());
+        if (unknown.isEmpty()) {
+            return;
+        }
+        Map<Integer, List<String>> hosts = new ConcurrentHashMap<>();
+        CompletableFuture<Boolean> done = new CompletableFuture<>();
+        locator.locate(job.job(), unknown, some -> {
             hosts.putAll(some);
-            if (some.isEmpty() || hosts.size() == maps.size()) {
-                done.countDown();
+            if (some.isEmpty() || hosts.size() == unknown.size()) {
+                done.complete(true);
             }
         });
-        if (!Uninterruptibles.awaitUninterruptibly(done, LOCATING_SECONDS, TimeUnit.SECONDS)) {
-            LOG.warn(
-                    "The store is slow to say where the splits of job {} lie",
-                    stage.job().id());
-        }
-        return hosts;
+        var unused = done.completeOnTimeout(false, LOCATING_SECONDS, TimeUnit.SECONDS)
+                .thenAcceptAsync(inTime -> {
+                    if (!inTime) {
+                        LOG.warn(
+                                "The store is slow to say where the splits of job {} lie",
+                                job.job().id());
+                    }
+                    act(() -> job.batching().located(hosts));
+                });
     }
 
     @Override
@@ -161,7 +174,7 @@ final class StageEngine implements Scheduler, SparkDriver.Owner {
                 planner.open(
                         command.getOpenJob(),
                         markers.tasksOf(command.getOpenJob().getJobId()));
-            case RUN_TASKS -> planner.run(command.getRunTasks());
+            case RUN_TASKS -> run(command.getRunTasks());
             case CLOSE_JOB -> closeJobs(command.getCloseJob()::equals);
             case KEEP_JOBS ->
                 closeJobs(Predicate.not(Set.copyOf(command.getKeepJobs().getIdsList())::contains));

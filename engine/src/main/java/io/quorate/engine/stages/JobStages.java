@@ -1,10 +1,7 @@
 package io.quorate.engine.stages;
 
 import static com.google.common.base.Preconditions.checkState;
-import static com.google.common.math.IntMath.divide;
-import static java.math.RoundingMode.CEILING;
 
-import com.google.common.primitives.Ints;
 import io.quorate.engine.plan.Probation;
 import io.quorate.engine.work.Assignment;
 import io.quorate.engine.work.Bundle;
@@ -27,6 +24,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 
 /**
  * The stages of one open job. Spark decides when and where a batch runs, and runs it again if it fails or its output
@@ -37,12 +35,6 @@ import java.util.TreeMap;
  * too large, when a batch lands on a machine that it must avoid, and when an output that the stage reads has been replaced.
  */
 public final class JobStages {
-    /** Bounds what one damaged block or lost executor makes the engine do again. */
-    private static final int MOST_MAPS_IN_A_BATCH = 1024;
-
-    /** Sites run their maps in orders that differ by one batch's time. That must stay well under a peer's allowance. */
-    private static final int LEAST_BATCHES_FOR_EACH_CORE = 8;
-
     /** Two to three seconds. No task waits longer behind the others of its batch. */
     private static final int SLOW_RUN_TICKS = 6;
 
@@ -63,10 +55,10 @@ public final class JobStages {
     private final Set<Integer> unfinishedStages = new HashSet<>();
     private final Map<BatchId, Long> latestRuns = new HashMap<>();
     private final Map<Long, Run> runs = new TreeMap<>();
+    private final Batching batching = new Batching();
     private final Probation probation = new Probation();
     private final ReadFailures readFailures;
 
-    private int mostMapsInABatch = MOST_MAPS_IN_A_BATCH;
     private long ticks;
 
     JobStages(OpenedJob job, Collection<Integer> suspects, ExecutorRegistry executors, Effects effects) {
@@ -81,8 +73,12 @@ public final class JobStages {
         suspects.forEach(probation::suspect);
     }
 
-    OpenedJob job() {
+    public OpenedJob job() {
         return job;
+    }
+
+    public Batching batching() {
+        return batching;
     }
 
     void ask(RunTasks request) {
@@ -114,8 +110,7 @@ public final class JobStages {
     }
 
     private void shrinkBatches(Stage stage) {
-        int offered = stage.batches().get(0).size();
-        mostMapsInABatch = Math.min(mostMapsInABatch, Math.max(1, offered / 4));
+        batching.shrink(stage);
         withdraw(stage);
     }
 
@@ -128,7 +123,9 @@ public final class JobStages {
     private void submitWaiting() {
         for (int round = 0; round < rounds.size(); round++) {
             if (rounds.get(round).hasWaiting()
-                    && (round == 0 || rounds.get(round - 1).isComplete())) {
+                    && (round == 0
+                            ? !batching.isLocating()
+                            : rounds.get(round - 1).isComplete())) {
                 submitWaiting(round);
             }
         }
@@ -165,23 +162,15 @@ public final class JobStages {
         return round == 0 ? 0 : rounds.get(round - 1).fingerprintOf(layout.indexOf(task));
     }
 
-    /**
-     * Every batch of maps adds a block to every partition, so there should be few. They shrink towards the end of the stage,
-     * down to an eighth of the first, so that all cores finish together.
-     */
     private List<List<Integer>> batches(int round, List<Integer> tasks) {
-        int cores = executors.cores();
-        int most = Math.min(
-                round == 0 ? mostMapsInABatch : 1, divide(tasks.size(), LEAST_BATCHES_FOR_EACH_CORE * cores, CEILING));
-        int least = divide(most, 8, CEILING);
-        List<List<Integer>> batches = new ArrayList<>();
-        for (int from = 0; from < tasks.size(); ) {
-            int left = tasks.size() - from;
-            int to = from + Math.min(left, Ints.constrainToRange(left / (2 * cores), least, most));
-            batches.add(List.copyOf(tasks.subList(from, to)));
-            from = to;
-        }
-        return batches;
+        return round == 0
+                ? batching.cut(tasks, executors.cores())
+                : tasks.stream().map(List::of).toList();
+    }
+
+    /** By the first task of each of the stage's batches, the hosts that have its input. */
+    public Map<Integer, List<String>> hostsOf(Stage stage) {
+        return stage.batches().stream().collect(Collectors.toMap(batch -> batch.get(0), batching::hostsOf));
     }
 
     /**

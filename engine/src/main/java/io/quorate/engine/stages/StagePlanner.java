@@ -71,6 +71,10 @@ public final class StagePlanner {
                 .toList();
     }
 
+    public Optional<JobStages> find(String id) {
+        return Optional.ofNullable(jobs.get(id));
+    }
+
     /** Empty if the job has been closed since, even if it is open again. */
     public Optional<JobStages> find(int serial) {
         return jobs.values().stream()

@@ -24,7 +24,6 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.function.Supplier;
 import org.apache.spark.SparkContext;
 import org.apache.spark.api.java.JavaSparkContext;
 import org.apache.spark.api.plugin.DriverPlugin;
@@ -83,15 +82,15 @@ public final class SparkDriver {
         return spark.getConf().getBoolean("spark.dynamicAllocation.enabled", false);
     }
 
-    /** Returns at once. The supplier tells which hosts have each map's split, and may wait for the store. */
-    public void submit(Stage stage, Supplier<Map<Integer, List<String>>> hostsByTask) {
+    /** Returns at once. The hosts that have a batch's input are listed under its first task. */
+    public void submit(Stage stage, Map<Integer, List<String>> hostsByTask) {
         OpenedJob job = stage.job();
         JobShuffles shuffles = jobs.computeIfAbsent(job.serial(), serial -> new JobShuffles(spark));
         threads.execute(() -> {
             Optional<String> error = Optional.empty();
             try {
                 List<String> executors = locationsOf(stage.machines());
-                Map<Integer, List<String>> hosts = executors.isEmpty() ? hostsByTask.get() : Map.of();
+                Map<Integer, List<String>> hosts = executors.isEmpty() ? hostsByTask : Map.of();
                 label(job.id(), nameOf(stage), stage.request().again() ? "again" : "job-" + job.serial() % POOLS);
                 spark.sc().addJobTag(tagOf(job));
                 shuffles.define(
