@@ -130,7 +130,6 @@ final class EngineSection {
         engine.optional("executor_heap", EngineSection::heap).ifPresent(heap -> properties.put("memory", heap));
         engine.optional("compression", EngineSection::compression)
                 .ifPresent(name -> properties.put("compression", name));
-        engine.optional("scheduler", EngineSection::scheduler).ifPresent(name -> properties.put("scheduler", name));
         engine.optional("task_limit", Units::positiveMillis)
                 .ifPresent(millis -> properties.put("task.limit.seconds", String.valueOf((millis + 999) / 1_000)));
         properties.put("executor.classpath", classpath(engine, "executor_classpath"));
@@ -143,11 +142,6 @@ final class EngineSection {
         if (!name.equals("none") && !name.equals("lz4")) {
             throw new IllegalArgumentException("write none or lz4, not '" + name + "'");
         }
-        return name;
-    }
-
-    private static String scheduler(String name) {
-        checkArgument(name.equals("quorate") || name.equals("spark"), "write quorate or spark, not '%s'", name);
         return name;
     }
 

@@ -34,8 +34,7 @@ public final class Main {
             }
             try (WorkDirectory work = claimed.orElseThrow()) {
                 limitShutdown();
-                Scheduler engine =
-                        settings.sparkSchedules() ? new StageEngine(settings, work) : new Engine(settings, work);
+                StageEngine engine = new StageEngine(settings, work);
                 ControlServer server = new ControlServer(engine);
                 work.announce(server.port(), server.token());
                 String reason = engine.run();

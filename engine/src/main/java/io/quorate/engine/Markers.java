@@ -58,7 +58,8 @@ final class Markers {
     }
 
     void mark(Assignment assignment) {
-        if (assignment.work() instanceof Bundle bundle && !bundle.probation()) {
+        Bundle bundle = assignment.bundle();
+        if (!bundle.probation()) {
             String tasks = bundle.tasks().stream().map(Objects::toString).collect(Collectors.joining(" "));
             markers.put(fileOf(assignment), new Marker(bundle.job().id(), bundle.tasks()));
             try {

@@ -18,11 +18,10 @@ import java.util.TreeMap;
  * The engine's properties file.
  *
  * @param master Spark's master URL; empty for the embedded engine
- * @param cores the embedded engine's, or the most that is used of each machine's
+ * @param cores the embedded engine's; on a cluster, Spark uses all of an executor's
  * @param memory each executor's heap, in Spark's notation
  * @param machine the name of the embedded engine's one machine
  * @param rehearsalScenes how many made-up jobs each new executor runs while the site is idle
- * @param sparkSchedules whether tasks run as Spark's stages, and not under our own scheduler
  * @param spark the {@code spark.*} properties, by their whole names
  */
 public record Settings(
@@ -34,7 +33,6 @@ public record Settings(
         String executorClasspath,
         String executorJavaOptions,
         int rehearsalScenes,
-        boolean sparkSchedules,
         Map<String, String> spark,
         MachineSettings machineSettings) {
 
@@ -54,7 +52,6 @@ public record Settings(
             "task.limit.seconds",
             "rehearsal.scenes",
             "compression",
-            "scheduler",
             "executor.classpath",
             "executor.java.options");
 
@@ -89,7 +86,6 @@ public record Settings(
                 properties.getProperty("executor.classpath", ""),
                 properties.getProperty("executor.java.options", ""),
                 atLeast(0, properties, "rehearsal.scenes", DEFAULT_REHEARSAL_SCENES),
-                sparkSchedules(properties),
                 spark,
                 new MachineSettings(
                         absolute(required(properties, "store")),
@@ -101,13 +97,6 @@ public record Settings(
 
     public boolean isEmbedded() {
         return master.isEmpty();
-    }
-
-    private static boolean sparkSchedules(Properties properties) {
-        String name = optional(properties, "scheduler").orElse("quorate");
-        checkArgument(
-                name.equals("quorate") || name.equals("spark"), "'scheduler' must be quorate or spark, not '%s'", name);
-        return name.equals("spark");
     }
 
     private static boolean compresses(Properties properties) {

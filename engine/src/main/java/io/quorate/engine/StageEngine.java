@@ -27,8 +27,8 @@ import java.util.function.Predicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** The engine in which Spark schedules the tasks. It joins the coordinator, the {@link StagePlanner} and Spark. */
-final class StageEngine implements Scheduler, SparkDriver.Owner {
+/** Joins the coordinator, the {@link StagePlanner} and Spark. */
+final class StageEngine implements ControlServer.Listener, SparkDriver.Owner {
     private static final Logger LOG = LoggerFactory.getLogger(StageEngine.class);
 
     /** Maps wait no longer than this to learn where their splits lie. */
@@ -53,8 +53,8 @@ final class StageEngine implements Scheduler, SparkDriver.Owner {
         this.spark = new SparkDriver(settings, work.scratch(), this);
     }
 
-    @Override
-    public String run() throws InterruptedException {
+    /** Returns only when a new engine would do better, with the reason. */
+    String run() throws InterruptedException {
         boolean mayHaveNoExecutor = spark.releasesIdleExecutors();
         while (!spark.isStopped()) {
             Thread.sleep(Orders.PULSE_MILLIS);
@@ -94,8 +94,15 @@ final class StageEngine implements Scheduler, SparkDriver.Owner {
     }
 
     private void send(EngineEvent event) {
-        Engine.log(event);
-        if (event.hasMachineProblems()) {
+        if (event.hasMachines()) {
+            LOG.info("Machines alive: {}", event.getMachines().getNamesList());
+        } else if (event.hasMended()) {
+            LOG.warn(
+                    "Replacing the output of task {} of job {}: {}",
+                    event.getMended().getTask(),
+                    event.getMended().getJobId(),
+                    event.getMended().getDescription());
+        } else if (event.hasMachineProblems()) {
             LOG.warn(
                     "Machines that cannot run a task: {}",
                     event.getMachineProblems().getByNameMap());

@@ -56,7 +56,6 @@ final class Rig implements Closeable {
                 folder.resolve("engine.properties"),
                 "store=" + folder.resolve("store") + "\nstore.key=" + key.toHex() + "\nwork=" + folder.resolve("work")
                         + "\nrehearsal.scenes=0\nexecutor.java.options=" + faultsOption() + "\n"
-                        + "scheduler=" + UnderSpark.scheduler() + "\n"
                         + String.join("\n", properties));
     }
 

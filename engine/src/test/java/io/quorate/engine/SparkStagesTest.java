@@ -9,20 +9,22 @@ import java.util.List;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.api.io.TempDir;
 
 /** What a provider's Spark sees of a job. */
-@ExtendWith(UnderSpark.class)
 class SparkStagesTest {
     private static Rig rig;
 
     @BeforeAll
     static void start(@TempDir Path folder) throws Exception {
-        rig = new Rig(
+        rig = startLogging(folder, 1);
+    }
+
+    private static Rig startLogging(Path folder, int cores) throws Exception {
+        return new Rig(
                         folder,
                         List.of("-Xmx512m", "-XX:TieredStopAtLevel=1"),
-                        "cores=1",
+                        "cores=" + cores,
                         "spark.eventLog.enabled=true",
                         "spark.eventLog.compress=false",
                         "spark.eventLog.rolling.enabled=false",
@@ -36,7 +38,11 @@ class SparkStagesTest {
     }
 
     private static void awaitEvent(String... texts) throws Exception {
-        Rig.eventually(() -> Files.readAllLines(rig.files(".inprogress").get(0)).stream()
+        awaitEvent(rig, texts);
+    }
+
+    private static void awaitEvent(Rig engine, String... texts) throws Exception {
+        Rig.eventually(() -> Files.readAllLines(engine.files(".inprogress").get(0)).stream()
                 .anyMatch(event -> List.of(texts).stream().allMatch(event::contains)));
     }
 
@@ -69,5 +75,38 @@ class SparkStagesTest {
         next.assertRightAndNeverFailed();
         assertThat(closed.attempts()).isEmpty();
         awaitEvent("SparkListenerStageCompleted", "closed: 20 of 20 maps", "cancelled");
+    }
+
+    /** Served in the order of arrival, each would wait behind a map that is never released. */
+    @Test
+    void neitherALateJobNorATaskAskedForAgainWaitsBehindAnEarlyJob(@TempDir Path folder) throws Exception {
+        try (Rig twoCores = startLogging(folder, 2)) {
+            TestJob early = new TestJob(twoCores, "early", 1, TestJob.ordinaryFiles(16));
+            TestJob late = new TestJob(twoCores, "late", 1, TestJob.ordinaryFiles(1));
+            for (int map : early.round(0)) {
+                early.arm(map, "HOLD");
+            }
+            early.ask(early.round(0), false);
+            early.awaitHeld(1);
+
+            late.ask(List.of(0), false);
+            awaitEvent(twoCores, "SparkListenerJobStart", "late: 1 of 1 maps");
+            release(early, 1, 2, 3);
+            late.await(List.of(0));
+
+            early.awaitHeld(4);
+            twoCores.forgetEvents();
+            early.ask(List.of(1), true);
+            awaitEvent(twoCores, "SparkListenerJobStart", "early: 1 of 16 maps, again");
+            release(early, 4, 5, 6);
+            early.await(List.of(1));
+            assertThat(early.computed()).contains(1);
+        }
+    }
+
+    private static void release(TestJob job, int... tasks) throws IOException {
+        for (int task : tasks) {
+            Files.delete(job.fault(task, "HOLD"));
+        }
     }
 }

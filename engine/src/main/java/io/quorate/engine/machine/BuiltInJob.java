@@ -1,15 +1,16 @@
 package io.quorate.engine.machine;
 
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
 import com.google.protobuf.ByteString;
 import io.quorate.api.Job;
-import io.quorate.engine.shuffle.BlockStore;
-import io.quorate.engine.work.Assignment;
 import io.quorate.engine.work.Bundle;
-import io.quorate.engine.work.Edition;
 import io.quorate.engine.work.Machine;
 import io.quorate.engine.work.OpenedJob;
 import io.quorate.engine.work.Outcome;
-import io.quorate.engine.work.Report;
+import io.quorate.engine.work.SegmentTable;
+import io.quorate.kernel.Piece;
+import io.quorate.protocol.wire.Attempt;
 import io.quorate.protocol.wire.Manifest;
 import io.quorate.protocol.wire.Specification;
 import io.quorate.protocol.wire.TaskResult;
@@ -20,7 +21,8 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -30,7 +32,8 @@ import java.util.zip.ZipOutputStream;
 
 /**
  * Runs a job of the engine's own on one machine, through the classes that real tasks use. Its code, input and output are
- * in a store of its own in the scratch folder, and fault injection does not see its tasks. Not thread-safe.
+ * in a store of its own in the scratch folder, and its segments stay in memory. Fault injection does not see its tasks.
+ * Not thread-safe.
  */
 final class BuiltInJob {
     /** Real jobs' serials start at one. */
@@ -43,23 +46,16 @@ final class BuiltInJob {
         void write(Path file) throws IOException;
     }
 
-    private final BlockStore blocks;
-    private final List<Long> shuffleFiles = new ArrayList<>();
     private final Store store;
     private final LocalJobs jobs;
     private final Path input;
     private final long inputBytes;
     private final Specification common;
-    private long lastBundle;
 
     /**
-     * @param firstBundle its shuffle files are numbered from here, and no other job's may reach these numbers
      * @param code a class without nested classes that uses only the job API and the JDK, since its jar holds one file
      */
-    BuiltInJob(BlockStore blocks, Path folder, long firstBundle, Class<? extends Job> code, InputWriter lines)
-            throws IOException {
-        this.blocks = blocks;
-        lastBundle = firstBundle;
+    BuiltInJob(Path folder, Class<? extends Job> code, InputWriter lines) throws IOException {
         store = Store.open(folder.resolve("store").toString(), Map.of(), StoreKey.random());
         jobs = new LocalJobs(store, folder);
         input = Files.createDirectories(folder.resolve("store").resolve(ROOT)).resolve(FILE);
@@ -90,56 +86,64 @@ final class BuiltInJob {
     Optional<TaskResult> run(Specification specification, Machine machine, BooleanSupplier mustGiveWay)
             throws IOException {
         OpenedJob job = new OpenedJob(SERIAL, ROOT, specification, ROOT);
-        Optional<TaskResult> result = Optional.empty();
-        // Under another executor's name, this machine's own blocks are fetched through the network.
-        Machine remote = new Machine(ROOT, machine.name(), machine.host(), machine.blockPort(), machine.cores());
+        InMemory streams = new InMemory();
         try {
             // The scan is what keeps a loader for the next run.
             jobs.of(job).mayShareJvm();
-            Edition upstream = Edition.EMPTY;
             for (int round = 0; round <= job.layout().lastRound(); round++) {
-                List<Edition.Source> sources = new ArrayList<>();
+                ListMultimap<Integer, Piece> upstream = streams.written;
+                streams.written = ArrayListMultimap.create();
                 for (int task = job.layout().first(round); task < job.layout().end(round); task++) {
-                    Bundle bundle = new Bundle(job, round, List.of(task), upstream, Map.of(), false, false, 0);
-                    result = mustGiveWay.getAsBoolean()
-                            ? Optional.empty()
-                            : runBundle(new Assignment(++lastBundle, machine, bundle), mustGiveWay);
-                    if (result.isEmpty()) {
-                        return result;
+                    if (mustGiveWay.getAsBoolean()) {
+                        return Optional.empty();
                     }
-                    sources.add(new Edition.Source(task % 2 == 0 ? machine : remote, lastBundle, bundle.tasks()));
+                    streams.unread = upstream.get(job.layout().indexOf(task)).iterator();
+                    Bundle bundle = new Bundle(job, round, List.of(task), false, false);
+                    try (KernelComputer computer = new KernelComputer(store, jobs, false, Optional.empty())) {
+                        new BundleRun(bundle, machine, computer, new Progress(), streams).run();
+                    }
                 }
-                upstream = new Edition(0, ByteString.EMPTY, sources);
             }
-            return result;
+            return streams.lastResult;
         } finally {
-            shuffleFiles.forEach(bundle -> blocks.delete(SERIAL, bundle));
-            shuffleFiles.clear();
             jobs.forget(serial -> true);
             store.outputs().deleteAll(job.id());
         }
     }
 
-    /** Returns nothing if the task gave way instead of waiting for a block. */
-    private Optional<TaskResult> runBundle(Assignment assignment, BooleanSupplier mustGiveWay) throws IOException {
-        shuffleFiles.add(assignment.id());
-        Report report;
-        try (KernelComputer computer = new KernelComputer(store, jobs, false, Optional.empty())) {
-            report = new BundleRun(assignment, blocks, computer, new Progress(), holder -> mustGiveWay.getAsBoolean())
-                    .run();
+    /** Takes the place of Spark's shuffle. */
+    private static final class InMemory implements TaskStreams {
+        /** By partition, the pieces of the current round. */
+        ListMultimap<Integer, Piece> written = ArrayListMultimap.create();
+
+        Iterator<Piece> unread = Collections.emptyIterator();
+        Optional<TaskResult> lastResult = Optional.empty();
+
+        @Override
+        public Piece read() {
+            return unread.hasNext() ? unread.next() : null;
         }
-        Outcome outcome = ((Report.Ran) report).outcomes().get(0);
-        if (outcome instanceof Outcome.Computed computed) {
-            return Optional.of(computed.attempt().getResult());
+
+        @Override
+        public void write(Piece piece) {
+            written.put(
+                    piece.partition(), new Piece(piece.task(), piece.partition(), piece.toArray(), 0, piece.length()));
         }
-        if (mustGiveWay.getAsBoolean()) {
-            return Optional.empty();
+
+        @Override
+        public boolean computed(Attempt attempt, SegmentTable segments) {
+            lastResult = Optional.of(attempt.getResult());
+            return true;
         }
-        throw new IOException(
-                outcome instanceof Outcome.Fruitless failed
-                        ? failed.attempt().getTrouble().getDescription()
-                                + failed.attempt().getDetail()
-                        : "a task ended with " + outcome);
+
+        @Override
+        public boolean failed(Outcome outcome) throws IOException {
+            throw new IOException(
+                    outcome instanceof Outcome.Fruitless failed
+                            ? failed.attempt().getTrouble().getDescription()
+                                    + failed.attempt().getDetail()
+                            : "a task ended with " + outcome);
+        }
     }
 
     private static ByteString jar(Class<? extends Job> code) throws IOException {

@@ -1,7 +1,7 @@
 package io.quorate.engine.machine;
 
 import com.google.common.base.Splitter;
-import io.quorate.engine.shuffle.PieceSink;
+import io.quorate.engine.work.Outcome;
 import io.quorate.kernel.Piece;
 import io.quorate.kernel.PieceSource;
 import io.quorate.protocol.wire.Attempt;
@@ -96,7 +96,7 @@ final class ChildComputer implements Computer, Closeable {
     }
 
     @Override
-    public Ending compute(TaskOrder order, PieceSource input, PieceSink output, Progress progress) throws IOException {
+    public Outcome compute(TaskOrder order, PieceSource input, PieceSink output, Progress progress) throws IOException {
         boolean reusable = false;
         try {
             progress.waitForSite();
@@ -110,10 +110,10 @@ final class ChildComputer implements Computer, Closeable {
             }
             progress.returnToJob();
             progress.tick();
-            Ending ending = exchange(order, input, output, progress);
+            Outcome ending = exchange(order, input, output, progress);
             idleBytes = residentBytes();
-            reusable = ending instanceof Success
-                    || (ending instanceof NoOutput none
+            reusable = ending instanceof Outcome.Computed
+                    || (ending instanceof Outcome.Fruitless none
                             && survives(none.attempt().getResult().getFailure()));
             return ending;
         } finally {
@@ -123,7 +123,7 @@ final class ChildComputer implements Computer, Closeable {
         }
     }
 
-    private Ending exchange(TaskOrder order, PieceSource input, PieceSink output, Progress progress)
+    private Outcome exchange(TaskOrder order, PieceSource input, PieceSink output, Progress progress)
             throws IOException {
         try {
             pipe.send(order);
@@ -139,13 +139,13 @@ final class ChildComputer implements Computer, Closeable {
         }
     }
 
-    private Ending receive(PieceSink output, Progress progress) throws IOException {
+    private Outcome receive(PieceSink output, Progress progress) throws IOException {
         while (true) {
             Object message = pipe.receive();
             progress.tick();
             if (message instanceof Piece piece) {
                 output.accept(piece);
-            } else if (message instanceof Ending ending) {
+            } else if (message instanceof Outcome ending) {
                 return ending;
             }
         }
@@ -199,7 +199,7 @@ final class ChildComputer implements Computer, Closeable {
         }
     }
 
-    private Ending died(TaskOrder order) throws IOException {
+    private Outcome died(TaskOrder order) throws IOException {
         try {
             if (!child.waitFor(EXIT_SECONDS, TimeUnit.SECONDS)) {
                 throw new IOException("the task's JVM wrote something else than its result to its pipe");
@@ -210,14 +210,16 @@ final class ChildComputer implements Computer, Closeable {
         if (Files.exists(scratch.resolve(OUT_OF_MEMORY))) {
             String detail =
                     "java.lang.OutOfMemoryError, with a heap of " + (heapBytes >> 20) + " MiB for this task alone";
-            return new NoOutput(
+            return new Outcome.Fruitless(
                     order.failure(FailureKind.FAILURE_KIND_OUT_OF_MEMORY, jobs.describeInput(order), detail));
         }
         Attempt attempt = order.failure(
                 FailureKind.FAILURE_KIND_DEAD_JVM,
                 jobs.describeInput(order),
                 "The JVM that ran nothing but this task exited with " + child.exitValue() + ".");
-        return EXIT_CODES_OF_SIGNALS.contains(child.exitValue()) ? new Killed(attempt) : new NoOutput(attempt);
+        return EXIT_CODES_OF_SIGNALS.contains(child.exitValue())
+                ? new Outcome.Killed(attempt)
+                : new Outcome.Fruitless(attempt);
     }
 
     /** May be called from any thread. Up to a pulse late. */

@@ -3,6 +3,7 @@ package io.quorate.engine.machine;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import io.quorate.engine.work.Orders;
+import io.quorate.engine.work.Outcome;
 import io.quorate.kernel.Piece;
 import io.quorate.kernel.PieceSource;
 import io.quorate.store.Store;
@@ -78,12 +79,12 @@ final class ChildMain {
         reporter.start();
         while (true) {
             TaskOrder order = (TaskOrder) pipe.receive();
-            Computer.Ending ending = compute(computer, order);
+            Outcome ending = compute(computer, order);
             // The next task must start as this one did, wherever it runs. The classes go with the defaults and
             // files, because a class initialiser that set a default or wrote a file has to run again.
             try {
                 if (deleteFilesOfTask()
-                        || !(ending instanceof Computer.Success)
+                        || !(ending instanceof Outcome.Computed)
                         || !currentDefaults().equals(defaults)) {
                     jobs.of(order.job()).retireLoader();
                     System.setProperties((Properties) properties.clone());
@@ -119,7 +120,7 @@ final class ChildMain {
                 System.getProperties().clone());
     }
 
-    private Computer.Ending compute(Computer computer, TaskOrder order) throws IOException {
+    private Outcome compute(Computer computer, TaskOrder order) throws IOException {
         inputEnded = false;
         progress.start(order.task());
         computing = true;
@@ -127,11 +128,11 @@ final class ChildMain {
             nextPiece();
         }
         PieceSource input = this::nextPiece;
-        Computer.Ending ending;
+        Outcome ending;
         try {
             ending = computer.compute(order, input, pipe::send, progress);
         } catch (IOException | RuntimeException | LinkageError e) {
-            ending = new Computer.NoOutput(order.trouble(e.toString()));
+            ending = new Outcome.Fruitless(order.trouble(e.toString()));
         }
         // The parent listens only once it has sent everything.
         while (!inputEnded) {

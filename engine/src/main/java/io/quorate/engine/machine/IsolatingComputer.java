@@ -1,7 +1,7 @@
 package io.quorate.engine.machine;
 
 import io.quorate.engine.machine.LocalJobs.LocalJob;
-import io.quorate.engine.shuffle.PieceSink;
+import io.quorate.engine.work.Outcome;
 import io.quorate.kernel.PieceSource;
 import io.quorate.protocol.wire.Attempt;
 import io.quorate.protocol.wire.FailureKind;
@@ -17,7 +17,7 @@ import org.slf4j.LoggerFactory;
  * <ul>
  *   <li>A task runs in this JVM only if its job passed the {@link CodeScan} and has never failed here. Any other task
  *       runs in a child JVM that serves only its job.
- *   <li>A failure counts only once it has happened in a fresh JVM. Until then it is {@link Unconfirmed}, and the
+ *   <li>A failure counts only once it has happened in a fresh JVM. Until then it is {@link Outcome.Unconfirmed}, and the
  *       task runs again on probation: as the first task of a new child.
  * </ul>
  */
@@ -48,12 +48,12 @@ final class IsolatingComputer implements Computer {
     }
 
     @Override
-    public Ending compute(TaskOrder order, PieceSource input, PieceSink output, Progress progress) throws IOException {
+    public Outcome compute(TaskOrder order, PieceSource input, PieceSink output, Progress progress) throws IOException {
         progress.waitForSite();
         if (probation || !job.mayShareJvm()) {
             return computeInChild(order, input, output, progress);
         }
-        Ending ending;
+        Outcome ending;
         try {
             ending = inThisJvm.compute(order, input, output, progress);
         } catch (LinkageError e) {
@@ -63,7 +63,7 @@ final class IsolatingComputer implements Computer {
                     order.job().id(),
                     e);
             job.stopSharingJvm();
-            return new Unconfirmed();
+            return new Outcome.Unconfirmed();
         }
         if (failureIn(ending).isEmpty() && !job.mayHaveCaughtLackOfMemory()) {
             return ending;
@@ -72,7 +72,7 @@ final class IsolatingComputer implements Computer {
         return unconfirmed(order, ending);
     }
 
-    private Ending computeInChild(TaskOrder order, PieceSource input, PieceSink output, Progress progress)
+    private Outcome computeInChild(TaskOrder order, PieceSource input, PieceSink output, Progress progress)
             throws IOException {
         job.fetchFiles();
         long heapBytes = Math.max(job.childHeapBytes.get(), ChildPool.usualHeapBytes(cores));
@@ -80,7 +80,7 @@ final class IsolatingComputer implements Computer {
         try {
             setChild(taken);
             needsFreshJvm = false;
-            Ending ending =
+            Outcome ending =
                     taken.compute(order.withMemoryAtMost((long) (heapBytes * KERNEL_SHARE)), input, output, progress);
             return failureIn(ending)
                             .map(failure -> isConfirmed(failure.getResult(), taken))
@@ -108,7 +108,7 @@ final class IsolatingComputer implements Computer {
         return where.isOnFirstTask() || job.confirmedFailures.contains(failure.getDigest());
     }
 
-    private static Ending unconfirmed(TaskOrder order, Ending ending) {
+    private static Outcome unconfirmed(TaskOrder order, Outcome ending) {
         LOG.info(
                 "{} of job {} runs again in a fresh JVM: {}",
                 order.job().layout().describe(order.task()),
@@ -116,14 +116,14 @@ final class IsolatingComputer implements Computer {
                 failureIn(ending)
                         .flatMap(failure -> failure.getDetail().lines().findFirst())
                         .orElse("the heap has been full"));
-        return new Unconfirmed();
+        return new Outcome.Unconfirmed();
     }
 
-    private static Optional<Attempt> failureIn(Ending ending) {
-        if (ending instanceof Killed killed) {
+    private static Optional<Attempt> failureIn(Outcome ending) {
+        if (ending instanceof Outcome.Killed killed) {
             return Optional.of(killed.attempt());
         }
-        return ending instanceof NoOutput none
+        return ending instanceof Outcome.Fruitless none
                 ? Optional.of(none.attempt()).filter(Attempt::hasResult)
                 : Optional.empty();
     }

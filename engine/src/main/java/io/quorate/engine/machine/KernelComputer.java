@@ -5,8 +5,8 @@ import io.quorate.engine.TaskHook;
 import io.quorate.engine.TaskHook.Session;
 import io.quorate.engine.TaskHooks;
 import io.quorate.engine.machine.LocalJobs.LocalJob;
-import io.quorate.engine.shuffle.PieceSink;
-import io.quorate.engine.shuffle.SegmentTable;
+import io.quorate.engine.work.Outcome;
+import io.quorate.engine.work.SegmentTable;
 import io.quorate.kernel.DamagedSegmentException;
 import io.quorate.kernel.DamagedSpillException;
 import io.quorate.kernel.Digest;
@@ -60,19 +60,19 @@ final class KernelComputer implements Computer, Closeable {
     }
 
     @Override
-    public Ending compute(TaskOrder order, PieceSource input, PieceSink output, Progress progress) throws IOException {
+    public Outcome compute(TaskOrder order, PieceSource input, PieceSink output, Progress progress) throws IOException {
         Thread thread = Thread.currentThread();
         ClassLoader engineLoader = thread.getContextClassLoader();
         try (Session session = begin(order)) {
             return new Run(order, session, progress).compute(input, output);
         } catch (JobFailure failure) {
-            return new NoOutput(failed(order, failure));
+            return new Outcome.Fruitless(failed(order, failure));
         } catch (DamagedSegmentException damage) {
-            return new DamagedSegment(damage.upstreamTask(), damage.getMessage());
+            return new Outcome.DamagedSegment(damage.upstreamTask(), damage.getMessage());
         } catch (DamagedSpillException damage) {
             return blameMachine(order, damage);
         } catch (OutOfMemoryError error) {
-            return new NoOutput(
+            return new Outcome.Fruitless(
                     order.failure(FailureKind.FAILURE_KIND_OUT_OF_MEMORY, jobs.describeInput(order), error.toString()));
         } finally {
             thread.setContextClassLoader(engineLoader);
@@ -119,8 +119,8 @@ final class KernelComputer implements Computer, Closeable {
                         order.isInLastRound());
     }
 
-    private static Ending blameMachine(TaskOrder order, IOException damage) {
-        return new NoOutput(order.trouble(
+    private static Outcome blameMachine(TaskOrder order, IOException damage) {
+        return new Outcome.Fruitless(order.trouble(
                 Trouble.newBuilder().setDescription(damage.getMessage()).setMachineAtFault(true)));
     }
 
@@ -141,7 +141,7 @@ final class KernelComputer implements Computer, Closeable {
             this.local = jobs.of(order.job());
         }
 
-        Ending compute(PieceSource input, PieceSink output) throws IOException, JobFailure {
+        Outcome compute(PieceSource input, PieceSink output) throws IOException, JobFailure {
             LoadedJob job = local.load(progress);
             Resources resources = new Resources(order.memoryBytes(), local.spills(), compress, session, progress);
             if (order.round() == 0) {
@@ -153,7 +153,7 @@ final class KernelComputer implements Computer, Closeable {
             return drain(job.reduce(order.task(), order.round(), order.partition(), input, resources), output);
         }
 
-        private Ending map(LoadedJob job, Resources resources, PieceSink output) throws IOException, JobFailure {
+        private Outcome map(LoadedJob job, Resources resources, PieceSink output) throws IOException, JobFailure {
             if (order.afresh()) {
                 job.forgetSample();
             }
@@ -168,7 +168,7 @@ final class KernelComputer implements Computer, Closeable {
                 Split lines = new Split(split.file(), split.offsetBytes(), split.lengthBytes());
                 return drain(job.map(order.task(), dataset, lines, resources), output);
             } catch (DamagedInputException damage) {
-                return new NoOutput(order.trouble(Trouble.newBuilder()
+                return new Outcome.Fruitless(order.trouble(Trouble.newBuilder()
                         .setDescription(damage.getMessage())
                         .setDamagedInput(DamagedInput.newBuilder()
                                 .setFile(dataset.lastFile())
@@ -176,7 +176,7 @@ final class KernelComputer implements Computer, Closeable {
             }
         }
 
-        private Ending drain(TaskOutput pieces, PieceSink output) throws IOException, JobFailure {
+        private Outcome drain(TaskOutput pieces, PieceSink output) throws IOException, JobFailure {
             try (pieces) {
                 for (Piece piece = pieces.next(); piece != null; piece = pieces.next()) {
                     progress.tick();
@@ -186,7 +186,7 @@ final class KernelComputer implements Computer, Closeable {
             }
         }
 
-        private Ending reduceLast(LoadedJob job, Resources resources, PieceSource input)
+        private Outcome reduceLast(LoadedJob job, Resources resources, PieceSource input)
                 throws IOException, JobFailure {
             progress.waitForSite();
             try (Outputs.PartWriter part =
@@ -224,7 +224,7 @@ final class KernelComputer implements Computer, Closeable {
             };
         }
 
-        private Ending success(TaskOutcome outcome) {
+        private Outcome success(TaskOutcome outcome) {
             TaskResult.Builder result = TaskResult.newBuilder()
                     .setDigest(bytesOf(outcome.digest()))
                     .setOutputBytes(outcome.outputBytes())
@@ -234,7 +234,7 @@ final class KernelComputer implements Computer, Closeable {
             outcome.counters()
                     .forEach((name, value) -> attempt.addCounters(
                             Counter.newBuilder().setName(name).setValue(value)));
-            return new Success(attempt.build(), SegmentTable.of(outcome.segments()));
+            return new Outcome.Computed(attempt.build(), new SegmentTable(outcome.segments()));
         }
     }
 }

@@ -3,10 +3,9 @@ package io.quorate.engine.machine;
 import com.google.common.base.Ascii;
 import com.google.protobuf.ByteString;
 import io.quorate.engine.TaskHooks;
-import io.quorate.engine.shuffle.BlockStore;
 import io.quorate.engine.work.Machine;
-import io.quorate.engine.work.Report.Probed;
-import io.quorate.engine.work.Report.Probed.Finding;
+import io.quorate.engine.work.ProbeResult;
+import io.quorate.engine.work.ProbeResult.Finding;
 import io.quorate.protocol.model.Digests;
 import io.quorate.protocol.wire.TaskResult;
 import io.quorate.store.Store;
@@ -17,13 +16,10 @@ import java.nio.file.Path;
 
 /**
  * Finds out whether this machine can run a task. It writes a file to the site's store and reads it back. Then it runs a
- * job of two maps and one reduce, whose answer is known. The reduce reads one shuffle file from the disk and fetches the
- * other through the network. One probe runs at a time.
+ * job of two maps and one reduce, whose answer is known. That job reads its input from the scratch disk, writes its part
+ * there and reads the part back. One probe runs at a time.
  */
 final class Prober {
-    /** Far above the numbers of real bundles, and of the rehearsal's. */
-    private static final long FIRST_BUNDLE = 3L << 34;
-
     private static final int MAPS = 2;
     private static final String INPUT = "b\na\nc\na\nb\na\n";
     private static final ByteString ANSWER = Digests.sha256(ByteString.copyFromUtf8("a\t3\nb\t2\nc\t1\n"));
@@ -31,25 +27,23 @@ final class Prober {
     private static final int MAX_CAUSE_CHARACTERS = 300;
 
     private final Store store;
-    private final BlockStore blocks;
     private final Path folder;
     /** Null until its files have been written. */
     private BuiltInJob job;
 
-    Prober(Store store, BlockStore blocks, Path folder) {
+    Prober(Store store, Path folder) {
         this.store = store;
-        this.blocks = blocks;
         this.folder = folder;
     }
 
-    synchronized Probed probe(Machine machine) {
+    synchronized ProbeResult probe(Machine machine) {
         try {
             writeToScratch();
         } catch (IOException e) {
             return failure(Finding.SCRATCH_UNWRITABLE, "its scratch folder cannot be written", e);
         }
         if (job != null && !job.hasInput()) {
-            return new Probed(Finding.SCRATCH_DELETED, "the files in its scratch folder were deleted");
+            return new ProbeResult(Finding.SCRATCH_DELETED, "the files in its scratch folder were deleted");
         }
         try {
             store.probe();
@@ -61,7 +55,7 @@ final class Prober {
         } catch (IOException | RuntimeException | LinkageError e) {
             return failure(Finding.FAILED, "a test job failed", e);
         }
-        return new Probed(Finding.PASSED, "");
+        return new ProbeResult(Finding.PASSED, "");
     }
 
     private void writeToScratch() throws IOException {
@@ -73,7 +67,7 @@ final class Prober {
 
     private void runJob(Machine machine) throws IOException {
         if (job == null) {
-            job = new BuiltInJob(blocks, folder, FIRST_BUNDLE, ProbeJob.class, file -> Files.writeString(file, INPUT));
+            job = new BuiltInJob(folder, ProbeJob.class, file -> Files.writeString(file, INPUT));
         }
         TaskResult result = job.run(job.specification(MAPS).addPartitions(1).build(), machine, () -> false)
                 .orElseThrow();
@@ -82,11 +76,11 @@ final class Prober {
         }
     }
 
-    private static Probed failure(Finding finding, String what, Throwable cause) {
+    private static ProbeResult failure(Finding finding, String what, Throwable cause) {
         // Spark's paths are long, so the reason goes first.
         String text = cause instanceof FileSystemException failed && failed.getReason() != null
                 ? failed.getReason() + ", at " + failed.getFile()
                 : cause.toString();
-        return new Probed(finding, what + ": " + Ascii.truncate(text, MAX_CAUSE_CHARACTERS, "..."));
+        return new ProbeResult(finding, what + ": " + Ascii.truncate(text, MAX_CAUSE_CHARACTERS, "..."));
     }
 }

@@ -1,9 +1,6 @@
 package io.quorate.engine.machine;
 
-import io.quorate.engine.shuffle.BlockStore;
 import io.quorate.engine.work.Machine;
-import io.quorate.engine.work.Report;
-import io.quorate.engine.work.Scene;
 import io.quorate.protocol.wire.Parameter;
 import io.quorate.protocol.wire.Specification;
 import java.io.BufferedOutputStream;
@@ -13,21 +10,16 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.SplittableRandom;
-import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Plays one machine's scenes. They go through the very classes that real tasks use, since compiled code is specialised
- * to the classes that it has met; but in a store of their own, in the scratch folder, and unseen by fault injection.
- * One scene at a time.
+ * Runs tiny made-up jobs on an idle machine, so that the kernel is compiled before real work comes. They go through the
+ * very classes that real tasks use, since compiled code is specialised to the classes that it has met.
  */
 final class Rehearsal {
     private static final Logger LOG = LoggerFactory.getLogger(Rehearsal.class);
-
-    /** Shuffle files are known by their bundles' numbers, and no engine lives to count this far. */
-    private static final long FIRST_BUNDLE = 1L << 35;
 
     private static final int LINES = 120_000;
     private static final int SHORTEST_LINE_BYTES = 16;
@@ -35,49 +27,47 @@ final class Rehearsal {
     private static final int MAPS = 12;
     // More segments than the kernel merges, so that it sorts in slices. Only for one partition, where they cost least.
     private static final int MANY_MAPS = 72;
-    // From segments of several pieces down to many small ones, which get the code for each block compiled.
+    // From segments of several pieces down to many small ones.
     private static final List<Integer> PARTITIONS = List.of(2, 64, 1, 8);
 
-    private final BlockStore blocks;
     private final Path folder;
     private BuiltInJob job;
 
-    Rehearsal(BlockStore blocks, Path folder) {
-        this.blocks = blocks;
+    Rehearsal(Path folder) {
         this.folder = folder;
     }
 
     /**
-     * A scene that goes wrong is the last, and harms nothing.
+     * Runs one of a series of jobs, and returns whether it went well. One that goes wrong harms nothing.
      *
-     * @param mustGiveWay whether real work has come. The scene then ends with its current task, and counts as played
+     * @param number counts from zero, and chooses the job's shape
+     * @param mustGiveWay whether real work has come. The job then ends with its current task, and counts as run
      */
-    synchronized Report play(Scene scene, Machine machine, BooleanSupplier mustGiveWay) {
-        long startNanos = System.nanoTime();
+    synchronized boolean run(int number, boolean isLast, Machine machine, BooleanSupplier mustGiveWay) {
         try {
-            if (scene.number() == 0) {
-                job = new BuiltInJob(blocks, folder, FIRST_BUNDLE, RehearsalJob.class, Rehearsal::writeLines);
+            if (number == 0) {
+                job = new BuiltInJob(folder, RehearsalJob.class, Rehearsal::writeLines);
             }
-            job.run(specificationOf(scene), machine, mustGiveWay);
-            if (scene.isLast()) {
+            job.run(specificationOf(number), machine, mustGiveWay);
+            if (isLast) {
                 clearAway();
                 LOG.info("The rehearsal is over");
             }
-            return new Report.Ran(List.of(), TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos));
+            return true;
         } catch (IOException | RuntimeException e) {
             LOG.warn("The rehearsal ends early, so this machine's first job will be slower", e);
             clearAway();
-            return new Report.Skipped();
+            return false;
         }
     }
 
-    private Specification specificationOf(Scene scene) {
-        int partitions = PARTITIONS.get(scene.number() % PARTITIONS.size());
+    private Specification specificationOf(int number) {
+        int partitions = PARTITIONS.get(number % PARTITIONS.size());
         int maps = partitions == 1 ? MANY_MAPS : MAPS;
         return job.specification(maps)
                 .addParameters(Parameter.newBuilder()
                         .setName(RehearsalJob.SHAPE)
-                        .setValue(Integer.toString(scene.number() % RehearsalJob.SHAPES)))
+                        .setValue(Integer.toString(number % RehearsalJob.SHAPES)))
                 .addPartitions(partitions)
                 .addPartitions(1)
                 .build();

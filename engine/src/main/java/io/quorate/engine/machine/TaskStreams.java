@@ -1,12 +1,12 @@
 package io.quorate.engine.machine;
 
-import io.quorate.engine.shuffle.SegmentTable;
 import io.quorate.engine.work.Outcome;
+import io.quorate.engine.work.SegmentTable;
 import io.quorate.kernel.Piece;
 import io.quorate.protocol.wire.Attempt;
 import java.io.IOException;
 
-/** The input and output of a bundle's tasks when Spark shuffles them. All calls come from the tasks' own thread. */
+/** The input and output of a bundle's tasks. All calls come from the tasks' own thread. */
 public interface TaskStreams {
     /** Null after the last. */
     Piece read() throws IOException;

@@ -1,25 +1,21 @@
 package io.quorate.engine.machine;
 
-import io.quorate.engine.shuffle.BlockStore;
 import io.quorate.engine.work.Assignment;
-import io.quorate.engine.work.Audit;
 import io.quorate.engine.work.Bundle;
 import io.quorate.engine.work.Machine;
 import io.quorate.engine.work.Orders;
 import io.quorate.engine.work.Outcome;
-import io.quorate.engine.work.Probe;
+import io.quorate.engine.work.ProbeResult;
 import io.quorate.engine.work.Report;
-import io.quorate.engine.work.Scene;
 import io.quorate.engine.work.SurveyStep;
 import io.quorate.protocol.wire.Attempt;
 import io.quorate.protocol.wire.FailureKind;
 import io.quorate.store.Store;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
@@ -36,7 +32,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * All that one executor does with its assignments. A job's code runs on a thread of its own while
+ * All that one executor runs: tasks, hashing, probes and rehearsals. A job's code runs on a thread of its own while
  * the caller's thread watches, so a task that never returns still gets an answer and gives its core back.
  * Thread-safe.
  */
@@ -50,81 +46,59 @@ public final class Workshop {
     // However strict an operator is with jobs, a busy machine may need this long to start a JVM or sync a file.
     private static final long LEAST_SITE_LIMIT_SECONDS = 60;
 
-    // Longer than an ordinary stutter, and shorter than other sites wait for a vote.
-    private static final long OVERRUN_MILLIS = 1_000;
-
     private final MachineSettings settings;
-    private final BlockStore blocks;
     private final LocalJobs jobs;
     private final ChildPool children;
     private final Store store;
     private final Surveyor surveyor;
     private final Rehearsal rehearsal;
     private final Prober prober;
-    private final AtomicInteger surveySteps = new AtomicInteger();
     private final AtomicBoolean progressed = new AtomicBoolean();
     private final ExecutorService threads = Executors.newCachedThreadPool(new TaskThreads());
-    /** The serial of the job, by bundle, for every bundle that has ended here and may have a file. */
-    private final Map<Long, Integer> shuffleFiles = new ConcurrentHashMap<>();
+    /** The serials of the open jobs that have run here, whose shuffle files Spark may hold in this executor. */
+    private final Set<Integer> jobsWithOutput = ConcurrentHashMap.newKeySet();
     /** For how many pulses each abandoned bundle has run on. */
     private final Map<Future<?>, Integer> abandoned = new ConcurrentHashMap<>();
 
-    private final Map<Long, Watch> running = new ConcurrentHashMap<>();
+    private final AtomicInteger running = new AtomicInteger();
     private volatile Orders orders = Orders.NONE;
     private volatile int cores = 1;
     private Future<?> sweep = CompletableFuture.completedFuture(null);
 
-    public Workshop(MachineSettings settings, BlockStore blocks, Path scratch) throws IOException {
+    public Workshop(MachineSettings settings, Path scratch) throws IOException {
         MachineSettings.pinLocaleAndTimeZone();
         this.store = settings.openStore();
         this.settings = settings;
-        this.blocks = blocks;
         this.jobs = new LocalJobs(store, scratch);
         this.children = new ChildPool(settings, jobs, scratch);
         this.surveyor = new Surveyor(store);
-        this.rehearsal = new Rehearsal(blocks, scratch.resolve("rehearsal"));
-        this.prober = new Prober(store, blocks, scratch.resolve("probe"));
+        this.rehearsal = new Rehearsal(scratch.resolve("rehearsal"));
+        this.prober = new Prober(store, scratch.resolve("probe"));
     }
 
     /**
-     * Returns when the work is done, has hung, or is no longer wanted.
+     * Returns when the tasks are done, have hung, or are no longer wanted. Each reports its own end to the streams.
      *
-     * @param isUnwanted whether the driver has given up on the assignment
+     * @return the outcome of a task that could not report, because it hung or its thread broke down
      */
-    public Report perform(Assignment assignment, BooleanSupplier isUnwanted) throws InterruptedException {
-        cores = assignment.machine().cores();
-        if (assignment.work() instanceof SurveyStep step) {
-            surveySteps.incrementAndGet();
-            try {
-                return surveyor.perform(step);
-            } finally {
-                surveySteps.decrementAndGet();
-            }
-        }
-        if (assignment.work() instanceof Probe) {
-            return prober.probe(assignment.machine());
-        }
-        if (assignment.work() instanceof Audit audit) {
-            return Auditor.audit(blocks, audit);
-        }
-        if (assignment.work() instanceof Scene scene) {
-            return rehearsal.play(scene, assignment.machine(), isUnwanted);
-        }
-        Bundle bundle = (Bundle) assignment.work();
-        BooleanSupplier isCancelled =
-                () -> isUnwanted.getAsBoolean() || orders.isClosed(bundle.job().serial());
-        return isCancelled.getAsBoolean() ? new Report.Skipped() : new Watch(assignment, bundle).run(isCancelled);
-    }
-
-    /** As above, for a bundle whose input and output Spark shuffles. It returns only a hang or a breakdown. */
-    public Report perform(Assignment assignment, BooleanSupplier isUnwanted, TaskStreams streams)
+    public Optional<Outcome> run(Assignment assignment, BooleanSupplier isUnwanted, TaskStreams streams)
             throws InterruptedException {
         cores = assignment.machine().cores();
-        Bundle bundle = (Bundle) assignment.work();
-        Watch watch = new Watch(assignment, bundle);
-        watch.streams = Optional.of(streams);
-        return watch.run(
-                () -> isUnwanted.getAsBoolean() || orders.isClosed(bundle.job().serial()));
+        int serial = assignment.bundle().job().serial();
+        return new Watch(assignment, streams).run(() -> isUnwanted.getAsBoolean() || orders.isClosed(serial));
+    }
+
+    public Report hash(SurveyStep step) {
+        return surveyor.perform(step);
+    }
+
+    public ProbeResult probe(Machine machine) {
+        return prober.probe(machine);
+    }
+
+    /** See {@link Rehearsal#run}. */
+    public boolean rehearse(int number, boolean isLast, Machine machine, BooleanSupplier mustGiveWay) {
+        return rehearsal.run(number, isLast, machine, mustGiveWay);
     }
 
     /** How much output a run may hold in memory: an eighth of a core's share of the heap. */
@@ -143,12 +117,7 @@ public final class Workshop {
     }
 
     private void deleteFilesOfClosedJobs(Orders latest) {
-        shuffleFiles.forEach((bundle, serial) -> {
-            if (latest.isClosed(serial)) {
-                blocks.delete(serial, bundle);
-                shuffleFiles.remove(bundle);
-            }
-        });
+        jobsWithOutput.removeIf(latest::isClosed);
         children.forget(latest::isClosed);
         try {
             jobs.forget(latest::isClosed);
@@ -158,19 +127,15 @@ public final class Workshop {
     }
 
     /**
-     * Java cannot stop a thread, so only a new JVM gets rid of a runaway. That loses this machine's
-     * shuffle files, and so waits until it has none, or until the runaways could fill its cores twice.
+     * Java cannot stop a thread, so only a new JVM gets rid of a runaway. Unless the cluster has a shuffle service,
+     * that loses the shuffle files that were written here. So it waits until their jobs are closed, or until the
+     * runaways could fill its cores twice.
      */
     public boolean needsRestart() {
         long runaways = abandoned.values().stream()
                 .filter(pulses -> pulses >= GRACE_PULSES)
                 .count();
-        return runaways > 2L * cores || (runaways > 0 && shuffleFiles.isEmpty() && running.isEmpty());
-    }
-
-    /** Whether a core is held by work that may rightly take long: a task under its time limit, or a survey. */
-    public boolean isBusy() {
-        return !running.isEmpty() || surveySteps.get() > 0;
+        return runaways > 2L * cores || (runaways > 0 && jobsWithOutput.isEmpty() && running.get() == 0);
     }
 
     /** Whether any task has made progress since this was last asked. */
@@ -178,52 +143,33 @@ public final class Workshop {
         return progressed.getAndSet(false);
     }
 
-    /** By assignment, each task that has run so far past its bundle's time box that the rest should not wait for it. */
-    public Map<Long, Integer> overrunningTasks() {
-        Map<Long, Integer> tasks = new HashMap<>();
-        running.forEach((id, watch) -> {
-            if (watch.isOverrunning()) {
-                tasks.put(id, watch.progress.task());
-            }
-        });
-        return tasks;
-    }
-
-    private boolean isSilent(Machine holder) {
-        return orders.silentExecutors().contains(holder.executor());
-    }
-
     private final class Watch {
-        private final Assignment assignment;
         private final Bundle bundle;
         private final Progress progress = new Progress();
-        private final long startNanos = System.nanoTime();
         private final IsolatingComputer computer;
         private final KernelComputer inThisJvm = new KernelComputer(store, jobs, settings.compress());
         private final BundleRun tasks;
         private final AtomicReference<Thread> worker = new AtomicReference<>();
-        private Optional<TaskStreams> streams = Optional.empty();
 
-        Watch(Assignment assignment, Bundle bundle) {
-            this.assignment = assignment;
-            this.bundle = bundle;
+        Watch(Assignment assignment, TaskStreams streams) {
+            this.bundle = assignment.bundle();
             this.computer = new IsolatingComputer(
                     inThisJvm,
                     children,
                     jobs.of(bundle.job()),
                     assignment.machine().cores(),
                     bundle.probation());
-            this.tasks = new BundleRun(assignment, blocks, computer, progress, Workshop.this::isSilent);
+            this.tasks = new BundleRun(bundle, assignment.machine(), computer, progress, streams);
             progress.start(bundle.tasks().get(0));
         }
 
-        Report run(BooleanSupplier isCancelled) throws InterruptedException {
-            running.put(assignment.id(), this);
-            Future<Report> work = threads.submit(this::work);
+        Optional<Outcome> run(BooleanSupplier isCancelled) throws InterruptedException {
+            running.incrementAndGet();
+            Future<Optional<Outcome>> work = threads.submit(this::work);
             try {
                 return await(work, isCancelled);
             } catch (ExecutionException e) {
-                return brokeDown(e.getCause());
+                return Optional.of(brokeDown(e.getCause()));
             } finally {
                 if (!work.isDone()) {
                     progress.cancel();
@@ -231,26 +177,20 @@ public final class Workshop {
                     interruptWorker();
                     abandoned.put(work, 0);
                 }
-                running.remove(assignment.id());
+                running.decrementAndGet();
             }
         }
 
-        boolean isOverrunning() {
-            long elapsedMillis = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos);
-            return bundle.tasks().size() > 1 && elapsedMillis > bundle.timeBoxMillis() + OVERRUN_MILLIS;
-        }
-
-        private Report work() throws IOException {
+        private Optional<Outcome> work() throws IOException {
             worker.set(Thread.currentThread());
             try (inThisJvm) {
-                return streams.isEmpty()
-                        ? tasks.run()
-                        : new StreamedRun(tasks, computer, progress, streams.get()).run(bundle.tasks());
+                tasks.run();
+                return Optional.empty();
             } finally {
                 synchronized (this) {
                     worker.set(null);
                 }
-                shuffleFiles.put(assignment.id(), bundle.job().serial());
+                jobsWithOutput.add(bundle.job().serial());
             }
         }
 
@@ -261,7 +201,7 @@ public final class Workshop {
         }
 
         /** Time is counted in waits, not read from a clock, so that a paused machine finds no task hanging. */
-        private Report await(Future<Report> work, BooleanSupplier isCancelled)
+        private Optional<Outcome> await(Future<Optional<Outcome>> work, BooleanSupplier isCancelled)
                 throws InterruptedException, ExecutionException {
             boolean wasWaiting = false;
             for (long stillMillis = 0; stillMillis < TimeUnit.SECONDS.toMillis(limitSeconds(wasWaiting)); ) {
@@ -269,7 +209,7 @@ public final class Workshop {
                     return work.get(WATCH_MILLIS, TimeUnit.MILLISECONDS);
                 } catch (TimeoutException stillRunning) {
                     if (isCancelled.getAsBoolean()) {
-                        return new Report.Skipped();
+                        return Optional.empty();
                     }
                     // The time that the store took is not held against the job once it has answered.
                     boolean waiting = isWaitingForSite();
@@ -281,10 +221,10 @@ public final class Workshop {
                     wasWaiting = waiting;
                 }
             }
-            return only(
+            return Optional.of(
                     wasWaiting || computer.confirmHang()
                             ? new Outcome.Fruitless(hang(wasWaiting))
-                            : new Outcome.Suspect(progress.task()));
+                            : new Outcome.Unconfirmed());
         }
 
         private long limitSeconds(boolean waitingForSite) {
@@ -309,17 +249,12 @@ public final class Workshop {
                             + computer.child().map(ChildComputer::explainHang).orElse(""));
         }
 
-        private Report brokeDown(Throwable cause) {
+        private Outcome brokeDown(Throwable cause) {
             if (cause instanceof OutOfMemoryError && !bundle.probation()) {
-                return only(new Outcome.Suspect(progress.task()));
+                return new Outcome.Unconfirmed();
             }
             LOG.warn("A bundle of job {} broke down", bundle.job().id(), cause);
-            return only(new Outcome.Fruitless(tasks.orderFor(progress.task()).trouble(cause.toString())));
-        }
-
-        /** The bundle's other tasks run again, since its shuffle file was never finished. */
-        private Report only(Outcome outcome) {
-            return new Report.Ran(List.of(outcome), 0);
+            return new Outcome.Fruitless(tasks.orderFor(progress.task()).trouble(cause.toString()));
         }
     }
 }

@@ -1,12 +1,9 @@
 package io.quorate.engine.plan;
 
-import io.quorate.engine.work.Assignment;
 import io.quorate.engine.work.Machine;
 import io.quorate.engine.work.Orders;
-import io.quorate.engine.work.Outcome;
-import io.quorate.engine.work.Probe;
-import io.quorate.engine.work.Report;
-import io.quorate.engine.work.Report.Probed.Finding;
+import io.quorate.engine.work.ProbeResult;
+import io.quorate.engine.work.ProbeResult.Finding;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -15,14 +12,14 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 
 /**
- * Decides which machines can run a task, by having each run a {@link Probe}. A pulse shows only that a process lives.
+ * Decides which machines can run a task, by having each run a probe. A pulse shows only that a process lives.
  *
  * <p>An executor is probed when it joins, when one of its tasks meets trouble, and whenever no task has advanced on it
  * for a while. It has a problem after two failed probes in a row, or one that it does not answer, and until a probe
  * passes. If the problem lasts, the executor is restarted.
  *
  * <p>Time is counted in each executor's own pulses, so one that was paused is not restarted for it. This class
- * stands above the {@link Planner}, and knows nothing of jobs. Not thread-safe.
+ * knows nothing of jobs. Not thread-safe.
  */
 public final class MachineHealth {
     private static final int PULSES_PER_SECOND = (int) (1_000 / Orders.PULSE_MILLIS);
@@ -38,11 +35,9 @@ public final class MachineHealth {
     // A restart loses the executor's shuffle files, so a passing fault gets this long to pass. A site also restarts
     // only one executor in this time: when all fail together, the cause is more likely the store.
     static final int RESTART_PULSES = 60 * PULSES_PER_SECOND;
-    /** A machine has one probe at a time, and no other assignment has this ID. */
-    private static final long PROBE_ID = Long.MIN_VALUE;
 
-    /** What the shell must do now: launch these probes, and restart these executors. */
-    public record Step(List<Assignment> probes, List<Machine> restarts) {}
+    /** What the shell must do now: probe these executors, and restart those. */
+    public record Step(List<Machine> probes, List<Machine> restarts) {}
 
     private static final class State {
         final Machine machine;
@@ -68,7 +63,7 @@ public final class MachineHealth {
     }
 
     private final Map<String, State> executors = new TreeMap<>();
-    private final List<Assignment> probes = new ArrayList<>();
+    private final List<Machine> probes = new ArrayList<>();
     private final List<Machine> restarts = new ArrayList<>();
     private SortedMap<String, String> problems = new TreeMap<>();
     private int ticksUntilRestart;
@@ -91,14 +86,14 @@ public final class MachineHealth {
         int waitPulses = state.doubted ? DOUBTED_PULSES : Math.max(IDLE_PULSES, executors.size());
         if (!state.probing && state.pulsesSinceProbe >= waitPulses) {
             state.probing = true;
-            probes.add(new Assignment(PROBE_ID, machine, new Probe()));
+            probes.add(machine);
         }
     }
 
     /** To be called every {@link Orders#PULSE_MILLIS}. */
     public void tick() {
         ticksUntilRestart = Math.max(0, ticksUntilRestart - 1);
-        // The planner gives a silent machine up much sooner, but never the last ones.
+        // Spark ends a silent executor much sooner, unless it is the embedded one or Spark's own heartbeats go on.
         for (State state : executors.values()) {
             if (++state.silentTicks == UNANSWERED_PULSES) {
                 state.doubted = true;
@@ -123,30 +118,11 @@ public final class MachineHealth {
         Optional.ofNullable(executors.get(executor)).ifPresent(state -> state.doubted = true);
     }
 
-    /** To be called for every assignment, probe or not. */
-    public void ended(Assignment assignment, Report report) {
-        State state = executors.get(assignment.machine().executor());
+    public void probed(String executor, ProbeResult report) {
+        State state = executors.get(executor);
         if (state == null) {
             return;
         }
-        if (assignment.work() instanceof Probe) {
-            probed(
-                    state,
-                    report instanceof Report.Probed probed
-                            ? probed
-                            : new Report.Probed(Finding.FAILED, "a test job broke down; see the executor's log"));
-        } else if (report instanceof Report.Ran ran) {
-            for (Outcome outcome : ran.outcomes()) {
-                if (outcome instanceof Outcome.Computed) {
-                    progressed(state.machine.executor());
-                } else {
-                    state.doubted = true;
-                }
-            }
-        }
-    }
-
-    private void probed(State state, Report.Probed report) {
         state.probing = false;
         state.pulsesSinceProbe = 0;
         state.finding = report.finding();

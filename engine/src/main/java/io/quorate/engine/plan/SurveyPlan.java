@@ -1,11 +1,8 @@
 package io.quorate.engine.plan;
 
-import io.quorate.engine.work.Assignment;
-import io.quorate.engine.work.Machine;
 import io.quorate.engine.work.Report;
 import io.quorate.engine.work.SurveyStep;
 import io.quorate.engine.work.SurveyStep.Range;
-import io.quorate.engine.work.Work;
 import io.quorate.protocol.model.Manifests;
 import io.quorate.protocol.wire.ManifestFile;
 import io.quorate.protocol.wire.SurveyFiles;
@@ -19,13 +16,12 @@ import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 
 /** Cuts the hashing of a folder into steps of about equal cost, whether it holds one file or a million. */
-public final class SurveyPlan implements Backlog {
+public final class SurveyPlan {
     // A tenth of a second of hashing, and a whole number of chunks.
     static final long STEP_BYTES = 2048L * Manifests.CHUNK_BYTES;
     // Opening and syncing a file costs about as much as hashing this.
@@ -55,27 +51,16 @@ public final class SurveyPlan implements Backlog {
         return answered;
     }
 
-    @Override
-    public Optional<Work> next(Machine machine) {
-        return Optional.ofNullable(steps.poll());
-    }
-
-    /** For a caller that runs many steps at once, and gives every one an answer. */
-    public List<Work> take(int most) {
-        List<Work> taken = new ArrayList<>();
+    /** The caller must give each step an answer. */
+    public List<SurveyStep> take(int most) {
+        List<SurveyStep> taken = new ArrayList<>();
         while (taken.size() < most && !steps.isEmpty()) {
             taken.add(steps.remove());
         }
         return taken;
     }
 
-    @Override
-    public int countReady() {
-        return steps.size();
-    }
-
-    @Override
-    public void ended(Assignment assignment, Report report) {
+    public void ended(Report report) {
         if (answered) {
             return;
         }
@@ -93,8 +78,6 @@ public final class SurveyPlan implements Backlog {
                             .sum()));
         } else if (report instanceof Report.SurveyFailed failed) {
             finish(Surveyed.newBuilder().setError(failed.description()));
-        } else {
-            steps.addFirst((SurveyStep) assignment.work());
         }
     }
 

@@ -26,7 +26,7 @@ public final class ExecutorFolders {
     /** Open until the process ends. */
     private final List<FileChannel> locks = new ArrayList<>();
 
-    void claim(Path own) throws IOException {
+    private void claim(Path own) throws IOException {
         // Locked before it has its name, so that no neighbour ever finds it free.
         Path draft = own.resolve(LOCK + ".draft");
         FileChannel lock = FileChannel.open(draft, StandardOpenOption.CREATE, StandardOpenOption.WRITE);
@@ -59,7 +59,7 @@ public final class ExecutorFolders {
     }
 
     /** A standalone worker's executors have their folders at {@code <local dir>/spark-…/executor-…/blockmgr-…}. */
-    static void deleteOrphans(List<Path> own) {
+    private static void deleteOrphans(List<Path> own) {
         for (Path folder : own) {
             if (folder.getNameCount() > 3
                     && folder.getParent().getFileName().toString().startsWith("executor-")) {

@@ -16,14 +16,7 @@ import org.apache.spark.SparkConf;
 public final class SparkSettings {
     private SparkSettings() {}
 
-    static SparkConf of(Settings settings, Path scratch) {
-        SparkConf conf = shared(settings, scratch, Map.of(), EnginePlugin.class);
-        conf.set("spark.shuffle.manager", SheafShuffleManager.class.getName());
-        conf.set("spark.dynamicAllocation.enabled", "false");
-        return conf;
-    }
-
-    /** What both schedulers need. Each has a plugin, and may have further defaults. */
+    /** All that concerns neither Spark's scheduler nor its shuffle. The caller has further defaults for those. */
     public static SparkConf shared(Settings settings, Path scratch, Map<String, String> defaults, Class<?> plugin) {
         SparkConf conf = new SparkConf(false).setAppName("quorate");
         setDefaults(conf, settings, scratch);
@@ -64,13 +57,10 @@ public final class SparkSettings {
                             .map(jar -> "local:" + jar)
                             .collect(Collectors.joining(",")));
         }
-        // The planner notices silence in seconds, and harmlessly. Spark's verdict kills, so it may be slow.
         conf.set("spark.network.timeout", "120s");
         conf.set("spark.shuffle.io.maxRetries", "0");
-        // A reduce gives up on a silent holder by itself. This must only outlast the rush when all first connect to
-        // all.
         conf.set("spark.shuffle.io.connectionCreationTimeout", "30s");
-        // Those connections lie idle between shuffles, and whatever is on their path should not forget them.
+        // Connections lie idle between shuffles, and whatever is on their path should not forget them.
         conf.set("spark.shuffle.io.enableTcpKeepAlive", "true");
         conf.set("spark.ui.enabled", "false");
         conf.set("spark.ui.showConsoleProgress", "false");

@@ -1,6 +1,6 @@
 package io.quorate.engine.stages;
 
-import io.quorate.engine.shuffle.SegmentTable;
+import io.quorate.engine.work.SegmentTable;
 import io.quorate.protocol.model.TaskLayout;
 import java.io.Serializable;
 

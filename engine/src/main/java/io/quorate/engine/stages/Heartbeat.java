@@ -2,7 +2,7 @@ package io.quorate.engine.stages;
 
 import io.quorate.engine.work.Machine;
 import io.quorate.engine.work.Orders;
-import io.quorate.engine.work.Report;
+import io.quorate.engine.work.ProbeResult;
 import java.io.Serializable;
 import java.util.List;
 
@@ -13,7 +13,7 @@ import java.util.List;
  * @param failed whether a task has failed since then
  * @param probes the results of the probes that have ended since then
  */
-public record Heartbeat(Machine machine, boolean progressed, boolean failed, List<Report> probes)
+public record Heartbeat(Machine machine, boolean progressed, boolean failed, List<ProbeResult> probes)
         implements Serializable {
 
     /**

@@ -199,8 +199,7 @@ public final class JobStages {
         long fingerprint = inputFingerprint(stage.batches().get(batch).get(0));
         runs.put(runId, new Run(runId, stage, machine.get(), isolated, fingerprint, tasks));
         boolean afresh = stage.request().again() || earlier.isPresent();
-        // The input travels with the stage, and slow runs are found here, so the bundle needs neither.
-        Bundle bundle = new Bundle(job, stage.round(), tasks, Edition.EMPTY, Map.of(), afresh, isolated, 0);
+        Bundle bundle = new Bundle(job, stage.round(), tasks, afresh, isolated);
         return Optional.of(new Assignment(runId, machine.get(), bundle));
     }
 
@@ -280,9 +279,13 @@ public final class JobStages {
         if (outcome instanceof Outcome.Fruitless fruitless) {
             failed(run.stage, fruitless.attempt());
         } else if (outcome instanceof Outcome.Killed killed && probation.isKilledAgain(task)) {
-            failed(run.stage, killed.ifRepeated());
-        } else if (outcome instanceof Outcome.Unreadable damage) {
-            readFailed(run, task, List.of(damage.bundle()), true, damage.description());
+            failed(run.stage, killed.attempt());
+        } else if (outcome instanceof Outcome.DamagedSegment damage) {
+            List<Long> writers = run.stage.input().wanted().sources().stream()
+                    .filter(source -> source.tasks().contains(damage.upstreamTask()))
+                    .map(Edition.Source::bundle)
+                    .toList();
+            readFailed(run, task, writers, true, damage.description());
         } else {
             probation.suspect(task);
             rounds.get(run.stage.round()).putBack(task);

@@ -18,7 +18,7 @@ import java.util.Set;
  */
 final class ReadFailures {
     /** A reduce that fails so often in a row is answered with trouble, so that the coordinator slows the retries. */
-    private static final int MOST_IN_A_ROW = 8;
+    static final int MOST_IN_A_ROW = 8;
 
     private final OpenedJob job;
     private final Effects effects;

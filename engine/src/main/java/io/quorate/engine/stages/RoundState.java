@@ -157,7 +157,7 @@ final class RoundState {
                     .map(output -> output.attempt().getResult().getDigest())
                     .toList();
             List<Edition.Source> runs = tasksByRun.keySet().stream()
-                    .map(run -> new Edition.Source(holderOf(run).orElseThrow(), run, tasksOf(run)))
+                    .map(run -> new Edition.Source(run, tasksOf(run)))
                     .toList();
             asInput = Optional.of(new RoundInput(shuffles, new Edition(version, Digests.lineage(digests), runs)));
         }

@@ -1,11 +1,9 @@
 package io.quorate.engine.stages;
 
 import io.quorate.engine.plan.MachineHealth;
-import io.quorate.engine.work.Assignment;
 import io.quorate.engine.work.Machine;
 import io.quorate.engine.work.OpenedJob;
 import io.quorate.engine.work.Orders;
-import io.quorate.engine.work.Probe;
 import io.quorate.protocol.wire.Attempt;
 import io.quorate.protocol.wire.EngineEvent;
 import io.quorate.protocol.wire.MachineProblems;
@@ -100,7 +98,7 @@ public final class StagePlanner {
     public Heartbeat.Reply heartbeat(Heartbeat beat) {
         Machine machine = beat.machine();
         health.heardFrom(machine);
-        beat.probes().forEach(result -> health.ended(new Assignment(0, machine, new Probe()), result));
+        beat.probes().forEach(result -> health.probed(machine.executor(), result));
         if (beat.failed()) {
             health.doubt(machine.executor());
         }
@@ -181,6 +179,6 @@ public final class StagePlanner {
     private Orders orders() {
         Set<Integer> open =
                 jobs.values().stream().map(each -> each.job().serial()).collect(Collectors.toUnmodifiableSet());
-        return new Orders(lastSerial, open, Set.of());
+        return new Orders(lastSerial, open);
     }
 }

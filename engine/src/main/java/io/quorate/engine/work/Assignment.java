@@ -3,8 +3,8 @@ package io.quorate.engine.work;
 import java.io.Serializable;
 
 /**
- * Work for one core of one machine.
+ * What the driver answers when Spark starts a run: the tasks that this run is to compute.
  *
- * @param id never used twice. A bundle's shuffle file is named after it, and so is never overwritten
+ * @param id the run's ID, which Spark never uses twice
  */
-public record Assignment(long id, Machine machine, Work work) implements Serializable {}
+public record Assignment(long id, Machine machine, Bundle bundle) implements Serializable {}

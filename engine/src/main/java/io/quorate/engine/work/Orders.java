@@ -4,13 +4,12 @@ import java.io.Serializable;
 import java.util.Set;
 
 /**
- * The driver's answer to a machine's pulse. It states how things stand, so a lost one does no harm.
+ * Which jobs are open. The driver repeats it in answer to every pulse, so a lost answer does no harm.
  *
- * @param lastSerial of all jobs opened so far; a job with a higher one is newer than these orders
- * @param silentExecutors not worth waiting for
+ * @param lastSerial of all jobs opened so far; a job with a higher one is newer than this answer
  */
-public record Orders(int lastSerial, Set<Integer> openSerials, Set<String> silentExecutors) implements Serializable {
-    public static final Orders NONE = new Orders(0, Set.of(), Set.of());
+public record Orders(int lastSerial, Set<Integer> openSerials) implements Serializable {
+    public static final Orders NONE = new Orders(0, Set.of());
 
     /** A machine sends its pulse this often, and the driver's clock ticks as often. */
     public static final long PULSE_MILLIS = 500;

@@ -2,47 +2,28 @@ package io.quorate.engine.work;
 
 import io.quorate.protocol.wire.Attempt;
 import java.io.Serializable;
-import java.util.BitSet;
 
-/** How one task of a bundle ended. */
+/** How one attempt at a task ended. */
 public sealed interface Outcome extends Serializable {
-    int task();
-
-    /**
-     * The task has an output.
-     *
-     * @param changed the partitions whose segments differ, or may differ, from the output that this one replaces
-     */
-    record Computed(Attempt attempt, BitSet changed) implements Outcome {
-        @Override
-        public int task() {
-            return attempt.getTask();
-        }
-    }
+    /** The task has an output. */
+    record Computed(Attempt attempt, SegmentTable segments) implements Outcome {}
 
     /** A failure or trouble: an answer for the coordinator, but no output. */
-    record Fruitless(Attempt attempt) implements Outcome {
-        @Override
-        public int task() {
-            return attempt.getTask();
-        }
-    }
+    record Fruitless(Attempt attempt) implements Outcome {}
 
-    /** A reduce could not read its block of this bundle. */
-    record Unreadable(int task, long bundle, String description) implements Outcome {}
+    /** A reduce found that the segment which this task had written for it fails its checksum. */
+    record DamagedSegment(int upstreamTask, String description) implements Outcome {}
 
     /**
      * A signal ended the task's child JVM. Once, that was probably an operator.
      *
-     * @param ifRepeated the failure to report if it keeps happening
+     * @param attempt the failure to report if it keeps happening
      */
-    record Killed(Attempt ifRepeated) implements Outcome {
-        @Override
-        public int task() {
-            return ifRepeated.getTask();
-        }
-    }
+    record Killed(Attempt attempt) implements Outcome {}
 
-    /** The task failed in a JVM that was not fresh, so the fault may be another's. It runs again on probation. */
-    record Suspect(int task) implements Outcome {}
+    /**
+     * The task failed in a JVM that had run other tasks, or had little memory, so the fault may not be its own. It runs
+     * again on probation.
+     */
+    record Unconfirmed() implements Outcome {}
 }

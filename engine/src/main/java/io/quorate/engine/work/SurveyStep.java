@@ -7,7 +7,7 @@ import java.util.List;
 import java.util.Map;
 
 /** The steps from a folder of the store to its stored manifest. Each may be run twice without harm. */
-public sealed interface SurveyStep extends Work {
+public sealed interface SurveyStep extends Serializable {
     record ListFiles(String root, boolean onlyNewFiles) implements SurveyStep {}
 
     /** A range that is a whole file is indexed at once. */

@@ -2,89 +2,42 @@ package io.quorate.engine.machine;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.quorate.engine.shuffle.BlockName;
-import io.quorate.engine.shuffle.BlockStore;
-import io.quorate.engine.work.Assignment;
 import io.quorate.engine.work.Machine;
-import io.quorate.engine.work.Report;
-import io.quorate.engine.work.Scene;
-import io.quorate.store.StoreKey;
-import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
-import java.util.List;
-import java.util.Map;
-import java.util.function.BooleanSupplier;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
-/** A scene holds a core that the planner counts as free, so it must give that up when asked. */
+/** A rehearsal holds a core that Spark counts as free, so it must give that up when asked. */
 @Timeout(120)
 class RehearsalTest {
-    private static final Machine MACHINE = new Machine("0", "a1", "host", 0, 1);
+    private static final Machine MACHINE = new Machine("0", "a1", "host", 1);
 
     @TempDir
-    Path folder;
+    Path scratch;
 
-    private final List<Long> published = new ArrayList<>();
-    private final List<Long> deleted = new ArrayList<>();
-    private boolean fetching;
+    @Test
+    void givesWayAfterItsCurrentTaskAndGoesOnAfterwards() {
+        Rehearsal rehearsal = new Rehearsal(scratch.resolve("own"));
+        // It asks before each task.
+        AtomicInteger asked = new AtomicInteger();
 
-    private Report playOnlyScene(BooleanSupplier isUnwanted) throws Exception {
-        MachineSettings settings = new MachineSettings(
-                folder.resolve("store").toString(), Map.of(), StoreKey.random().toHex(), 600, false);
-        return new Workshop(settings, new Unanswering(), folder)
-                .perform(new Assignment(-1, MACHINE, new Scene(0, true)), isUnwanted);
+        assertThat(rehearsal.run(0, false, MACHINE, () -> asked.incrementAndGet() > 1))
+                .isTrue();
+        assertThat(asked).hasValue(2);
+        assertThat(rehearsal.run(1, true, MACHINE, () -> false)).isTrue();
+        assertThat(scratch).isEmptyDirectory();
     }
 
     @Test
-    void aSceneGivesWayAfterItsCurrentTask() throws Exception {
-        assertThat(playOnlyScene(() -> !published.isEmpty())).isInstanceOf(Report.Ran.class);
+    void endsAtTheFirstJobThatGoesWrongAndLeavesNothingBehind() throws Exception {
+        Rehearsal rehearsal = new Rehearsal(scratch.resolve("own"));
+        rehearsal.run(0, false, MACHINE, () -> true);
+        Files.delete(scratch.resolve("own/store/built-in/lines"));
 
-        assertThat(published).hasSize(1).isSubsetOf(deleted);
-        assertThat(folder.resolve("rehearsal")).doesNotExist();
-    }
-
-    @Test
-    void aSceneGivesWayWhileItWaitsForTheNetwork() throws Exception {
-        assertThat(playOnlyScene(() -> fetching)).isInstanceOf(Report.Ran.class);
-
-        assertThat(published).isNotEmpty().isSubsetOf(deleted);
-    }
-
-    /** As on a machine whose firewall drops what it sends to itself. */
-    private final class Unanswering implements BlockStore {
-        @Override
-        public Path draft(int job, long bundle) {
-            return folder.resolve("draft");
-        }
-
-        @Override
-        public void publish(int job, long bundle, Path draft, long[] blockLengths) throws IOException {
-            Files.delete(draft);
-            published.add(bundle);
-        }
-
-        @Override
-        public void delete(int job, long bundle) {
-            deleted.add(bundle);
-        }
-
-        @Override
-        public boolean isLocal(Machine holder) {
-            return false;
-        }
-
-        @Override
-        public Block openLocal(BlockName name) {
-            throw new AssertionError("no block is local");
-        }
-
-        @Override
-        public void fetch(Machine holder, List<BlockName> names, long memoryBytes, Receiver receiver) {
-            fetching = true;
-        }
+        assertThat(rehearsal.run(1, false, MACHINE, () -> false)).isFalse();
+        assertThat(scratch).isEmptyDirectory();
     }
 }

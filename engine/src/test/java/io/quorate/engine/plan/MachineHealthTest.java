@@ -2,10 +2,9 @@ package io.quorate.engine.plan;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.quorate.engine.work.Assignment;
 import io.quorate.engine.work.Machine;
-import io.quorate.engine.work.Report.Probed;
-import io.quorate.engine.work.Report.Probed.Finding;
+import io.quorate.engine.work.ProbeResult;
+import io.quorate.engine.work.ProbeResult.Finding;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -15,8 +14,8 @@ import java.util.Set;
 import org.junit.jupiter.api.Test;
 
 class MachineHealthTest {
-    private static final Machine A1 = new Machine("0", "a1", "host1", 0, 2);
-    private static final Machine A2 = new Machine("1", "a2", "host2", 0, 2);
+    private static final Machine A1 = new Machine("0", "a1", "host1", 2);
+    private static final Machine A2 = new Machine("1", "a2", "host2", 2);
     private static final int UNTIL_NOTICED = MachineHealth.IDLE_PULSES + 3 * MachineHealth.DOUBTED_PULSES;
 
     private final MachineHealth health = new MachineHealth();
@@ -35,10 +34,10 @@ class MachineHealthTest {
             health.tick();
             MachineHealth.Step step = health.step();
             restarted.addAll(step.restarts());
-            for (Assignment probe : step.probes()) {
-                probed.add(probe.machine());
-                if (findings.containsKey(probe.machine())) {
-                    health.ended(probe, new Probed(findings.get(probe.machine()), "the cause"));
+            for (Machine machine : step.probes()) {
+                probed.add(machine);
+                if (findings.containsKey(machine)) {
+                    health.probed(machine.executor(), new ProbeResult(findings.get(machine), "the cause"));
                 }
             }
         }

@@ -9,7 +9,7 @@ import io.quorate.engine.work.Bundle;
 import io.quorate.engine.work.Edition;
 import io.quorate.engine.work.Machine;
 import io.quorate.engine.work.Outcome;
-import io.quorate.engine.work.Report;
+import io.quorate.engine.work.ProbeResult;
 import io.quorate.protocol.model.Digests;
 import io.quorate.protocol.model.TaskLayout;
 import io.quorate.protocol.wire.Attempt;
@@ -41,8 +41,8 @@ class StagePlannerTest {
     @BeforeEach
     void openAJobOnTwoMachines() {
         for (String name : List.of("a1", "a2")) {
-            Report passed = new Report.Probed(Report.Probed.Finding.PASSED, "");
-            planner.heartbeat(new Heartbeat(new Machine(name, name, name, 0, 1), false, false, List.of(passed)));
+            ProbeResult passed = new ProbeResult(ProbeResult.Finding.PASSED, "");
+            planner.heartbeat(new Heartbeat(new Machine(name, name, name, 1), false, false, List.of(passed)));
         }
         planner.open(
                 OpenJob.newBuilder()
@@ -72,9 +72,9 @@ class StagePlannerTest {
     }
 
     private Bundle start(Stage stage, int batch, String machine) {
-        return (Bundle) job.start(stage.number(), batch, ++lastRun, machine)
+        return job.start(stage.number(), batch, ++lastRun, machine)
                 .orElseThrow()
-                .work();
+                .bundle();
     }
 
     /** Each run gives a task another digest. */
@@ -217,7 +217,7 @@ class StagePlannerTest {
     @Test
     void damageThatOnlyOneReaderSeesBlamesNobody() {
         start(runOnA1(stages.get(0)), 0, "a2");
-        job.taskEnded(lastRun, new TaskReport.NoOutput(new Outcome.Unreadable(REDUCE, 1, "damaged")));
+        job.taskEnded(lastRun, new TaskReport.NoOutput(new Outcome.DamagedSegment(0, "damaged")));
 
         assertThat(step().machines()).extracting(Machine::name).containsExactly("a1");
         runOnA1(step());

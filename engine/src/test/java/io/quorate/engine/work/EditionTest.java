@@ -10,15 +10,13 @@ import org.junit.jupiter.api.Test;
 class EditionTest {
     @Test
     void arrivesAsItWasSent() {
-        Machine one = new Machine("0", "a1", "host-1", 7000, 4);
-        Machine other = new Machine("1", "a2", "host-2", 7000, 4);
         Edition edition = new Edition(
                 3,
                 ByteString.copyFromUtf8("lineage"),
                 List.of(
-                        new Edition.Source(one, 11, List.of(0, 1, 4)),
-                        new Edition.Source(other, 12, List.of(2)),
-                        new Edition.Source(one, 1L << 33, List.of(3, 5))));
+                        new Edition.Source(11, List.of(0, 1, 4)),
+                        new Edition.Source(12, List.of(2)),
+                        new Edition.Source(1L << 33, List.of(3, 5))));
 
         assertThat(SerializationUtils.roundtrip(edition)).isEqualTo(edition);
         assertThat(SerializationUtils.roundtrip(Edition.EMPTY)).isEqualTo(Edition.EMPTY);

@@ -16,16 +16,12 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.stream.Collectors;
 
 /** Turns the plan into one site's configuration file and command lines. Starts nothing. */
 public record SiteSetup(LabHome home, LabPlan plan, SitePlan site, Checkout checkout, Host host) {
     // A driver runs no task. It held 120 MB at 90,000 maps by 4,000 partitions.
     private static final String DRIVER_HEAP = "1G";
-
-    /** Chooses {@code engine.scheduler} unless {@code --set} does, so that unchanged tests can run against either. */
-    private static final String SCHEDULER_VARIABLE = "QUORATE_SCHEDULER";
 
     public String name() {
         return site.name();
@@ -107,7 +103,6 @@ public record SiteSetup(LabHome home, LabPlan plan, SitePlan site, Checkout chec
         String siteHost = addresses().siteHost(name());
         file.put("engine.classpath", checkout.classpath("engine", labJars()));
         file.put("engine.jvm_options", List.of(processors));
-        Optional.ofNullable(System.getenv(SCHEDULER_VARIABLE)).ifPresent(name -> file.put("engine.scheduler", name));
         if (plan.sites().stream().mapToInt(SitePlan::cores).sum() > host.cores()) {
             // Where sites share cores, an idle one's rehearsal would hold up another's start or work.
             file.put("engine.rehearsal_scenes", 0);

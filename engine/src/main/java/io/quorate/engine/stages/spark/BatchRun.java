@@ -3,7 +3,6 @@ package io.quorate.engine.stages.spark;
 import com.google.common.collect.AbstractIterator;
 import com.google.common.collect.Iterables;
 import io.quorate.engine.machine.TaskStreams;
-import io.quorate.engine.shuffle.SegmentTable;
 import io.quorate.engine.stages.Fingerprints;
 import io.quorate.engine.stages.JobStages.Next;
 import io.quorate.engine.stages.TaskReport;
@@ -11,7 +10,7 @@ import io.quorate.engine.work.Assignment;
 import io.quorate.engine.work.Bundle;
 import io.quorate.engine.work.Edition;
 import io.quorate.engine.work.Outcome;
-import io.quorate.engine.work.Report;
+import io.quorate.engine.work.SegmentTable;
 import io.quorate.kernel.Piece;
 import io.quorate.protocol.model.TaskLayout;
 import io.quorate.protocol.wire.Attempt;
@@ -87,11 +86,11 @@ final class BatchRun extends AbstractIterator<Tuple2<Integer, ShuffleBlock>> imp
                 instanceof Assignment assignment)) {
             throw new IOException("the driver no longer wants this run");
         }
-        Bundle bundle = ((Bundle) assignment.work()).withUpstream(wanted);
+        Bundle bundle = assignment.bundle();
         if (bundle.tasks().isEmpty()) {
             return Collections.emptyIterator();
         }
-        self.launch(new Assignment(assignment.id(), assignment.machine(), bundle), bundle);
+        self.launch(assignment, bundle);
         if (bundle.round() > 0) {
             int partition = self.layout.indexOf(bundle.tasks().get(0));
             self.feed(shuffled, new ShuffleInput(wanted, partition), context);
@@ -109,10 +108,9 @@ final class BatchRun extends AbstractIterator<Tuple2<Integer, ShuffleBlock>> imp
         services.threads().execute(() -> {
             try {
                 // Only a task that hung or broke down is reported here. The others have reported themselves.
-                if (services.workshop().perform(assignment, () -> stopped, this) instanceof Report.Ran ran) {
-                    for (Outcome outcome : ran.outcomes()) {
-                        stopWith(new TaskReport.NoOutput(outcome));
-                    }
+                Optional<Outcome> unreported = services.workshop().run(assignment, () -> stopped, this);
+                if (unreported.isPresent()) {
+                    stopWith(new TaskReport.NoOutput(unreported.get()));
                 }
             } catch (IOException | InterruptedException | RuntimeException e) {
                 LOG.warn("Run {} of job {} broke down", run, bundle.job().id(), e);
@@ -208,7 +206,7 @@ final class BatchRun extends AbstractIterator<Tuple2<Integer, ShuffleBlock>> imp
     @Override
     public boolean failed(Outcome outcome) throws IOException {
         services.taskFailed().set(true);
-        if (pieces.endsWith(outcome.task())) {
+        if (pieces.isStreaming()) {
             stopWith(new TaskReport.NoOutput(outcome));
             return false;
         }

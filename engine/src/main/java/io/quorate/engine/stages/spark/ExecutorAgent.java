@@ -5,12 +5,9 @@ import com.google.common.util.concurrent.ThreadFactoryBuilder;
 import io.quorate.engine.machine.Workshop;
 import io.quorate.engine.spark.ExecutorFolders;
 import io.quorate.engine.stages.Heartbeat;
-import io.quorate.engine.work.Assignment;
 import io.quorate.engine.work.Machine;
 import io.quorate.engine.work.Orders;
-import io.quorate.engine.work.Probe;
-import io.quorate.engine.work.Report;
-import io.quorate.engine.work.Scene;
+import io.quorate.engine.work.ProbeResult;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -67,7 +64,7 @@ final class ExecutorAgent implements ExecutorPlugin {
 
     private final ExecutorFolders folders = new ExecutorFolders();
     private final AtomicInteger sparkTasks = new AtomicInteger();
-    private final Queue<Report> probes = new ConcurrentLinkedQueue<>();
+    private final Queue<ProbeResult> probes = new ConcurrentLinkedQueue<>();
     private final ExecutorService threads = Executors.newCachedThreadPool(
             new ThreadFactoryBuilder().setNameFormat("agent-%d").setDaemon(true).build());
     private volatile boolean stopped;
@@ -104,8 +101,8 @@ final class ExecutorAgent implements ExecutorPlugin {
         Messages.Welcome welcome = (Messages.Welcome) answer;
         String name = driver.conf()
                 .get(StageSettings.MACHINE_NAME, System.getenv().getOrDefault("QUORATE_MACHINE", welcome.host()));
-        Machine machine = new Machine(driver.executorID(), name, welcome.host(), 0, welcome.cores());
-        Workshop workshop = new Workshop(welcome.settings(), new LocalBlocks(scratch), scratch);
+        Machine machine = new Machine(driver.executorID(), name, welcome.host(), welcome.cores());
+        Workshop workshop = new Workshop(welcome.settings(), scratch);
         Services services = new Services(driver, machine, workshop, threads, new AtomicBoolean());
         while (!stopped && !workshop.needsRestart()) {
             if (heartbeat(services) instanceof Heartbeat.Reply reply) {
@@ -126,7 +123,7 @@ final class ExecutorAgent implements ExecutorPlugin {
 
     private Object heartbeat(Services services) {
         try {
-            List<Report> ended = List.copyOf(probes);
+            List<ProbeResult> ended = List.copyOf(probes);
             Object reply = services.ask(new Heartbeat(
                     services.machine(),
                     services.workshop().takeProgress(),
@@ -141,12 +138,12 @@ final class ExecutorAgent implements ExecutorPlugin {
         }
     }
 
-    private static Report probe(Services services) {
+    private static ProbeResult probe(Services services) {
         try {
-            return services.workshop().perform(new Assignment(0, services.machine(), new Probe()), () -> false);
-        } catch (InterruptedException | RuntimeException | Error e) {
+            return services.workshop().probe(services.machine());
+        } catch (RuntimeException | Error e) {
             LOG.warn("A probe broke down", e);
-            return new Report.Lost();
+            return new ProbeResult(ProbeResult.Finding.FAILED, "a test job broke down; see the executor's log");
         }
     }
 
@@ -157,8 +154,7 @@ final class ExecutorAgent implements ExecutorPlugin {
                 while (sparkTasks.get() > 0) {
                     Thread.sleep(Orders.PULSE_MILLIS);
                 }
-                Assignment scene = new Assignment(0, machine, new Scene(job, job == jobs - 1));
-                if (!(workshop.perform(scene, () -> sparkTasks.get() > 0) instanceof Report.Ran)) {
+                if (!workshop.rehearse(job, job == jobs - 1, machine, () -> sparkTasks.get() > 0)) {
                     return;
                 }
             }

@@ -1,13 +1,10 @@
 package io.quorate.engine.stages.spark;
 
 import io.quorate.engine.plan.SurveyPlan;
-import io.quorate.engine.work.Assignment;
-import io.quorate.engine.work.Machine;
 import io.quorate.engine.work.Report;
-import io.quorate.engine.work.Work;
+import io.quorate.engine.work.SurveyStep;
 import io.quorate.protocol.wire.SurveyFiles;
 import io.quorate.protocol.wire.Surveyed;
-import java.io.InterruptedIOException;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -25,37 +22,23 @@ final class HashingJob {
             JavaSparkContext spark, SurveyFiles request, Supplier<List<String>> locations, Consumer<Surveyed> answer) {
         SurveyPlan plan = new SurveyPlan(request, answer);
         while (!plan.isAnswered()) {
-            List<Work> steps = plan.take(MOST_STEPS_AT_ONCE);
+            List<SurveyStep> steps = plan.take(MOST_STEPS_AT_ONCE);
             List<String> executors = locations.get();
             try {
-                List<Report> reports = new PlacedRdd<Work, Report>(
+                List<Report> reports = new PlacedRdd<SurveyStep, Report>(
                                 spark.parallelize(steps, steps.size()),
                                 step -> executors,
-                                (index, context, step) ->
-                                        List.of(perform(step.get().next())).iterator())
+                                (index, context, step) -> List.of(ExecutorAgent.services()
+                                                .workshop()
+                                                .hash(step.get().next()))
+                                        .iterator())
                         .toJavaRDD()
                         .collect();
-                for (int index = 0; index < steps.size(); index++) {
-                    plan.ended(assignment(steps.get(index)), reports.get(index));
-                }
+                reports.forEach(plan::ended);
             } catch (Exception e) {
                 String description = "Spark could not hash the files: " + SparkDriver.firstLineOf(e);
-                plan.ended(assignment(steps.get(0)), new Report.SurveyFailed(description));
+                plan.ended(new Report.SurveyFailed(description));
             }
-        }
-    }
-
-    /** The plan needs only the step. Spark chooses the machine. */
-    private static Assignment assignment(Work step) {
-        return new Assignment(0, new Machine("", "", "", 0, 1), step);
-    }
-
-    private static Report perform(Work step) throws InterruptedIOException {
-        ExecutorAgent.Services services = ExecutorAgent.services();
-        try {
-            return services.workshop().perform(new Assignment(0, services.machine(), step), () -> false);
-        } catch (InterruptedException e) {
-            throw new InterruptedIOException("interrupted while hashing");
         }
     }
 }

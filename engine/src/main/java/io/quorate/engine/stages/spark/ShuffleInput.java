@@ -1,6 +1,6 @@
 package io.quorate.engine.stages.spark;
 
-import io.quorate.engine.shuffle.PieceSink;
+import io.quorate.engine.machine.PieceSink;
 import io.quorate.engine.work.Edition;
 import io.quorate.kernel.Piece;
 import java.io.IOException;

@@ -85,6 +85,10 @@ final class ShuffleOutput {
         return streaming || task == lastTask;
     }
 
+    synchronized boolean isStreaming() {
+        return streaming;
+    }
+
     /** For Spark's thread, which asks for the partitions in order. It waits for the streamed task. */
     void writeBlock(int partition, OutputStream out) throws IOException {
         Piece next = streamed.peek();

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.primitives.Bytes;
 import com.google.protobuf.ByteString;
 import io.quorate.engine.work.Edition;
-import io.quorate.engine.work.Machine;
 import io.quorate.kernel.Piece;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
@@ -19,8 +18,8 @@ import org.junit.jupiter.api.Test;
 class ShuffleInputTest {
     private static final long RUN = 7;
     private static final int PARTITION = 3;
-    private static final Edition WANTED = new Edition(
-            0, ByteString.EMPTY, List.of(new Edition.Source(new Machine("1", "a1", "a1", 0, 1), RUN, List.of(0, 2))));
+    private static final Edition WANTED =
+            new Edition(0, ByteString.EMPTY, List.of(new Edition.Source(RUN, List.of(0, 2))));
 
     private final List<Integer> accepted = new ArrayList<>();
 

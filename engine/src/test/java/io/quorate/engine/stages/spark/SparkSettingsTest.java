@@ -1,4 +1,4 @@
-package io.quorate.engine.spark;
+package io.quorate.engine.stages.spark;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -24,11 +24,10 @@ class SparkSettingsTest {
                 "",
                 "",
                 0,
-                false,
                 Map.of("spark.executor.cores", cores),
                 new MachineSettings("/store", Map.of(), "", 1, false));
 
-        assertThat(SparkSettings.of(settings, Path.of("scratch"))
+        assertThat(StageSettings.of(settings, Path.of("scratch"))
                         .getSizeAsMb("spark.executor.minMemoryOverhead", "384m"))
                 .isGreaterThan(childHeapsMib + 384);
     }

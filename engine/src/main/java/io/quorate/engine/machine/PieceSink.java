@@ -1,4 +1,4 @@
-package io.quorate.engine.shuffle;
+package io.quorate.engine.machine;
 
 import io.quorate.kernel.Piece;
 import java.io.IOException;

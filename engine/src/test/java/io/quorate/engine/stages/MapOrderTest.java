@@ -1,28 +1,28 @@
-package io.quorate.engine.plan;
+package io.quorate.engine.stages;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.quorate.engine.work.Assignment;
-import io.quorate.engine.work.Bundle;
 import io.quorate.engine.work.Machine;
 import io.quorate.engine.work.Orders;
-import io.quorate.engine.work.Outcome;
-import io.quorate.engine.work.Report;
+import io.quorate.engine.work.ProbeResult;
 import io.quorate.protocol.core.Timing;
 import io.quorate.protocol.wire.Attempt;
 import io.quorate.protocol.wire.EngineEvent;
 import io.quorate.protocol.wire.OpenJob;
 import io.quorate.protocol.wire.RunTasks;
 import io.quorate.protocol.wire.Specification;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.Comparator;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.Random;
+import java.util.TreeSet;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -30,7 +30,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /**
  * Two sites whose splits lie on different machines run their maps in different orders. The figures are those of a run
- * on 249 machines of one core, in which that started a standby. Time is pretended.
+ * on 249 machines of one core, in which that started a standby. Time is pretended, and so is Spark's choice of a batch.
  */
 class MapOrderTest {
     private static final int MACHINES = 249;
@@ -83,28 +83,59 @@ class MapOrderTest {
     }
 
     private static final class Site {
-        private record Ending(long atMillis, long assignment, Report report) {}
+        private record Ending(long atMillis, long run, Runnable report) {}
 
         final long[] votedAtMillis = new long[MAPS];
         int remoteMaps;
 
-        private final Planner planner = new Planner();
+        private final StagePlanner planner = new StagePlanner();
         private final List<Machine> machines = new ArrayList<>();
+        private final List<Machine> idle = new ArrayList<>();
         private final Map<Integer, List<String>> hosts = new HashMap<>();
         private final Map<String, Double> mapMillis = new HashMap<>();
-        private final Map<String, Long> freeAtMillis = new HashMap<>();
+        private final Deque<Pending> stages = new ArrayDeque<>();
         private final PriorityQueue<Ending> endings =
-                new PriorityQueue<>(Comparator.comparingLong(Ending::atMillis).thenComparingLong(Ending::assignment));
+                new PriorityQueue<>(Comparator.comparingLong(Ending::atMillis).thenComparingLong(Ending::run));
         private final Random random;
         private final int mapsThatFitMemory;
+        private JobStages job;
+        private long lastRun;
         private long nowMillis;
+
+        /** The batches of a stage that Spark has not started. */
+        private final class Pending {
+            final Stage stage;
+            final TreeSet<Integer> all = new TreeSet<>();
+            final Map<String, TreeSet<Integer>> byHost = new HashMap<>();
+
+            Pending(Stage stage) {
+                this.stage = stage;
+                Map<Integer, List<String>> preferred = job.hostsOf(stage);
+                for (int batch = 0; batch < stage.batches().size(); batch++) {
+                    all.add(batch);
+                    for (String host : preferred.get(stage.batches().get(batch).get(0))) {
+                        byHost.computeIfAbsent(host, key -> new TreeSet<>()).add(batch);
+                    }
+                }
+            }
+
+            /** With no wait for locality, a core takes the first batch that prefers its host, or else the first. */
+            int take(Machine machine) {
+                int batch = byHost.getOrDefault(machine.host(), all).stream()
+                        .filter(all::contains)
+                        .findFirst()
+                        .orElse(all.first());
+                all.remove(batch);
+                return batch;
+            }
+        }
 
         Site(Random random, int mapsThatFitMemory, double mostMapMillis) {
             this.mapsThatFitMemory = mapsThatFitMemory;
             this.random = random;
             for (int index = 0; index < MACHINES; index++) {
                 String name = "m" + index;
-                machines.add(new Machine(name, name, name, 0, 1));
+                machines.add(new Machine(name, name, name, 1));
                 mapMillis.put(name, random.nextDouble(LEAST_MAP_MILLIS, mostMapMillis));
             }
             List<String> holders = List.of();
@@ -117,7 +148,9 @@ class MapOrderTest {
         }
 
         Site run() {
-            machines.forEach(planner::heardFrom);
+            ProbeResult passed = new ProbeResult(ProbeResult.Finding.PASSED, "");
+            machines.forEach(machine -> planner.heartbeat(new Heartbeat(machine, true, false, List.of(passed))));
+            idle.addAll(machines);
             Specification specification = Specification.newBuilder()
                     .setMaps(MAPS)
                     .addPartitions(4_000)
@@ -132,51 +165,65 @@ class MapOrderTest {
                     .setJobId("job")
                     .addAllTasks(hosts.keySet())
                     .build());
-            planner.located(planner.find("job").orElseThrow(), hosts);
+            job = planner.find(1).orElseThrow();
+            job.batching().startLocating(List.copyOf(hosts.keySet()));
+            job.batching().located(hosts);
             long tickAtMillis = Orders.PULSE_MILLIS;
             for (int votes = step(); votes < MAPS; votes += step()) {
-                if (endings.element().atMillis() < tickAtMillis) {
+                if (!endings.isEmpty() && endings.element().atMillis() < tickAtMillis) {
                     Ending ending = endings.remove();
                     nowMillis = ending.atMillis();
-                    planner.ended(ending.assignment(), ending.report());
+                    ending.report().run();
                 } else {
                     nowMillis = tickAtMillis;
                     tickAtMillis += Orders.PULSE_MILLIS;
-                    planner.tick();
-                    machines.forEach(planner::heardFrom);
+                    job.tick();
                 }
             }
             return this;
         }
 
         private int step() {
-            Planner.Step step = planner.step(true);
-            step.assignments().forEach(this::start);
+            Effects effects = planner.step();
+            effects.stages().forEach(stage -> stages.add(new Pending(stage)));
+            while (!idle.isEmpty() && !stages.isEmpty()) {
+                start(idle.remove(0));
+            }
             List<EngineEvent> votes =
-                    step.events().stream().filter(EngineEvent::hasAttempt).toList();
+                    effects.events().stream().filter(EngineEvent::hasAttempt).toList();
             votes.forEach(vote -> votedAtMillis[vote.getAttempt().getTask()] = nowMillis);
             return votes.size();
         }
 
-        private void start(Assignment assignment) {
-            Bundle bundle = (Bundle) assignment.work();
-            String name = assignment.machine().name();
-            List<Outcome> outcomes = new ArrayList<>();
-            // Some input is in the page cache, and some cores are shared.
-            double luck = random.nextDouble(0.6, 1.4);
-            double millis = 0;
-            for (int map : bundle.tasks()) {
-                if (outcomes.size() < mapsThatFitMemory && millis < bundle.timeBoxMillis()) {
-                    boolean local = hosts.get(map).contains(name);
-                    remoteMaps += local ? 0 : 1;
-                    millis += luck * mapMillis.get(name) * (local ? 1 : REMOTE_SLOWDOWN);
-                    outcomes.add(new Outcome.Computed(
-                            Attempt.newBuilder().setTask(map).build(), new BitSet()));
-                }
+        private void start(Machine machine) {
+            Pending pending = stages.element();
+            Assignment run = job.start(pending.stage.number(), pending.take(machine), ++lastRun, machine.executor())
+                    .orElseThrow();
+            if (pending.all.isEmpty()) {
+                stages.remove();
             }
-            long endMillis = Math.max(nowMillis, freeAtMillis.getOrDefault(name, 0L)) + (long) millis;
-            freeAtMillis.put(name, endMillis);
-            endings.add(new Ending(endMillis, assignment.id(), new Report.Ran(outcomes, (long) millis)));
+            // Some input is in the page cache, and some cores are shared.
+            goOn(run, 0, random.nextDouble(0.6, 1.4), !run.bundle().tasks().isEmpty());
+        }
+
+        private void goOn(Assignment run, int index, double luck, boolean isWanted) {
+            if (!isWanted || index == mapsThatFitMemory) {
+                job.runEnded(run.id(), true);
+                idle.add(run.machine());
+                return;
+            }
+            int map = run.bundle().tasks().get(index);
+            String name = run.machine().name();
+            boolean local = hosts.get(map).contains(name);
+            remoteMaps += local ? 0 : 1;
+            long millis = Math.round(luck * mapMillis.get(name) * (local ? 1 : REMOTE_SLOWDOWN));
+            TaskReport report = new TaskReport.Computed(
+                    Attempt.newBuilder().setTask(map).build(),
+                    new Fingerprints(run.bundle().job().layout(), 0));
+            endings.add(new Ending(
+                    nowMillis + millis,
+                    run.id(),
+                    () -> goOn(run, index + 1, luck, job.taskEnded(run.id(), report) == JobStages.Next.RUN_NEXT_TASK)));
         }
     }
 }
