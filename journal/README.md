@@ -27,7 +27,7 @@ on which every vote rests; [catch-up](catch-up.md), where our first rule was uns
 |---|---|
 | [takeover-timing](takeover-timing.md) | When does a standby start, and what can a slow liar cost? |
 | [standby-or-replica](standby-or-replica.md) | A cold standby, a deadline or a third replica: what does each buy, at what price? |
-| [replacing-an-output](replacing-an-output.md) | How is one map's output replaced under running reducers? |
+| [replacing-an-output](replacing-an-output.md) | How is one map's output replaced under running reducers? Superseded by spark-stages. |
 | [dead-and-silent-machines](dead-and-silent-machines.md) | How is a paused machine given up in seconds, and who killed a JVM? |
 | [core-thread-and-journal](core-thread-and-journal.md) | How does a coordinator never send what it could forget? |
 | [probing-machines](probing-machines.md) | Why did a live machine run no task, and how does a site know that it can compute? |
@@ -51,9 +51,9 @@ on which every vote rests; [catch-up](catch-up.md), where our first rule was uns
 | File | The question |
 |---|---|
 | [baseline](baseline.md) | What is the first working version, against which gains are measured? |
-| [site-engine](site-engine.md) | Why Spark, and how much of it? |
+| [site-engine](site-engine.md) | Why Spark, and how much of it? Superseded by spark-stages. |
 | [isolating-jobs](isolating-jobs.md) | How is a job kept from changing another's result, or causing its failure? |
-| [without-sparks-scheduler](without-sparks-scheduler.md) | What did Spark's scheduler cost, and what does going without it? |
+| [without-sparks-scheduler](without-sparks-scheduler.md) | What did Spark's scheduler cost, and what does going without it? Superseded by spark-stages. |
 | [spark-stages](spark-stages.md) | Can Spark's own scheduler and shuffle keep the engine's promises, through public calls alone? |
 | [sort-and-segments](sort-and-segments.md) | How are records sorted, merged and laid out? |
 | [kernel-speed](kernel-speed.md) | Where did a task's CPU go, step by step? |

@@ -1,5 +1,7 @@
 # Dead machines, silent machines, and tasks that kill them
 
+Status: The part on silence is superseded by [spark-stages](spark-stages.md): Spark now ends a silent executor. The rest holds. The code is in the history, at `d44eaab`.
+
 ## Silence
 
 Prototype figures: a paused executor cost 162 s with Spark's defaults, and 14 s with its network timeout cut to 6 s. But Spark's

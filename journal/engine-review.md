@@ -1,5 +1,7 @@
 # A hostile reading of the faster engine
 
+Status: What it says of the planner, editions and sheaves is superseded by [spark-stages](spark-stages.md). The code is in the history, at `d44eaab`.
+
 A bug that is the same at every site defeats the vote, and speed work is where such bugs come from. So all that changed in the kernel,
 the engine, the store and the benchmark after `d7483b5` was read for a wrong answer, and then for hangs. No wrong answer was found.
 

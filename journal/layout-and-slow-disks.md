@@ -1,5 +1,7 @@
 # Segment layout, compression and bundles, on a fast disk and a slow one
 
+Status: The shuffle files and the size of bundles are superseded by [spark-stages](spark-stages.md). Compression remains. The code is in the history, at `d44eaab`.
+
 ## The problem
 
 Every benchmark here keeps its shuffle in the page cache, where bytes and blocks are nearly free. The target's machines have 62 MB/s

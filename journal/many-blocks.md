@@ -1,5 +1,7 @@
 # A reduce that gets thousands of blocks
 
+Status: The changes to fetching, and `scripts/reduce-costs`, went with our shuffle ([spark-stages](spark-stages.md)). Those to the kernel remain. The code is in the history, at `d44eaab`.
+
 On 250 machines a site a reduce cost 1.6 times as much as on 8, for the same 230 MB: it got 3,812 blocks in place of 125. The machines had been
 given back, so everything here is from **one host**, which other work kept at a load of 60 to 160 on 32 cores. Times are CPU times.
 

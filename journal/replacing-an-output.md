@@ -1,5 +1,7 @@
 # Replacing an output under running reducers
 
+Status: Superseded by [spark-stages](spark-stages.md). A reduce still reads exactly one attempt of each task, but audits and the stored tables of segments are deleted. The code is in the history, at `d44eaab`.
+
 ## The problem
 
 Reducers start on map output that is not yet voted. When a map loses its vote, or a stored segment is damaged, its output must be

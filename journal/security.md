@@ -1,5 +1,7 @@
 # Attacking a running site
 
+Status: The filter on Spark's ports went with our scheduler ([spark-stages](spark-stages.md)). The rest holds. The code is in the history, at `d44eaab`.
+
 Figures are from single runs on a shared, busy 32-core machine, over loopback. The result is in [docs/security.md](../docs/security.md).
 
 ## What was open

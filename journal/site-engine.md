@@ -1,5 +1,7 @@
 # The engine: Spark for processes and bytes, our own planner for decisions
 
+Status: Superseded by [spark-stages](spark-stages.md), except for the choice of Spark. The planner and the shuffle files described here are deleted. The code is in the history, at `d44eaab`.
+
 ## The problem
 
 A site must run 94,000 tasks on 250 machines and move 20 TB between them, on a cluster that the provider already operates.

@@ -1,5 +1,7 @@
 # Assignments without Spark's scheduler
 
+Status: Superseded by [spark-stages](spark-stages.md). Spark schedules the tasks now. The code is in the history, at `d44eaab`.
+
 ## The problem
 
 The planner chooses every task's machine and moment ([site-engine.md](site-engine.md)), and then had to tell Spark: the assignments of
