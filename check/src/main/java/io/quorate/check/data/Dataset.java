@@ -7,18 +7,26 @@ import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedOutputStream;
 import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Random;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import java.util.zip.GZIPInputStream;
+import java.util.zip.GZIPOutputStream;
 
 /** Made-up input on the client's disk, with its manifest digest as docs/receipts.md defines it. */
 public record Dataset(String name, Path folder, String manifestSha256) {
     private static final int CHUNK_BYTES = 65_536;
+    private static final long CRC32C_POLYNOMIAL = 0x1_05EC_76F1L;
+    private static final Pattern HIDDEN = Pattern.compile("(^|/)[._]");
 
     public static Dataset generate(String name, Path parent, long sizeBytes, Random random) {
         try {
@@ -36,6 +44,31 @@ public record Dataset(String name, Path folder, String manifestSha256) {
         try {
             Path folder = Files.createDirectory(parent.resolve(name));
             Files.write(folder.resolve("all.csv"), lines, ISO_8859_1);
+            return of(name, folder);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    /** Each file is gzipped as two members that meet in mid-line. Hidden files hold lines that no job may read. */
+    public static Dataset compressed(String name, Path parent, long sizeBytes, Random random) {
+        Path folder = generate(name, parent, sizeBytes, random).folder();
+        try {
+            for (Path file : files(folder)) {
+                byte[] bytes = Files.readAllBytes(file);
+                Files.delete(file);
+                ByteString.Output members = ByteString.newOutput();
+                int half = bytes.length / 2;
+                for (byte[] member :
+                        List.of(Arrays.copyOf(bytes, half), Arrays.copyOfRange(bytes, half, bytes.length))) {
+                    try (OutputStream out = new GZIPOutputStream(members)) {
+                        out.write(member);
+                    }
+                }
+                Files.write(Path.of(file + ".gz"), members.toByteString().toByteArray());
+            }
+            Files.writeString(folder.resolve("_RECEIPT"), "not input\n");
+            Files.writeString(Files.createDirectory(folder.resolve(".drafts")).resolve("0.csv"), "not input\n");
             return of(name, folder);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
@@ -91,12 +124,34 @@ public record Dataset(String name, Path folder, String manifestSha256) {
         }
     }
 
+    /**
+     * Adds CRC32C's polynomial to five bytes of the first file's first chunk, which changes no CRC32C that covers them.
+     * Returns that file. A second call undoes the first.
+     */
+    public Path toggleKeepingCrc() {
+        try {
+            Path file = files(folder).get(0);
+            byte[] bytes = Files.readAllBytes(file);
+            for (int index = 0; index < 5; index++) {
+                bytes[index] ^= (byte) (CRC32C_POLYNOMIAL >>> (8 * index));
+            }
+            return Files.write(file, bytes);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
     /** Read back from the files, so that the oracle sees what the sites see. */
     List<String> lines() {
         try {
             List<String> lines = new ArrayList<>();
             for (Path file : files(folder)) {
-                lines.addAll(Oracle.lines(Files.readAllBytes(file)));
+                if (!HIDDEN.matcher(folder.relativize(file).toString()).find()) {
+                    try (InputStream stored = Files.newInputStream(file);
+                            InputStream in = file.toString().endsWith(".gz") ? new GZIPInputStream(stored) : stored) {
+                        lines.addAll(Oracle.lines(in.readAllBytes()));
+                    }
+                }
             }
             return lines;
         } catch (IOException e) {

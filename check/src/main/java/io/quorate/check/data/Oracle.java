@@ -19,6 +19,7 @@ import java.util.zip.CRC32;
 /** The right answers, computed in memory and as plainly as possible. Each char of a line stands for one byte. */
 public final class Oracle {
     private static final int LONGEST_REPORT_BYTES = 65_536;
+    private static final String REJECTED = "REJECTED,";
     private static final Pattern REPORT = Pattern.compile("([0-9a-f]{8}(?:-[0-9a-f]{4}){3}-[0-9a-f]{12}),"
             + "([A-Z0-9]{8}),([A-Z0-9]{8}),([A-Z0-9]{8}),([A-Z]{3}),([1-9][0-9]{0,17}),"
             + "([0-9]{4}-[0-9]{2}-[0-9]{2}),(NEW|CXL),[^,]*,[^,]*,[^,]*");
@@ -66,9 +67,17 @@ public final class Oracle {
         List<String> result = new ArrayList<>();
         sets.forEach((set, payments) -> result.add(net(set, payments.values())));
         if (rejected > 0) {
-            result.add("REJECTED," + rejected);
+            result.add(REJECTED + rejected);
         }
         return result;
+    }
+
+    /** The count of rejected lines in a result of {@link #settlement}. */
+    static long rejectedIn(List<String> settlement) {
+        return settlement.stream()
+                .filter(line -> line.startsWith(REJECTED))
+                .mapToLong(line -> Long.parseLong(line.substring(REJECTED.length())))
+                .sum();
     }
 
     private static boolean makesSense(Matcher fields) {

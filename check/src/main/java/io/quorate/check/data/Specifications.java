@@ -58,7 +58,8 @@ public final class Specifications {
         this.folder = folder;
         jar = folder.resolve("marked.jar");
         try (JarOutputStream out = new JarOutputStream(Files.newOutputStream(jar))) {
-            for (Class<?> job : List.of(MarkedJob.class, TableJob.class, HadoopTableJob.class)) {
+            for (Class<?> job : List.of(
+                    MarkedJob.class, TableJob.class, HadoopTableJob.class, DefaultsJob.class, MeddlingJob.class)) {
                 for (Class<?> type : job.getNestMembers()) {
                     String path = type.getName().replace('.', '/') + ".class";
                     out.putNextEntry(new JarEntry(path));
@@ -105,7 +106,8 @@ public final class Specifications {
                     splitBytes,
                     Oracle.digestSorted(answer),
                     job != BuiltIn.WORDCOUNT,
-                    0));
+                    0,
+                    job == BuiltIn.SETTLEMENT ? Long.valueOf(Oracle.rejectedIn(answer)) : null));
         });
     }
 
@@ -130,7 +132,8 @@ public final class Specifications {
                             false,
                             lines.stream()
                                     .mapToLong(line -> Math.min(2, line.length()) + addedBytes + line.length())
-                                    .sum()));
+                                    .sum(),
+                            null));
                 });
     }
 
@@ -150,7 +153,36 @@ public final class Specifications {
                         8 << 20,
                         null,
                         false,
-                        0)));
+                        0,
+                        null)));
+    }
+
+    public Specification readingDefaults(Dataset dataset) {
+        return countedByDefaults(dataset, DefaultsJob.class, "UTC en_US");
+    }
+
+    public Specification changingDefaults(Dataset dataset) {
+        return countedByDefaults(dataset, MeddlingJob.class, "Asia/Tokyo ja_JP");
+    }
+
+    private Specification countedByDefaults(Dataset dataset, Class<?> job, String defaults) {
+        return byKey.computeIfAbsent(
+                dataset.name() + " " + job.getSimpleName(),
+                key -> recorder.add(new Specification(
+                        key,
+                        dataset.name(),
+                        dataset.manifestSha256(),
+                        job.getName(),
+                        jarSha256,
+                        Map.of(),
+                        Map.of(),
+                        1,
+                        8 << 20,
+                        Oracle.digestSorted(
+                                List.of(defaults + "\t" + dataset.lines().size())),
+                        false,
+                        0,
+                        null)));
     }
 
     public Specification table(Dataset dataset, long weight) {
@@ -193,7 +225,8 @@ public final class Specifications {
                         8 << 20,
                         Oracle.digestSorted(Oracle.weighed(dataset.lines(), weight)),
                         false,
-                        0)));
+                        0,
+                        null)));
     }
 
     /** Returns the file's digest. Every weight has the same file name, so that only the bytes tell two jobs apart. */

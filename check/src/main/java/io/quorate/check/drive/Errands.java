@@ -15,6 +15,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Random;
 import java.util.function.BiFunction;
 
@@ -55,6 +56,25 @@ final class Errands {
         atOnce(2, together, make::streaming);
         int partitions = 64 + random.nextInt(70);
         atOnce(1, List.of(), (dataset, unused) -> make.builtIn(dataset, BuiltIn.SETTLEMENT, partitions, 8 << 20));
+    }
+
+    /** On compressed input with hidden files, a job changes the JVM's defaults beside and before one that reads them. */
+    void meddleOnCompressedInput() {
+        List<String> sites = new ArrayList<>(session.sites());
+        Collections.shuffle(sites, random);
+        List<String> together = List.of("--prefer", sites.get(0) + "," + sites.get(1));
+        supplier.withOwnData(() -> {
+            Dataset input =
+                    Dataset.compressed(name("compressed"), session.commandLine().scratch(), 200_000, random);
+            client.insist(() -> client.put(input.name(), input));
+            List<Specification> beside = List.of(
+                    make.changingDefaults(input),
+                    make.readingDefaults(input),
+                    make.builtIn(input, BuiltIn.SETTLEMENT, 3, 8 << 20));
+            Parallel.forEach(
+                    beside, beside.size(), job -> finish(session.ledger().newJob(input, List.of(job)), together));
+            finish(session.ledger().newJob(input, List.of(make.readingDefaults(input))), together);
+        });
     }
 
     /** The input, and a second name for its files, go while a job runs. Its output goes once another job has it as input. */
@@ -106,18 +126,59 @@ final class Errands {
             } else {
                 lab.deliver(corrected.folder(), path);
             }
-            Call adoption = client.insist(() -> {
-                Call call = client.adopt(corrected, path);
-                if (call.exited(4)) {
-                    // A site that has lost its disk meanwhile is sent the files again, as its operator would.
-                    lab.deliver(corrected.folder(), path);
-                }
-                return call;
-            });
-            if (adoption.exited(0)) {
+            if (adopt(lab, corrected, path)) {
                 run(corrected, make.builtIn(corrected, BuiltIn.SORT, 3, 8 << 20));
             }
         });
+    }
+
+    /**
+     * After the adoption, a file changes in every store, and keeps its CRC, length and time. Once a job on it has stalled
+     * or ended, the former bytes are put back.
+     */
+    void tamper(Lab lab) {
+        Dataset input =
+                Dataset.inOneFile(name("tampered"), session.commandLine().scratch(), 400_000, random);
+        String path = "inbox/" + input.name();
+        lab.deliver(input.folder(), path);
+        sleepUninterruptibly(SETTLING);
+        if (!adopt(lab, input, path)) {
+            return;
+        }
+        run(input, make.builtIn(input, BuiltIn.SORT, 2, 8 << 20));
+        Specification sort = make.builtIn(input, BuiltIn.SORT, 3, 8 << 20);
+        lab.overwriteQuietly(input.folder(), input.toggleKeepingCrc(), path);
+        String id = name("misled");
+        client.insist(() -> client.submit(id, sort, session.patience(), List.of("--detach")));
+        long deadline = System.currentTimeMillis() + session.patience().toMillis();
+        while (client.status(id).text("state").equals(Optional.of("running"))
+                && System.currentTimeMillis() < deadline) {
+            sleepUninterruptibly(Duration.ofSeconds(1));
+        }
+        lab.overwriteQuietly(input.folder(), input.toggleKeepingCrc(), path);
+        adopt(lab, input, path);
+        client.await(id, session.patience());
+        client.fetch(id, false);
+    }
+
+    /** One of the IDs that {@code lab lie --how invent-names} speaks of. */
+    void useInventedId() {
+        Dataset input = Dataset.generate(name("future"), session.commandLine().scratch(), 200_000, random);
+        client.put(input.name(), input);
+        client.submit("future-1", make.builtIn(input, BuiltIn.SORT, 3, 8 << 20), session.patience(), List.of());
+        client.fetch("future-1", false);
+    }
+
+    private boolean adopt(Lab lab, Dataset files, String path) {
+        return client.insist(() -> {
+                    Call call = client.adopt(files, path);
+                    if (call.exited(4)) {
+                        // A site that has lost its disk meanwhile is sent the files again, as its operator would.
+                        lab.deliver(files.folder(), path);
+                    }
+                    return call;
+                })
+                .exited(0);
     }
 
     /** An upload that is killed a third later each time, so that the kills fall into each of its stages. Then a job reads it. */

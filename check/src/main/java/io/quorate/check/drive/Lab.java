@@ -13,10 +13,12 @@ import io.quorate.check.record.Event.Ending;
 import io.quorate.check.record.Event.Order;
 import io.quorate.check.record.Event.Remains;
 import io.quorate.check.record.Event.Struck;
+import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.URI;
 import java.nio.file.Files;
+import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -168,6 +170,42 @@ final class Lab {
                 // The site will not be among the holders.
             }
         });
+    }
+
+    /** As a cleaner of temporary files does, on every machine, whatever is running there. */
+    void removeEmptyScratchFolders() {
+        long startMillis = System.currentTimeMillis();
+        int removed = 0;
+        for (String site : session.sites()) {
+            for (File machine : foldersIn(session.commandLine()
+                    .home()
+                    .resolve("sites/" + site + "/machines")
+                    .toFile())) {
+                removed += removeEmptyFoldersIn(machine);
+            }
+        }
+        session.recorder()
+                .add(new Order(
+                        "by-hand clean " + removed + " empty scratch folders",
+                        removed > 0,
+                        startMillis,
+                        System.currentTimeMillis(),
+                        0,
+                        ""));
+    }
+
+    private static int removeEmptyFoldersIn(File parent) {
+        int removed = 0;
+        for (File folder : foldersIn(parent)) {
+            removed += removeEmptyFoldersIn(folder) + (folder.delete() ? 1 : 0);
+        }
+        return removed;
+    }
+
+    /** None if the parent has just gone. */
+    private static File[] foldersIn(File parent) {
+        File[] folders = parent.listFiles(file -> Files.isDirectory(file.toPath(), LinkOption.NOFOLLOW_LINKS));
+        return folders == null ? new File[0] : folders;
     }
 
     private void findStores() {

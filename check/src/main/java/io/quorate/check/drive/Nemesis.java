@@ -18,6 +18,11 @@ import java.util.TreeMap;
 record Nemesis(Session session, Lab lab, Auditor auditor, Supplier supplier) {
     /** Returns false if the sites were not restored, after which another fault would be one too many */
     boolean play(Episode episode) {
+        return play(episode, () -> {});
+    }
+
+    /** @param meanwhile is run once all the faults are in force */
+    boolean play(Episode episode, Runnable meanwhile) {
         long startMillis = System.currentTimeMillis();
         boolean exempt = episode.isOutsideTrafficBound();
         long bytesBefore = exempt ? lab.linkBytes() : 0;
@@ -32,6 +37,7 @@ record Nemesis(Session session, Lab lab, Auditor auditor, Supplier supplier) {
             }
         }
         long inForceMillis = System.currentTimeMillis();
+        meanwhile.run();
         if (episode.beyondF()) {
             auditor.demandReasons(running, episode.sites());
             sleepUninterruptibly(Duration.ofMillis(episode.holdMillis()));

@@ -42,7 +42,7 @@ public final class Run {
 
     private static final Duration UPLOAD_INTERVAL = Duration.ofMinutes(2);
 
-    /** A shorter run saves the minute that new keys, a second restart and a last wipe would take. */
+    /** A shorter run saves the minutes that the meddler, the finale, new keys and a last wipe would take. */
     private static final Duration LONG_RUN = Duration.ofMinutes(3);
 
     private static final Duration LAB_START_LIMIT = Duration.ofMinutes(11);
@@ -70,6 +70,9 @@ public final class Run {
     /** Apart again, for the resumed uploads, the members and the historian. */
     private final Random lateSeeds;
 
+    /** And again, for the meddler and the finale. */
+    private final Random longRunSeeds;
+
     public Run(Path launcher, Path folder, Options options, Consumer<String> progress) {
         this.launcher = launcher;
         this.folder = folder;
@@ -79,6 +82,8 @@ public final class Run {
         errandSeeds = new Random(new SplittableRandom(options.seed()).split().nextLong());
         lateSeeds =
                 new Random(new SplittableRandom(options.seed()).split().split().nextLong());
+        longRunSeeds = new Random(
+                new SplittableRandom(options.seed()).split().split().split().nextLong());
     }
 
     /** Starts a lab of its own in the folder, and takes it down again. */
@@ -152,7 +157,13 @@ public final class Run {
             Errands courier = new Errands(session, supplier, removals, "courier", forkForErrands());
             errands.add(() -> courier.deliver(lab));
             Errands porter = new Errands(session, supplier, removals, "porter", forkLate());
-            underLoad(session, supplier, errands, () -> porter.resumeUpload(false), () -> play(schedule, nemesis));
+            Errands intruder = new Errands(session, supplier, removals, "intruder", forkForLongRuns());
+            Finale finale = new Finale(nemesis, intruder, forkForLongRuns(), progress);
+            underLoad(session, supplier, errands, () -> porter.resumeUpload(false), () -> {
+                if (play(schedule, nemesis) && isLong()) {
+                    finale.play();
+                }
+            });
             progress.accept("waiting for every job, then fetching each result without one of its holders");
             auditor.demandResults();
             long endMillis = System.currentTimeMillis();
@@ -166,7 +177,7 @@ public final class Run {
             fillShortQueue(session, lab, schedule, removals);
             progress.accept("overstepping roles, and asking after old jobs");
             members.overstep();
-            if (options.duration().compareTo(LONG_RUN) >= 0) {
+            if (isLong()) {
                 changeKeysAndWipe(session, lab, nemesis, members);
                 removals.revisitOldest(session.client("keeper"));
             }
@@ -178,9 +189,18 @@ public final class Run {
     }
 
     private List<Runnable> errands(Session session, Supplier supplier, Removals removals) {
-        return new ArrayList<>(List.of(
+        List<Runnable> errands = new ArrayList<>(List.of(
                 new Errands(session, supplier, removals, "author", forkForErrands())::otherKindsOfJob,
                 new Errands(session, supplier, removals, "keeper", forkForErrands())::removeAndChain));
+        if (isLong()) {
+            errands.add(
+                    new Errands(session, supplier, removals, "meddler", forkForLongRuns())::meddleOnCompressedInput);
+        }
+        return errands;
+    }
+
+    private boolean isLong() {
+        return options.duration().compareTo(LONG_RUN) >= 0;
     }
 
     /** The restart that shortens the queue is also a chance for something removed to come back. */
@@ -209,17 +229,18 @@ public final class Run {
         nemesis.auditor().fetch(session.ledger().jobs(job -> job.isCommitted() && !before.contains(job)));
     }
 
-    /** However slow the host, there is one episode within f and one beyond. */
-    private void play(Schedule schedule, Nemesis nemesis) {
+    /** However slow the host, there is one episode within f and one beyond. Says whether the sites are restored. */
+    private boolean play(Schedule schedule, Nemesis nemesis) {
         long deadline = System.currentTimeMillis() + options.duration().toMillis();
         for (int played = 0; played < 2 || System.currentTimeMillis() < deadline; played++) {
             Episode episode = schedule.next();
             progress.accept((episode.beyondF() ? "beyond f: " : "within f: ") + episode.description());
             if (!nemesis.play(episode)) {
                 progress.accept("the sites were not restored; no more faults");
-                return;
+                return false;
             }
         }
+        return true;
     }
 
     private void underLoad(
@@ -288,6 +309,10 @@ public final class Run {
 
     private Random forkForErrands() {
         return new Random(errandSeeds.nextLong());
+    }
+
+    private Random forkForLongRuns() {
+        return new Random(longRunSeeds.nextLong());
     }
 
     private Random forkLate() {

@@ -54,6 +54,7 @@ final class ResultRules {
     }
 
     static void rightBytes(History history, Verdict verdict) {
+        rightCounters(history, verdict);
         Map<String, Call> firstOfSpecification = new HashMap<>();
         for (Call call : history.calls) {
             history.validReceipt(call).flatMap(history::asked).ifPresent(asked -> {
@@ -70,6 +71,22 @@ final class ResultRules {
                 }
             });
         }
+    }
+
+    /** An answer may lack the counters, since the sites that have them may be down, but then it must warn of that. */
+    private static void rightCounters(History history, Verdict verdict) {
+        history.jobs.forEach((id, calls) -> history.receiptOf(id)
+                .flatMap(history::asked)
+                .map(Specification::rejectedLines)
+                .ifPresent(rejected -> calls.stream()
+                        .filter(call ->
+                                call.verb() == Verb.SUBMIT && call.ending() == Ending.EXITED && History.isCommit(call))
+                        .forEach(call -> verdict.expect(
+                                call.counters().isEmpty()
+                                        ? String.valueOf(call.reply().get("warnings"))
+                                                .contains("counters")
+                                        : rejected.equals(call.counters().get("rejected lines")),
+                                () -> "the oracle rejects " + rejected + " lines: " + call.describe()))));
     }
 
     static void saved(History history, Verdict verdict) {

@@ -30,6 +30,7 @@ public sealed interface Event {
      * @param answerSha256 null if the job must fail
      * @param ordered whether the answer is of the joined parts, or else of all their lines once sorted
      * @param pairBytes the keys and values that the maps emit, or 0 if only the job's author can know
+     * @param rejectedLines the right total of settlement's counter; null for other jobs, and in older records
      */
     record Specification(
             String key,
@@ -43,7 +44,8 @@ public sealed interface Event {
             long splitBytes,
             String answerSha256,
             boolean ordered,
-            long pairBytes)
+            long pairBytes,
+            Long rejectedLines)
             implements Event {
         public Specification {
             // Older records have no such field.
