@@ -105,6 +105,9 @@ class IsolationTest {
 
         assertThat(run("crowded", Neighbours.NeedsTable.class, "a", "b").result())
                 .isEqualTo("a\t1\nb\t1\n");
+        assertThat(rig.process().children())
+                .as("the initialiser did run out of memory")
+                .isNotEmpty();
         neighbour.close();
         assertThat(run("next-id", Neighbours.NeedsTable.class, "c").result()).isEqualTo("c\t1\n");
     }
@@ -131,6 +134,9 @@ class IsolationTest {
         job.arm(0, "BROKEN_CLASS");
 
         assertThat(job.run(0, false).hasResult()).isTrue();
+        assertThat(rig.process().children()).as("the fault has struck").isNotEmpty();
+        job.run(job.all());
+        assertThat(job.result()).isEqualTo("UTC en_US\t1\n");
     }
 
     @Test

@@ -56,7 +56,8 @@ public final class SideFiles extends Mapper<LongWritable, Text, Text, Text> {
             "input/_rates", "2",
             "rates", "2",
             "table", "cached",
-            "more.xml", "<configuration><property><name>rate</name><value>2</value></property></configuration>");
+            "more.xml", "<configuration><property><name>rate</name><value>2</value></property></configuration>",
+            "other.xml", "<configuration><property><name>rate</name><value>3</value></property></configuration>");
 
     /** What a task does, and what the job's failure must then show. */
     public record Case(String shown, Access access) {}
@@ -197,6 +198,7 @@ public final class SideFiles extends Mapper<LongWritable, Text, Text, Text> {
                 task -> List.of(
                         read(new FileInputStream(task.rates().getParent() + "/table")),
                         read(task.files().open(new Path(task.rates().getParent(), "table"))),
+                        task.rateIn(task.rates().getParent() + "/more.xml"),
                         DocumentBuilderFactory.newInstance()
                                 .newDocumentBuilder()
                                 .parse("file:"

@@ -83,6 +83,7 @@ class CodeScanTest {
                 "try (var a = context.openFile(\"a\"); var b = context.openFile(\"b\")) { a.read(); b.read(); }",
                 "synchronized (this) { Files.readAllLines(context.pathOfFile(\"a\")); }",
                 "try { Long.parseLong(\"a\"); } catch (RuntimeException e) {} finally { line.hash(); }",
+                "class Own extends IllegalStateException {} new Own()",
                 "class Own extends Exception {} new Own(); new LinkedHashMap<String, String>() {}"
             })
     void ordinaryCodeSharesTheJvm(String body) throws Exception {
@@ -168,7 +169,9 @@ class CodeScanTest {
         "static final long a = 1, true",
         "static final long a = System.nanoTime(), false",
         "static final String a = LocalDate.now().toString(), false",
+        "static int a, true",
         "static int a; { a++; }, false",
+        "static int a; static void set() { a = 1; }, false",
         "static final int[] a = {}, false"
     })
     void onlyCodeWhoseStaticFieldsAreConstantsIsStateless(String field, boolean stateless) throws Exception {
