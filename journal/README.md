@@ -109,4 +109,5 @@ on which every vote rests; [catch-up](catch-up.md), where our first rule was uns
 | [bounds-on-a-peer](bounds-on-a-peer.md) | How many bytes can one lying site make another keep or read? |
 | [links-out-of-the-store](links-out-of-the-store.md) | Can whoever delivers files get at a site's keys? |
 | [bounds-on-a-client](bounds-on-a-client.md) | How many bytes can a client, or a loss of all output, make a site keep? |
+| [spark-under-faults](spark-under-faults.md) | What do broken disks, dead threads and strangers do to Spark's scheduler? |
 | [engine-review](engine-review.md) | Did the speed work bring a bug that every site shares? |

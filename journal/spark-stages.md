@@ -77,11 +77,7 @@ in 14 s on two machines.
 
 ## What went wrong
 
-Two cases of `SecurityIT` fail under this scheduler, and are not mended:
-
-- `theEnginesSparkPortsHangUpOnAnythingButAHandshake`, for want of the filter.
-- `aStrangersConnectionsCostFewFilesAndThreadsAndKeepNobodyOut` allows the engine 120 more threads, and saw 169. The test forces a collection of garbage, at which
-  Spark frees old broadcasts through two pools of its own. In a lab, that alone started 90 threads, with no stranger connected.
+[spark-under-faults](spark-under-faults.md) has what a later review found, and what became of two cases of `SecurityIT` that failed at first.
 
 These were mended:
 

@@ -42,6 +42,10 @@ class EnduranceIT {
     /** A machine keeps the classes of its last 16 programs, compiled. */
     private static final long KEPT_CLASS_LOADERS = 17;
 
+    /** An executor keeps three files for its probe as long as it lives: the input, its manifest and a jar. */
+    private static final String PROBES_FILE = ".*/probe/store/(built-in/lines|blobs/[0-9a-f]{64})";
+
+    private static final int EXECUTORS = 8;
     private static final long SLACK_HEAP_BYTES = 8 << 20;
     private static final Duration PATIENCE = Duration.ofMinutes(3);
 
@@ -59,6 +63,9 @@ class EnduranceIT {
                 }
                 Lab.awaitUntil(
                         "intermediate data is gone", () -> intermediateFiles().isEmpty());
+                assertThat(scratchFiles())
+                        .filteredOn(file -> file.getPath().matches(PROBES_FILE))
+                        .hasSize(EXECUTORS * 3);
                 if (THOROUGH) {
                     stages.add(footprints());
                     scratchFiles.add(scratchFiles().size());
@@ -112,14 +119,14 @@ class EnduranceIT {
                                 role.equals("coordinator") ? Footprint.compacted(process) : Footprint.of(process));
                     }
                 }));
-        assertThat(footprints).hasSize(4 + 4 + 8);
+        assertThat(footprints).hasSize(4 + 4 + EXECUTORS);
         return footprints;
     }
 
     private List<File> intermediateFiles() {
         return scratchFiles().stream()
                 .filter(file -> file.getPath().matches(".*/(blockmgr|job)-.*")
-                        && !file.getPath().matches(".*(/code/.*|\\.lock)"))
+                        && !file.getPath().matches(".*(/code/.*|\\.lock)|" + PROBES_FILE))
                 .toList();
     }
 

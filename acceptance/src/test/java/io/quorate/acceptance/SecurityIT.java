@@ -6,6 +6,7 @@ import static io.grpc.Status.Code.UNAVAILABLE;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Streams;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.gson.JsonObject;
 import com.google.gson.JsonParser;
@@ -14,8 +15,10 @@ import io.grpc.MethodDescriptor;
 import io.grpc.Status;
 import io.quorate.acceptance.harness.Footprint;
 import io.quorate.acceptance.harness.Intruder;
+import io.quorate.acceptance.harness.JobJar;
 import io.quorate.acceptance.harness.Lab;
 import io.quorate.acceptance.harness.Ports;
+import io.quorate.acceptance.harness.SparkRequest;
 import io.quorate.protocol.model.ClientRole;
 import io.quorate.protocol.model.Names;
 import io.quorate.protocol.wire.Proposal;
@@ -33,6 +36,7 @@ import io.quorate.transport.wire.DoctorServiceGrpc;
 import io.quorate.transport.wire.FileServiceGrpc;
 import io.quorate.transport.wire.OfferRequest;
 import io.quorate.transport.wire.PeerServiceGrpc;
+import java.io.File;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -61,8 +65,8 @@ import org.junit.jupiter.api.Test;
 @Order(32)
 class SecurityIT {
     private static final int PATIENCE_MILLIS = 60_000;
-    private static final int SPARKS_TYPES_OF_MESSAGE = 13;
     private static final byte SPARKS_CALL = 3;
+    private static final String SERIALISED_STRING = "\u00ac\u00ed\0\5t\0\1x";
     private static final List<MethodDescriptor<?, ?>> CLIENTS_CALLS = Stream.of(
                     ClientServiceGrpc.getServiceDescriptor(),
                     FileServiceGrpc.getServiceDescriptor(),
@@ -143,45 +147,56 @@ class SecurityIT {
                         "spark", "page", "control", "port " + target.address().getPort());
     }
 
-    /** Spark alone answers those for a chunk, a stream and a merged block, and waits for the rest of a long frame. */
+    /**
+     * Spark asks for its secret only before calls, so every other kind of request is tried too, while a job's shuffle
+     * files exist. A stranger gets a refusal with a stack trace, and a line in the log.
+     */
     @Test
-    void theEnginesSparkPortsHangUpOnAnythingButAHandshake() throws IOException {
-        List<InetSocketAddress> ports = new ArrayList<>();
-        for (ProcessHandle process : processes()) {
-            if (process.equals(process("engine")) || Lab.commandLine(process).contains("ExecutorBackend")) {
-                ports.addAll(Ports.of(process));
-            }
+    void theEnginesSparkPortsGiveAStrangerNothingButRefusals() throws IOException {
+        Drill drill = new Drill(lab).startAndHold(Drill.Moment.MID_SHUFFLE);
+        Lab.awaitUntil(
+                "site a has a shuffle file",
+                () -> !filesNamed("shuffle_.*_0\\.data").isEmpty());
+        Path shuffleFile = filesNamed("shuffle_.*_0\\.data").get(0);
+        String block = shuffleFile.getFileName().toString().replace(".data", "");
+        Path keys = folder.resolve("state/engine/engine.properties");
+        String application = application();
+        List<String> names = new ArrayList<>(List.of(block, "0_0", "/files/../../../../../../../../../.." + keys));
+        for (Path file : List.of(keys, shuffleFile, JobJar.PATH, Path.of("quorate-engine.jar"))) {
+            Stream.of("/files/", "/jars/", "/classes/").forEach(prefix -> names.add(prefix + file.getFileName()));
         }
-        ports.removeIf(port -> port.getPort() == controlPort().getPort());
+        List<InetSocketAddress> ports = enginesSparkPorts();
         assertThat(ports).hasSize(4);
+
         for (InetSocketAddress port : ports) {
-            for (int type = 0; type < SPARKS_TYPES_OF_MESSAGE; type++) {
-                // Zeros are a number, an empty name or an empty body, whichever the type expects.
-                byte[] frame =
-                        ByteBuffer.allocate(64).putLong(64).put((byte) type).array();
-                if (type != SPARKS_CALL) {
-                    assertHangsUp(port, frame);
-                }
+            for (SparkRequest call : List.of(
+                    SparkRequest.call(SERIALISED_STRING),
+                    SparkRequest.openBlock(application, "0", block),
+                    SparkRequest.openBlock(application, "driver", "broadcast_0_piece0"))) {
+                assertThat(refusal(port, call, SparkRequest.CALL_FAILURE)).contains("Expected SaslMessage");
             }
-            assertHangsUp(
-                    port,
-                    ByteBuffer.allocate(20_000)
-                            .putLong(1 << 30)
-                            .put(SPARKS_CALL)
-                            .array());
+            for (SparkRequest call : List.of(SparkRequest.upload(), SparkRequest.mergedBlock(application))) {
+                assertThat(refusal(port, call, SparkRequest.CALL_FAILURE)).contains("Unauthenticated call");
+            }
+            refusal(port, SparkRequest.chunk(0), SparkRequest.CHUNK_FAILURE);
+            for (String name : names) {
+                refusal(port, SparkRequest.stream(name), SparkRequest.STREAM_FAILURE);
+            }
+            long logged = loggedOneWayRefusals();
+            try (Socket socket = connect(port)) {
+                SparkRequest.oneWay(SERIALISED_STRING).send(socket);
+                Lab.awaitUntil(port + " has refused a one-way call", () -> loggedOneWayRefusals() > logged);
+            }
         }
+
+        assertThat(drill.release().expectRightResult().activeSites()).containsExactly("a", "b");
+        assertThat(enginesSparkPorts()).containsExactlyInAnyOrderElementsOf(ports);
     }
 
     @Test
     void theMastersPageOffersNoWayToEndTheEngine() throws IOException {
         InetSocketAddress page = mastersPage();
-        String application = JsonParser.parseString(bodyOf(get(page, "/json/")))
-                .getAsJsonObject()
-                .getAsJsonArray("activeapps")
-                .get(0)
-                .getAsJsonObject()
-                .get("id")
-                .getAsString();
+        String application = application();
 
         assertThat(get(page, "/")).contains(application).doesNotContain("app/kill");
         post(page, "/app/kill/?terminate=true&id=" + application);
@@ -349,7 +364,7 @@ class SecurityIT {
         String identity = Lab.read(folder.resolve("identity").resolve(Identity.FILE));
         String signingKey = find("private_signing_key = \"(.+)\"", identity);
         String tlsKey = find("private_tls_key = \"(.+)\"", identity);
-        String storeKey = find("store.key=(\\w{64})", Lab.read(folder.resolve("state/engine/engine.properties")));
+        String storeKey = storeKey();
 
         assertThat(filesWith(storeKey)).containsExactly("engine.properties");
         assertThat(filesWith(new String(HexFormat.of().parseHex(storeKey), ISO_8859_1)))
@@ -462,18 +477,55 @@ class SecurityIT {
         }
     }
 
-    private static void assertHangsUp(InetSocketAddress port, byte[] bytes) throws IOException {
-        Socket socket = connect(port);
-        try (socket) {
-            // Below the time that the port allows a handshake, after which it would hang up anyway.
-            socket.setSoTimeout(PATIENCE_MILLIS / 2);
-            socket.getOutputStream().write(bytes);
-            assertThat(socket.getInputStream().read())
-                    .as("the answer of %s to type %s", port, bytes[8])
-                    .isEqualTo(-1);
-        } catch (SocketException reset) {
-            // Also a way to hang up.
+    /** Returns the refusal's text, which holds no secret. */
+    @CanIgnoreReturnValue
+    private static String refusal(InetSocketAddress port, SparkRequest request, int type) throws IOException {
+        try (Socket socket = connect(port)) {
+            SparkRequest.Answer answer = request.ask(socket);
+            assertThat(answer.type()).as("%s said %s", port, answer.text()).isEqualTo(type);
+            assertThat(answer.text()).doesNotContain(Files.readString(folder.resolve("spark.secret")), storeKey());
+            return answer.text();
         }
+    }
+
+    private static long loggedOneWayRefusals() {
+        return filesNamed("engine\\.log|stderr").stream()
+                .flatMap(log -> Lab.read(log).lines())
+                .filter(line -> line.contains("Unauthenticated call to receive()"))
+                .count();
+    }
+
+    /** The driver's two, and one of each executor. */
+    private static List<InetSocketAddress> enginesSparkPorts() throws IOException {
+        List<InetSocketAddress> ports = new ArrayList<>();
+        for (ProcessHandle process : processes()) {
+            if (process.equals(process("engine")) || Lab.commandLine(process).contains("ExecutorBackend")) {
+                ports.addAll(Ports.of(process));
+            }
+        }
+        ports.removeIf(port -> port.getPort() == controlPort().getPort());
+        return ports;
+    }
+
+    private static String application() throws IOException {
+        return JsonParser.parseString(bodyOf(get(mastersPage(), "/json/")))
+                .getAsJsonObject()
+                .getAsJsonArray("activeapps")
+                .get(0)
+                .getAsJsonObject()
+                .get("id")
+                .getAsString();
+    }
+
+    private static String storeKey() {
+        return find("store.key=(\\w{64})", Lab.read(folder.resolve("state/engine/engine.properties")));
+    }
+
+    private static List<Path> filesNamed(String pattern) {
+        return Streams.stream(com.google.common.io.Files.fileTraverser().breadthFirst(folder.toFile()))
+                .filter(file -> file.getName().matches(pattern))
+                .map(File::toPath)
+                .toList();
     }
 
     private static Socket connect(InetSocketAddress port) throws IOException {

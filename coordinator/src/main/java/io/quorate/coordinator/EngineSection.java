@@ -18,6 +18,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
@@ -30,6 +31,10 @@ final class EngineSection {
     private static final String RELEASE_CLASSPATH = "quorate.engine.classpath";
 
     private static final String SPARK_SECRET = "spark.authenticate.secret";
+
+    /** Spark's file server does not ask for the secret. */
+    private static final Set<String> SERVED_TO_ANYONE =
+            Set.of("spark.files", "spark.jars", "spark.archives", "spark.repl.class.outputDir");
 
     // Spark reaches into these packages of the JDK.
     private static final List<String> OPENED =
@@ -118,6 +123,12 @@ final class EngineSection {
         spark.passThrough().forEach((key, value) -> {
             if (!key.startsWith("spark.")) {
                 throw spark.refuse(key, "must start with 'spark.'");
+            }
+            if (SERVED_TO_ANYONE.contains(key)) {
+                throw spark.refuse(
+                        key,
+                        "would make Spark hand these files to anyone who reaches the driver's port."
+                                + " Install them on the machines instead, and name jars in engine.executor_classpath");
             }
             properties.put(key, value);
         });

@@ -77,6 +77,8 @@ class SiteConfigurationTest {
             2G             | lots           | engine.heap is wrong
             classpath      | jvm_options    | engine.classpath is missing
             spark.driver   | driver         | engine.spark.driver.host must start with
+            driver.host    | files          | engine.spark.spark.files would make Spark hand these files to anyone
+            driver.host    | jars           | engine.spark.spark.jars would make Spark hand these files to anyone
             b = "relay     | e = "relay     | peers.e is not a setting
             10s            | 10             | timing.silence is wrong
             10s            | 600ms          | timing.silence must be at least two heartbeats

@@ -10,14 +10,14 @@ import java.io.OutputStream;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.net.SocketTimeoutException;
 import java.nio.charset.StandardCharsets;
 import java.security.MessageDigest;
 import java.security.SecureRandom;
+import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HexFormat;
-import java.util.Optional;
 import java.util.concurrent.BlockingQueue;
-import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
@@ -29,9 +29,12 @@ final class ControlServer {
     private static final Logger LOG = LoggerFactory.getLogger(ControlServer.class);
 
     private static final int TOKEN_BYTES = 32;
-    private static final int TOKEN_TIMEOUT_MILLIS = 30_000;
+    private static final long TOKEN_TIMEOUT_SECONDS = 30;
 
-    /** Each holds a thread. The coordinator sends its token at once, so it is the oldest that makes room. */
+    /** One thread looks at all unproven connections this often, so that a stranger costs none. */
+    private static final int TOKEN_POLL_MILLIS = 5;
+
+    /** Each holds a file. The coordinator sends its token at once, so it is the oldest that makes room. */
     private static final int MAX_UNPROVEN = 64;
 
     private static final int BACKLOG = 64;
@@ -46,7 +49,7 @@ final class ControlServer {
 
     private final ServerSocket server =
             new ServerSocket(0, BACKLOG, InetAddress.getByAddress(new byte[] {127, 0, 0, 1}));
-    private final Deque<Connection> unproven = new ConcurrentLinkedDeque<>();
+    private final Deque<Connection> unproven = new ArrayDeque<>();
     private final String token;
     private final Listener listener;
 
@@ -78,12 +81,14 @@ final class ControlServer {
     private void accept() {
         while (true) {
             try {
-                Connection connection = new Connection(server.accept());
-                unproven.add(connection);
+                unproven.removeIf(Connection::admitOrClose);
                 if (unproven.size() > MAX_UNPROVEN) {
-                    Optional.ofNullable(unproven.poll()).ifPresent(Connection::close);
+                    unproven.remove().close();
                 }
-                start("commands", connection::read);
+                server.setSoTimeout(unproven.isEmpty() ? 0 : TOKEN_POLL_MILLIS);
+                unproven.add(new Connection(server.accept()));
+            } catch (SocketTimeoutException nobodyNew) {
+                // It is time to look for tokens again.
             } catch (IOException e) {
                 LOG.warn("Cannot accept a connection: {}", e.toString());
                 LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(ACCEPT_RETRY_MILLIS));
@@ -93,6 +98,7 @@ final class ControlServer {
 
     final class Connection {
         private final Socket socket;
+        private final long acceptedNanos = System.nanoTime();
         // Bounded by the tasks asked for, since a coordinator that reads nothing soon asks for nothing.
         private final BlockingQueue<EngineEvent> outbox = new LinkedBlockingQueue<>();
 
@@ -118,28 +124,35 @@ final class ControlServer {
         private void read() {
             try (socket) {
                 socket.setTcpNoDelay(true);
-                InputStream in = new BufferedInputStream(socket.getInputStream());
-                if (presentsToken(in) && unproven.remove(this)) {
-                    Thread writer = start("events", this::write);
-                    try {
-                        serve(in);
-                    } finally {
-                        writer.interrupt();
-                    }
+                Thread writer = start("events", this::write);
+                try {
+                    serve(new BufferedInputStream(socket.getInputStream()));
+                } finally {
+                    writer.interrupt();
                 }
             } catch (IOException e) {
                 LOG.debug("A connection ended: {}", e.getMessage());
-            } finally {
-                unproven.remove(this);
             }
         }
 
-        private boolean presentsToken(InputStream in) throws IOException {
+        /** Never blocks. Returns false if it has done neither, because the token may still come. */
+        private boolean admitOrClose() {
             byte[] expected = (token + "\n").getBytes(StandardCharsets.US_ASCII);
-            socket.setSoTimeout(TOKEN_TIMEOUT_MILLIS);
-            boolean matches = MessageDigest.isEqual(expected, in.readNBytes(expected.length));
-            socket.setSoTimeout(0);
-            return matches;
+            try {
+                InputStream in = socket.getInputStream();
+                if (in.available() < expected.length) {
+                    if (System.nanoTime() - acceptedNanos < TimeUnit.SECONDS.toNanos(TOKEN_TIMEOUT_SECONDS)) {
+                        return false;
+                    }
+                } else if (MessageDigest.isEqual(expected, in.readNBytes(expected.length))) {
+                    start("commands", this::read);
+                    return true;
+                }
+            } catch (IOException e) {
+                LOG.debug("A connection ended before its token: {}", e.getMessage());
+            }
+            close();
+            return true;
         }
 
         private void serve(InputStream in) throws IOException {

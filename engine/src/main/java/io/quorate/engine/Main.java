@@ -34,6 +34,7 @@ public final class Main {
             }
             try (WorkDirectory work = claimed.orElseThrow()) {
                 limitShutdown();
+                Thread.setDefaultUncaughtExceptionHandler(Main::threadDied);
                 StageEngine engine = new StageEngine(settings, work);
                 ControlServer server = new ControlServer(engine);
                 work.announce(server.port(), server.token());
@@ -76,6 +77,17 @@ public final class Main {
                 "shutdown deadline");
         deadline.setDaemon(true);
         Runtime.getRuntime().addShutdownHook(new Thread(deadline::start));
+    }
+
+    /**
+     * Spark does not notice when an error ends one of its threads, as any may when a task fills the embedded engine's
+     * heap. Without its scheduler's thread it would take jobs and never run them, while pings and probes still passed.
+     */
+    private static void threadDied(Thread thread, Throwable cause) {
+        if (cause instanceof Error) {
+            halt("One of the engine's threads has died", cause);
+        }
+        LoggerFactory.getLogger(Main.class).warn("The thread {} has died", thread.getName(), cause);
     }
 
     static void halt(String what, Throwable cause) {

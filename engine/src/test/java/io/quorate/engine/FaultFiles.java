@@ -13,6 +13,7 @@ import java.util.concurrent.locks.LockSupport;
  * Faults that a test arms by creating a file named {@code <job>-<task>-<fault>}. The first attempt that
  * meets a fault uses it up, except {@code HOLD}, which keeps the task waiting until the test deletes it.
  * {@code BROKEN_CLASS} lasts too, and strikes every attempt that is not in a child JVM.
+ * {@code DEAD_THREAD} makes a thread that belongs to no task run out of memory.
  * A file named {@code slow-store} makes the next write to the store take {@link #SLOW_STORE}.
  * A file named {@code stuck-<pid>} stops every task and probe in that process for as long as it exists.
  */
@@ -54,6 +55,12 @@ public final class FaultFiles implements TaskHook, StoreHook {
         String prefix = System.getProperty(FOLDER_PROPERTY) + "/" + jobId + "-" + task + "-";
         if (Files.exists(Path.of(prefix + "BROKEN_CLASS")) && System.getenv("QUORATE_CHILD") == null) {
             throw new NoClassDefFoundError("Could not initialize a class of the executor's JVM");
+        }
+        if (Path.of(prefix + "DEAD_THREAD").toFile().delete()) {
+            new Thread(Thread.currentThread().getThreadGroup().getParent(), () -> {
+                        throw new OutOfMemoryError("as armed");
+                    })
+                    .start();
         }
         if (Files.exists(Path.of(prefix + "HOLD"))) {
             Files.writeString(Path.of(prefix + "HELD"), machine);

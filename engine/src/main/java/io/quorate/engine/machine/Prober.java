@@ -19,7 +19,7 @@ import java.nio.file.Path;
  * job of two maps and one reduce, whose answer is known. That job reads its input from the scratch disk, writes its part
  * there and reads the part back. One probe runs at a time.
  */
-final class Prober {
+public final class Prober {
     private static final int MAPS = 2;
     private static final String INPUT = "b\na\nc\na\nb\na\n";
     private static final ByteString ANSWER = Digests.sha256(ByteString.copyFromUtf8("a\t3\nb\t2\nc\t1\n"));
@@ -40,7 +40,7 @@ final class Prober {
         try {
             writeToScratch();
         } catch (IOException e) {
-            return failure(Finding.SCRATCH_UNWRITABLE, "its scratch folder cannot be written", e);
+            return unwritableScratch(e);
         }
         if (job != null && !job.hasInput()) {
             return new ProbeResult(Finding.SCRATCH_DELETED, "the files in its scratch folder were deleted");
@@ -74,6 +74,10 @@ final class Prober {
         if (!result.getPartSha256().equals(ANSWER)) {
             throw new IOException("its answer was wrong");
         }
+    }
+
+    public static ProbeResult unwritableScratch(IOException cause) {
+        return failure(Finding.SCRATCH_UNWRITABLE, "its scratch folder cannot be written", cause);
     }
 
     private static ProbeResult failure(Finding finding, String what, Throwable cause) {

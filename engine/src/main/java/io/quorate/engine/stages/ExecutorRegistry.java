@@ -34,14 +34,14 @@ final class ExecutorRegistry {
         return alive.values().stream().map(Machine::name).distinct().sorted().toList();
     }
 
-    /** Those that are neither in quarantine nor avoided. Either rule is dropped if it would leave none. */
-    List<Machine> acceptable(Set<String> avoided) {
-        return without(without(List.copyOf(alive.values()), quarantined::contains), avoided::contains);
+    /** Those that are not in quarantine, failing or avoided. Each rule in turn is dropped if it would leave none. */
+    List<Machine> acceptable(Set<String> failing, Set<String> avoided) {
+        List<Machine> free = without(List.copyOf(alive.values()), quarantined::contains);
+        return without(without(free, failing::contains), avoided::contains);
     }
 
-    /** As {@link #acceptable}, but empty if that is all of them, so that an executor that joins later is used too. */
-    List<Machine> restriction(Set<String> avoided) {
-        List<Machine> acceptable = acceptable(avoided);
+    /** The same list, but empty if that is all of them, so that an executor that joins later is used too. */
+    List<Machine> asRestriction(List<Machine> acceptable) {
         return acceptable.size() == alive.size() ? List.of() : acceptable;
     }
 

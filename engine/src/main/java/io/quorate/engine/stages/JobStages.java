@@ -3,6 +3,7 @@ package io.quorate.engine.stages;
 import static com.google.common.base.Preconditions.checkState;
 
 import io.quorate.engine.plan.Probation;
+import io.quorate.engine.stages.Run.BatchId;
 import io.quorate.engine.work.Assignment;
 import io.quorate.engine.work.Bundle;
 import io.quorate.engine.work.Edition;
@@ -24,6 +25,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.stream.Collectors;
 
 /**
@@ -32,7 +34,8 @@ import java.util.stream.Collectors;
  *
  * <p>A stage cannot be changed once Spark has it. So when it no longer fits, it is <em>withdrawn</em>: its tasks that
  * have not started wait for a new stage, and its remaining batches run nothing. That happens when a batch is slow or
- * too large, when a batch lands on a machine that it must avoid, and when an output that the stage reads has been replaced.
+ * too large, when a batch lands on a machine that it must avoid, when the stage names too few of the machines that it
+ * could now use, and when an output that the stage reads has been replaced.
  */
 public final class JobStages {
     /** Two to three seconds. No task waits longer behind the others of its batch. */
@@ -44,8 +47,6 @@ public final class JobStages {
     /** Five seconds between tries to replace a lost output that could not be made. */
     private static final int RETRY_TICKS = 10;
 
-    private record BatchId(int stage, int batch) {}
-
     private final OpenedJob job;
     private final TaskLayout layout;
     private final ExecutorRegistry executors;
@@ -53,11 +54,16 @@ public final class JobStages {
     private final List<RoundState> rounds = new ArrayList<>();
     private final List<Stage> stages = new ArrayList<>();
     private final Set<Integer> unfinishedStages = new HashSet<>();
+
+    /** The unfinished stages that name their machines, until they are withdrawn. */
+    private final Set<Integer> restrictedStages = new TreeSet<>();
+
     private final Map<BatchId, Long> latestRuns = new HashMap<>();
     private final Map<Long, Run> runs = new TreeMap<>();
     private final Batching batching = new Batching();
     private final Probation probation = new Probation();
     private final ReadFailures readFailures;
+    private final Placement placement;
 
     private long ticks;
 
@@ -66,6 +72,7 @@ public final class JobStages {
         this.layout = job.layout();
         this.executors = executors;
         this.effects = effects;
+        this.placement = new Placement(executors);
         this.readFailures = new ReadFailures(job, effects);
         for (int round = 0; round <= layout.lastRound(); round++) {
             rounds.add(new RoundState(layout, round));
@@ -96,6 +103,12 @@ public final class JobStages {
         for (Run run : runs.values()) {
             if (++run.ticks >= SLOW_RUN_TICKS && run.tasks.size() > 1) {
                 shrinkBatches(run.stage);
+            }
+        }
+        placement.tick();
+        for (int number : List.copyOf(restrictedStages)) {
+            if (placement.widen(stages.get(number))) {
+                withdraw(stages.get(number));
             }
         }
         if (++ticks % RETRY_TICKS == 0) {
@@ -148,10 +161,13 @@ public final class JobStages {
             }
         });
         alike.forEach((request, tasks) -> {
-            List<Machine> machines = executors.restriction(request.avoided());
+            List<Machine> machines = placement.restriction(request);
             Stage stage = new Stage(job, stages.size(), round, batches(round, tasks), input, request, machines);
             stages.add(stage);
             unfinishedStages.add(stage.number());
+            if (!machines.isEmpty()) {
+                restrictedStages.add(stage.number());
+            }
             tasks.forEach(task -> state.assign(task, stage));
             effects.stages().add(stage);
         });
@@ -173,6 +189,11 @@ public final class JobStages {
         return stage.batches().stream().collect(Collectors.toMap(batch -> batch.get(0), batching::hostsOf));
     }
 
+    /** The only machines that may run the stage now, which may be long after its end; empty if any may. */
+    public List<Machine> machinesFor(Stage stage) {
+        return placement.restriction(stage.request());
+    }
+
     /**
      * Spark has started a run. It replaces any earlier run of the same batch, and whatever that one wrote.
      *
@@ -181,26 +202,29 @@ public final class JobStages {
     public Optional<Assignment> start(int stageNumber, int batch, long runId, String executor) {
         Optional<Machine> machine = executors.find(executor);
         BatchId batchId = new BatchId(stageNumber, batch);
-        if (machine.isEmpty() || latestRuns.getOrDefault(batchId, -1L) > runId) {
+        // Without an unfinished stage, Spark waits for no run, and would not try this one again if it failed.
+        if (machine.isEmpty() || unfinishedStages.isEmpty() || latestRuns.getOrDefault(batchId, -1L) > runId) {
             return Optional.empty();
         }
         Stage stage = stages.get(stageNumber);
         Optional<Long> earlier = Optional.ofNullable(latestRuns.put(batchId, runId));
         earlier.ifPresent(id -> replaceRun(id, stage));
-        boolean inputIsCurrent =
-                stage.round() == 0 || rounds.get(stage.round() - 1).isCurrent(stage.input());
-        boolean fits = inputIsCurrent
-                && executors.acceptable(stage.request().avoided()).contains(machine.get());
+        boolean fits =
+                inputIsCurrent(stage) && placement.acceptable(stage.request()).contains(machine.get());
         if (!fits && !assignedTasks(stage, batch).isEmpty()) {
             withdraw(stage);
         }
         List<Integer> tasks = assignedTasks(stage, batch);
         boolean isolated = tasks.stream().anyMatch(probation::covers);
         long fingerprint = inputFingerprint(stage.batches().get(batch).get(0));
-        runs.put(runId, new Run(runId, stage, machine.get(), isolated, fingerprint, tasks));
+        runs.put(runId, new Run(runId, stage, batch, machine.get(), isolated, fingerprint, tasks));
         boolean afresh = stage.request().again() || earlier.isPresent();
         Bundle bundle = new Bundle(job, stage.round(), tasks, afresh, isolated);
         return Optional.of(new Assignment(runId, machine.get(), bundle));
+    }
+
+    private boolean inputIsCurrent(Stage stage) {
+        return stage.round() == 0 || rounds.get(stage.round() - 1).isCurrent(stage.input());
     }
 
     private void replaceRun(long earlierId, Stage stage) {
@@ -223,6 +247,7 @@ public final class JobStages {
     }
 
     private void withdraw(Stage stage) {
+        restrictedStages.remove(stage.number());
         Set<Integer> running = new HashSet<>();
         for (Run run : runs.values()) {
             if (run.stage.number() == stage.number() && !run.tasks.isEmpty()) {
@@ -268,7 +293,8 @@ public final class JobStages {
             probation.succeeded(task);
             answer(run.stage, attempt);
         } else if (report instanceof TaskReport.InputMissing missing) {
-            readFailed(run, task, missing.upstreamRuns(), false, "a block is incomplete");
+            List<Long> lost = readFailures.runsToReplace(rounds.get(run.stage.round() - 1), task, missing);
+            readFailed(run, task, lost, false, "a block is incomplete");
         } else {
             endedWithoutOutput(run, task, ((TaskReport.NoOutput) report).outcome());
         }
@@ -332,21 +358,30 @@ public final class JobStages {
     /** If the run failed, Spark will try the batch again, so its tasks stay with their stage. */
     public void runEnded(long runId, boolean succeeded) {
         Run run = runs.remove(runId);
-        if (run != null && succeeded && !run.tasks.isEmpty()) {
+        if (run == null) {
+            return;
+        }
+        placement.runEnded(run, succeeded);
+        if (succeeded && !run.tasks.isEmpty()) {
             // The run ended early, most likely because the batch's output did not fit in memory.
             shrinkBatches(run.stage);
         }
     }
 
-    /** The error says why Spark gave the stage up, if it did. */
+    /**
+     * The error says why Spark gave the stage up, if it did. That is the tasks' trouble only if a new stage would be
+     * no different.
+     */
     public void stageEnded(int stageNumber, Optional<String> error) {
         Stage stage = stages.get(stageNumber);
         unfinishedStages.remove(stageNumber);
+        restrictedStages.remove(stageNumber);
+        boolean troubled = error.isPresent() && inputIsCurrent(stage) && !placement.isTooWide(stage);
         runs.values().removeIf(run -> run.stage.number() == stageNumber || unfinishedStages.isEmpty());
         for (int batch = 0; batch < stage.batches().size(); batch++) {
             for (int task : assignedTasks(stage, batch)) {
-                if (error.isPresent()) {
-                    failed(stage, trouble(job.id(), task, "", "Spark gave its stage up: " + error.get()));
+                if (troubled) {
+                    failed(stage, trouble(job.id(), task, "", "Spark gave its stage up: " + error.orElseThrow()));
                 } else {
                     rounds.get(stage.round()).putBack(task);
                 }

@@ -5,6 +5,8 @@ import io.quorate.engine.work.OpenedJob;
 import io.quorate.protocol.wire.EngineEvent;
 import io.quorate.protocol.wire.Mended;
 import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -24,6 +26,9 @@ final class ReadFailures {
     private final Effects effects;
     private final Map<Integer, Integer> inARow = new HashMap<>();
 
+    /** The unanswered reduces for which incomplete outputs have been replaced. */
+    private final Set<Integer> lackedInput = new HashSet<>();
+
     /** By run, the first machine that found its output damaged. */
     private final Map<Long, String> firstReaders = new HashMap<>();
 
@@ -39,6 +44,17 @@ final class ReadFailures {
 
     void forget(int task) {
         inARow.remove(task);
+        lackedInput.remove(task);
+    }
+
+    /**
+     * Spark reads every file of a shuffle, wanted or not, and stops at the first that it cannot read. So if it has not
+     * helped to replace what a reduce lacked, the whole round is replaced, and its shuffles are read no more.
+     */
+    List<Long> runsToReplace(RoundState round, int task, TaskReport.InputMissing missing) {
+        boolean isNews = missing.upstreamRuns().stream()
+                .anyMatch(run -> round.holderOf(run).isPresent());
+        return isNews && !lackedInput.add(task) ? round.runs() : missing.upstreamRuns();
     }
 
     /**

@@ -102,6 +102,11 @@ final class RoundState {
         return List.copyOf(tasksByRun.get(run));
     }
 
+    /** Those that wrote a wanted output. */
+    List<Long> runs() {
+        return List.copyOf(tasksByRun.keySet());
+    }
+
     /** Empty if nothing that this run wrote is wanted. */
     Optional<Machine> holderOf(long run) {
         return tasksOf(run).stream().findFirst().map(task -> outputs.get(task).holder());

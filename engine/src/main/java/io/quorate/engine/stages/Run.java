@@ -7,7 +7,10 @@ import java.util.List;
 
 /** One attempt by Spark at a batch, from its start to its end. */
 final class Run {
+    record BatchId(int stage, int batch) {}
+
     final long id;
+    final BatchId batch;
     final Stage stage;
     final Machine machine;
     final boolean isolated;
@@ -20,8 +23,16 @@ final class Run {
 
     int ticks;
 
-    Run(long id, Stage stage, Machine machine, boolean isolated, long inputFingerprint, List<Integer> tasks) {
+    Run(
+            long id,
+            Stage stage,
+            int batch,
+            Machine machine,
+            boolean isolated,
+            long inputFingerprint,
+            List<Integer> tasks) {
         this.id = id;
+        this.batch = new BatchId(stage.number(), batch);
         this.stage = stage;
         this.machine = machine;
         this.isolated = isolated;

@@ -92,7 +92,7 @@ public final class StagePlanner {
 
     /** The only machines that may be given work; empty if any may. */
     public List<Machine> restriction() {
-        return executors.restriction(Set.of());
+        return executors.asRestriction(executors.acceptable(Set.of(), Set.of()));
     }
 
     public Heartbeat.Reply heartbeat(Heartbeat beat) {

@@ -40,10 +40,7 @@ class StagePlannerTest {
 
     @BeforeEach
     void openAJobOnTwoMachines() {
-        for (String name : List.of("a1", "a2")) {
-            ProbeResult passed = new ProbeResult(ProbeResult.Finding.PASSED, "");
-            planner.heartbeat(new Heartbeat(new Machine(name, name, name, 1), false, false, List.of(passed)));
-        }
+        hearFromBothMachines();
         planner.open(
                 OpenJob.newBuilder()
                         .setJobId("job")
@@ -52,6 +49,13 @@ class StagePlannerTest {
                 List.of());
         job = planner.find(1).orElseThrow();
         ask(false, IntStream.range(0, MAPS + 2).boxed().toList());
+    }
+
+    private void hearFromBothMachines() {
+        for (String name : List.of("a1", "a2")) {
+            ProbeResult passed = new ProbeResult(ProbeResult.Finding.PASSED, "");
+            planner.heartbeat(new Heartbeat(new Machine(name, name, name, 1), false, false, List.of(passed)));
+        }
     }
 
     private void ask(boolean again, List<Integer> tasks) {
@@ -212,6 +216,60 @@ class StagePlannerTest {
         job.stageEnded(reduces.number(), Optional.of("its parent failed"));
 
         assertThat(tasksOf(step())).containsExactly(0, 1, 2, 3);
+    }
+
+    @Test
+    void aRecomputationThatStartsAfterSparkHasAbandonedItHoldsNoTask() {
+        Stage reduces = runOnA1(stages.get(0));
+        job.stageEnded(reduces.number(), Optional.of("its parent failed"));
+
+        job.start(0, 0, ++lastRun, "a2");
+        job.runEnded(lastRun, false);
+        ask(false, List.of(REDUCE));
+
+        assertThat(tasksOf(step())).containsExactly(REDUCE);
+    }
+
+    @Test
+    void aMachineThatIsReleasedInMidStageGetsTasksAgain() {
+        planner.quarantine(List.of("a1"));
+        start(stages.get(0), 0, "a1");
+        assertThat(step().machines()).extracting(Machine::name).containsExactly("a2");
+
+        planner.quarantine(List.of());
+        planner.tick();
+
+        assertThat(step().machines()).isEmpty();
+        assertThat(tasksOf(step())).hasSize(MAPS);
+    }
+
+    @Test
+    void noTaskWaitsForABusyMachineThatItMustNowAvoid() {
+        planner.quarantine(List.of("a1"));
+        start(stages.get(0), 0, "a1");
+        step();
+
+        planner.quarantine(List.of("a2"));
+        planner.tick();
+
+        assertThat(step().machines()).extracting(Machine::name).containsExactly("a1");
+    }
+
+    @Test
+    void aMachineThatFailsABatchTwiceIsAvoidedForAWhile() {
+        for (int attempt = 0; attempt < 2; attempt++) {
+            assertThat(start(stages.get(0), 0, "a1").tasks()).isNotEmpty();
+            job.runEnded(lastRun, false);
+        }
+
+        assertThat(start(stages.get(0), 0, "a1").tasks()).isEmpty();
+        assertThat(step().machines()).extracting(Machine::name).containsExactly("a2");
+
+        for (int tick = 0; tick < 200; tick++) {
+            hearFromBothMachines();
+            planner.tick();
+        }
+        assertThat(step().machines()).isEmpty();
     }
 
     @Test

@@ -175,8 +175,16 @@ final class BatchRun extends AbstractIterator<Tuple2<Integer, ShuffleBlock>> imp
         output.breakOff();
         ShuffleOutput.close(run);
         boolean stored = succeeded && !context.isFailed();
-        services.tell(new Messages.RunEnded(
-                job, run, stored, stored ? lastReport.stream().toList() : List.of()));
+        if (!stored || lastReport.isEmpty()) {
+            services.tell(new Messages.RunEnded(job, run, stored, List.of()));
+            return;
+        }
+        try {
+            // A one-way message could be overtaken by the end of the stage, and the task would then run twice.
+            services.ask(new Messages.RunEnded(job, run, true, List.of(lastReport.orElseThrow())));
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 
     @Override

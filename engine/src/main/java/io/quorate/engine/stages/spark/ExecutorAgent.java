@@ -1,7 +1,10 @@
 package io.quorate.engine.stages.spark;
 
+import static com.google.common.base.Preconditions.checkState;
+
 import com.google.common.base.Splitter;
 import com.google.common.util.concurrent.ThreadFactoryBuilder;
+import io.quorate.engine.machine.Prober;
 import io.quorate.engine.machine.Workshop;
 import io.quorate.engine.spark.ExecutorFolders;
 import io.quorate.engine.stages.Heartbeat;
@@ -22,6 +25,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
+import org.apache.spark.ExceptionFailure;
 import org.apache.spark.FetchFailed;
 import org.apache.spark.TaskFailedReason;
 import org.apache.spark.api.plugin.ExecutorPlugin;
@@ -33,6 +37,10 @@ import org.slf4j.LoggerFactory;
 final class ExecutorAgent implements ExecutorPlugin {
     private static final Logger LOG = LoggerFactory.getLogger(ExecutorAgent.class);
     private static final long STARTING_POLL_MILLIS = 20;
+
+    /** A minute. Spark drops events when its listeners fall behind, so the driver may never learn of this executor. */
+    private static final int MOST_STARTING_POLLS = 3_000;
+
     private static final int EXIT_CODE = 70;
 
     /** What the Spark tasks of one executor share. */
@@ -67,6 +75,7 @@ final class ExecutorAgent implements ExecutorPlugin {
     private final Queue<ProbeResult> probes = new ConcurrentLinkedQueue<>();
     private final ExecutorService threads = Executors.newCachedThreadPool(
             new ThreadFactoryBuilder().setNameFormat("agent-%d").setDaemon(true).build());
+    private volatile ShuffleFolders shuffleFolders = new ShuffleFolders(List.of());
     private volatile boolean stopped;
 
     /** Waits until this executor has been admitted, since Spark may send it tasks before that. */
@@ -94,7 +103,8 @@ final class ExecutorAgent implements ExecutorPlugin {
     private void live(PluginContext driver) throws Exception {
         Path scratch = scratch(driver);
         Object answer = driver.ask(new Messages.Hello(driver.executorID()));
-        while (answer instanceof Messages.Refused) {
+        for (int polls = 0; answer instanceof Messages.Refused; polls++) {
+            checkState(polls < MOST_STARTING_POLLS, "Spark has not told the driver of this executor");
             Thread.sleep(STARTING_POLL_MILLIS);
             answer = driver.ask(new Messages.Hello(driver.executorID()));
         }
@@ -138,9 +148,12 @@ final class ExecutorAgent implements ExecutorPlugin {
         }
     }
 
-    private static ProbeResult probe(Services services) {
+    private ProbeResult probe(Services services) {
         try {
+            shuffleFolders.probe();
             return services.workshop().probe(services.machine());
+        } catch (IOException e) {
+            return Prober.unwritableScratch(e);
         } catch (RuntimeException | Error e) {
             LOG.warn("A probe broke down", e);
             return new ProbeResult(ProbeResult.Finding.FAILED, "a test job broke down; see the executor's log");
@@ -166,6 +179,7 @@ final class ExecutorAgent implements ExecutorPlugin {
     @Override
     public void onTaskStart() {
         sparkTasks.incrementAndGet();
+        shuffleFolders.restore();
     }
 
     @Override
@@ -179,6 +193,8 @@ final class ExecutorAgent implements ExecutorPlugin {
         if (reason instanceof FetchFailed failure) {
             // Spark names a shuffle file after the attempt that wrote it.
             services().tell(new Messages.FetchFailed(failure.mapId()));
+        } else if (reason instanceof ExceptionFailure) {
+            services().taskFailed().set(true);
         }
     }
 
@@ -194,6 +210,7 @@ final class ExecutorAgent implements ExecutorPlugin {
         // A shuffle service goes on serving the files of an executor that has died.
         boolean filesDieWithExecutor = !driver.conf().getBoolean("spark.shuffle.service.enabled", false);
         List<Path> own = filesDieWithExecutor ? folders.claimUnclaimed(roots) : List.of();
+        shuffleFolders = ShuffleFolders.of(own, roots);
         return own.isEmpty()
                 ? Files.createTempDirectory(Files.createDirectories(roots.get(0)), "quorate-")
                 : own.get(0).resolve("quorate");

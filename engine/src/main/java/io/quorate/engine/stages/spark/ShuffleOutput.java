@@ -92,7 +92,6 @@ final class ShuffleOutput {
     /** For Spark's thread, which asks for the partitions in order. It waits for the streamed task. */
     void writeBlock(int partition, OutputStream out) throws IOException {
         Piece next = streamed.peek();
-        checkState(next == null || next.partition() >= partition, "partition %s is written out of turn", partition);
         BlockFormat.Writer block = new BlockFormat.Writer(out, run, partition);
         for (Piece piece : takeHeld(partition)) {
             block.write(piece);
@@ -100,6 +99,7 @@ final class ShuffleOutput {
         for (; next != null && next.partition() == partition; next = streamed.peek()) {
             block.write(streamed.read());
         }
+        checkState(next == null || next.partition() > partition, "partition %s is written out of turn", partition);
         block.end();
     }
 }

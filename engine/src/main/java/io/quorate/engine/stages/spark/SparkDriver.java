@@ -1,5 +1,6 @@
 package io.quorate.engine.stages.spark;
 
+import com.google.common.base.Suppliers;
 import com.google.common.util.concurrent.ThreadFactoryBuilder;
 import io.quorate.engine.Settings;
 import io.quorate.engine.spark.ExecutorFolders;
@@ -14,6 +15,7 @@ import io.quorate.protocol.wire.SurveyFiles;
 import io.quorate.protocol.wire.Surveyed;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -24,6 +26,8 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.IntFunction;
+import java.util.function.Supplier;
 import org.apache.spark.SparkContext;
 import org.apache.spark.api.java.JavaSparkContext;
 import org.apache.spark.api.plugin.DriverPlugin;
@@ -43,6 +47,9 @@ public final class SparkDriver {
 
     /** Time for cancelled tasks to stop, so that none writes a file after the job's files were deleted. */
     private static final long DELETE_AFTER_SECONDS = 1;
+
+    /** Spark asks where each batch of a stage should run, and one answer serves them all. */
+    private static final long PLACEMENT_MILLIS = 100;
 
     /** Gives one thread at a time the planner, and then does what the planner has decided. */
     public interface Owner {
@@ -89,15 +96,10 @@ public final class SparkDriver {
         threads.execute(() -> {
             Optional<String> error = Optional.empty();
             try {
-                List<String> executors = locationsOf(stage.machines());
-                Map<Integer, List<String>> hosts = executors.isEmpty() ? hostsByTask : Map.of();
+                IntFunction<List<String>> locations = locationsOf(stage, hostsByTask);
                 label(job.id(), nameOf(stage), stage.request().again() ? "again" : "job-" + job.serial() % POOLS);
                 spark.sc().addJobTag(tagOf(job));
-                shuffles.define(
-                                stage,
-                                batch -> hosts.getOrDefault(
-                                        stage.batches().get(batch).get(0), executors))
-                        .run();
+                shuffles.define(stage, locations).run();
             } catch (Exception | Error e) {
                 error = Optional.of(firstLineOf(e));
                 if (jobs.containsKey(job.serial())) {
@@ -138,6 +140,20 @@ public final class SparkDriver {
         return "quorate-" + job.serial();
     }
 
+    /** By batch. Spark asks again when it makes lost outputs anew, and other machines may be fit for them by then. */
+    private IntFunction<List<String>> locationsOf(Stage stage, Map<Integer, List<String>> hostsByTask) {
+        Supplier<List<String>> executors = Suppliers.memoizeWithExpiration(
+                () -> locationsOf(
+                        owner.decide(planner -> planner.find(stage.job().serial())
+                                        .map(job -> job.machinesFor(stage))
+                                        .orElse(List.of()))
+                                .orElse(List.of())),
+                Duration.ofMillis(PLACEMENT_MILLIS));
+        return batch -> executors.get().isEmpty()
+                ? hostsByTask.getOrDefault(stage.batches().get(batch).get(0), List.of())
+                : executors.get();
+    }
+
     /** In Spark's notation for a preferred location that is one executor. */
     private static List<String> locationsOf(List<Machine> machines) {
         return machines.stream()
@@ -151,7 +167,20 @@ public final class SparkDriver {
         if (shuffles != null) {
             spark.sc().cancelJobsWithTag(tagOf(job));
             CompletableFuture.delayedExecutor(DELETE_AFTER_SECONDS, TimeUnit.SECONDS, threads)
-                    .execute(shuffles::delete);
+                    .execute(() -> {
+                        shuffles.delete();
+                        freeBroadcasts();
+                    });
+        }
+    }
+
+    /**
+     * Spark frees what it broadcast for a stage only when the driver collects its garbage, and starts a dozen threads
+     * for each. A cluster's driver seldom has to collect, and would then start 200 at once.
+     */
+    private void freeBroadcasts() {
+        if (!settings.isEmbedded() && jobs.isEmpty()) {
+            System.gc();
         }
     }
 
@@ -218,7 +247,7 @@ public final class SparkDriver {
             } else {
                 return owner.decide(planner -> answer(planner, message)).orElseGet(Messages.Refused::new);
             }
-            // Those two are one-way, and Spark warns of any answer to them.
+            // Those two may be one-way, and Spark warns of any answer to such a message.
             return null;
         }
 

@@ -71,6 +71,19 @@ class ShuffleOutputTest {
                 .isInstanceOf(IOException.class);
     }
 
+    /** No later block would notice, and every site would lose the same piece. */
+    @Test
+    void aPieceThatComesAfterItsBlockFailsEvenTheLastBlock() throws IOException {
+        PiecePipe pipe = new PiecePipe();
+        ShuffleOutput output = ShuffleOutput.open(RUN, LAST_TASK, 0, pipe);
+        output.add(new Piece(LAST_TASK, PARTITIONS - 1, new byte[1], 0, 1));
+        output.add(new Piece(LAST_TASK, 0, new byte[1], 0, 1));
+        pipe.flush();
+        pipe.end();
+        assertThatThrownBy(() -> output.writeBlock(PARTITIONS - 1, OutputStream.nullOutputStream()))
+                .hasMessageContaining("out of turn");
+    }
+
     /** Returns the pieces as the blocks should hold them. Some are larger than any buffer on their way. */
     private static List<Copy> runTasks(Random random, ShuffleOutput output, PiecePipe pipe) throws IOException {
         List<Copy> made = new ArrayList<>();
