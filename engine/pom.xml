@@ -12,6 +12,14 @@
   <artifactId>quorate-engine</artifactId>
   <description>The kernel hosted on Spark, in a process of its own.</description>
 
+  <properties>
+    <!--
+      The libraries that touch a task's bytes or the store, with those that they need. They stand ahead of any Spark's
+      jars, so that a provider's versions of them can change no result. All else belongs to the Spark in use.
+    -->
+    <own.libraries>quorate-api,quorate-kernel,quorate-protocol,quorate-store,asm,bcprov-jdk18on,commons-codec,commons-compress,commons-io,commons-lang3,failureaccess,guava,hadoop-client-api,hadoop-client-runtime,hash4j,lz4-java,protobuf-java,xz,zstd-jni</own.libraries>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>io.quorate</groupId>
@@ -50,6 +58,28 @@
     <plugins>
       <plugin>
         <artifactId>maven-dependency-plugin</artifactId>
+        <executions>
+          <execution>
+            <id>lib</id>
+            <configuration>
+              <includeArtifactIds>${own.libraries}</includeArtifactIds>
+            </configuration>
+          </execution>
+          <!-- The Spark that is used unless a site names its provider's. -->
+          <execution>
+            <id>spark</id>
+            <phase>package</phase>
+            <goals>
+              <goal>copy-dependencies</goal>
+            </goals>
+            <configuration>
+              <outputDirectory>${project.build.directory}/lib/spark/jars</outputDirectory>
+              <includeScope>runtime</includeScope>
+              <excludeArtifactIds>${own.libraries}</excludeArtifactIds>
+              <silent>true</silent>
+            </configuration>
+          </execution>
+        </executions>
       </plugin>
     </plugins>
   </build>

@@ -104,6 +104,7 @@ on which every vote rests; [catch-up](catch-up.md), where our first rule was uns
 | [lab-links](lab-links.md) | How do four providers and their links fit on one host? |
 | [outside-check](outside-check.md) | Do the promises hold for a client that knows nothing of the code? |
 | [testing-power-cuts](testing-power-cuts.md) | Would a test notice if a sync were removed? |
+| [providers-spark](providers-spark.md) | How does one build run on each provider's Spark, and show in its pages? |
 | [fuzzing](fuzzing.md) | What do hostile bytes do to the parsers? |
 | [protocol-review](protocol-review.md) | What could one liar do on purpose? |
 | [bounds-on-a-peer](bounds-on-a-peer.md) | How many bytes can one lying site make another keep or read? |

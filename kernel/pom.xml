@@ -22,7 +22,7 @@
       <artifactId>lz4-java</artifactId>
       <version>1.14.1</version>
     </dependency>
-    <!-- The three decoders have the versions that Spark brings, since they share the engine's classpath with it. -->
+    <!-- Spark uses these decoders too, in place of its own versions. Run SparkVersionsIT after changing one. -->
     <dependency>
       <groupId>org.apache.commons</groupId>
       <artifactId>commons-compress</artifactId>

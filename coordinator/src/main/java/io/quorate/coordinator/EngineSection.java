@@ -30,6 +30,9 @@ final class EngineSection {
     /** The launcher names the engine that came with this coordinator. */
     private static final String RELEASE_CLASSPATH = "quorate.engine.classpath";
 
+    /** And the Spark that came with that engine. */
+    private static final String RELEASE_SPARK = "quorate.spark.home";
+
     private static final String SPARK_SECRET = "spark.authenticate.secret";
 
     /** Spark's file server does not ask for the secret. */
@@ -88,6 +91,7 @@ final class EngineSection {
         return name.equals("bubblewrap");
     }
 
+    /** Spark's jars come last, so that their versions of a library never replace the engine's. */
     private static String ownClasspath(Settings engine) {
         String classpath = Stream.of(System.getProperty(RELEASE_CLASSPATH, ""), classpath(engine, "classpath"))
                 .filter(entries -> !entries.isEmpty())
@@ -95,7 +99,16 @@ final class EngineSection {
         if (classpath.isEmpty()) {
             throw engine.refuse("classpath", "is missing; list the engine's jar and its lib/*");
         }
-        return classpath;
+        return classpath
+                + sparkHome(engine)
+                        .map(spark -> File.pathSeparator + spark.jars().resolve("*"))
+                        .orElse("");
+    }
+
+    private static Optional<SparkHome> sparkHome(Settings engine) {
+        return engine.optional("spark_home", path -> SparkHome.at(engine.resolve(path)))
+                .or(() -> Optional.ofNullable(System.getProperty(RELEASE_SPARK))
+                        .map(path -> SparkHome.at(Path.of(path))));
     }
 
     private static List<String> javaArguments(Settings engine) {
@@ -136,6 +149,9 @@ final class EngineSection {
         engine.optional("master", EngineSection::master).ifPresent(master -> properties.put("master", master));
         engine.optionalNumber("rehearsal_scenes", 0)
                 .ifPresent(scenes -> properties.put("rehearsal.scenes", scenes.toString()));
+        sparkHome(engine)
+                .ifPresent(
+                        home -> properties.put(SparkHome.PROPERTY, home.folder().toString()));
         addSecret(engine, properties);
         engine.optional("machine", text -> text).ifPresent(machine -> properties.put("machine", machine));
         engine.optional("executor_heap", EngineSection::heap).ifPresent(heap -> properties.put("memory", heap));
@@ -167,8 +183,8 @@ final class EngineSection {
 
     private static String master(String text) {
         checkArgument(
-                text.startsWith("spark://") || text.equals("yarn"),
-                "write spark://host:port or yarn, not '%s'; for the embedded engine, leave it out",
+                text.startsWith("spark://") || text.equals("yarn") || text.startsWith("k8s://"),
+                "write spark://host:port, yarn or k8s://https://host:port, not '%s'; for the embedded engine, leave it out",
                 text);
         return text;
     }

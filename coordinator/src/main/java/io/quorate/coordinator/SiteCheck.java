@@ -1,26 +1,42 @@
 package io.quorate.coordinator;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.google.common.base.Splitter;
 import com.google.common.net.HostAndPort;
+import io.quorate.coordinator.console.ConsoleSettings;
 import io.quorate.coordinator.engine.Sandbox;
 import io.quorate.store.Store;
 import io.quorate.transport.Identity;
 import io.quorate.transport.Settings;
 import io.quorate.transport.SiteEntry;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.PrintStream;
 import java.net.InetSocketAddress;
 import java.net.Socket;
+import java.net.URI;
+import java.net.URLConnection;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.ForkJoinPool;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
 /** What can be found out at a site's own machine, whether or not its coordinator runs. */
 final class SiteCheck {
     private static final int CONNECT_MILLIS = 3_000;
     private static final String STANDALONE = "spark://";
+
+    /** Spark's default. */
+    private static final int MASTER_PAGE_PORT = 8080;
+
+    /** The version stands in the page's heading, before the tables that grow with the cluster. */
+    private static final int PAGE_HEAD_BYTES = 64 << 10;
+
+    private static final Pattern SHOWN_VERSION = Pattern.compile("class=\"version\\b[^>]*>\\s*(\\d[\\w.-]*)");
 
     private final SiteConfiguration site;
     private final PrintStream out;
@@ -88,13 +104,65 @@ final class SiteCheck {
             }
         }
         String master = site.engine().properties().getOrDefault("master", "");
+        Optional<SparkHome> spark = Optional.ofNullable(
+                        site.engine().properties().get(SparkHome.PROPERTY))
+                .map(folder -> SparkHome.at(Path.of(folder)));
+        spark.ifPresent(home -> checkSpark(home, master));
         if (master.startsWith(STANDALONE)) {
             List<String> addresses = Splitter.on(',').splitToList(master.substring(STANDALONE.length()));
-            if (addresses.stream().anyMatch(SiteCheck::listens)) {
+            Optional<String> live =
+                    addresses.stream().filter(SiteCheck::listens).findFirst();
+            if (live.isPresent()) {
                 fine("the Spark master " + master + " takes connections");
+                spark.ifPresent(home -> compareWithMaster(home, Settings.address(live.get())));
             } else {
                 problem("the Spark master " + master + " takes no connection", "start it, or correct engine.master");
             }
+        }
+    }
+
+    private void checkSpark(SparkHome spark, String master) {
+        String finding = "the engine uses Spark " + spark.version() + ", from " + spark.folder();
+        if (spark.isTested()) {
+            fine(finding);
+        } else {
+            out.println("note     " + finding + "; Quorate's tests run on " + String.join(", ", SparkHome.TESTED));
+        }
+        spark.missingJarFor(master)
+                .ifPresent(jar -> problem(
+                        "the master " + master + " needs a " + jar + " jar, and " + spark.jars() + " has none",
+                        "set engine.spark_home to a Spark that has it"));
+    }
+
+    /** A master tells its version only on its web page. */
+    private void compareWithMaster(SparkHome spark, HostAndPort master) {
+        URI page = site.console()
+                .flatMap(ConsoleSettings::sparkUi)
+                .orElseGet(() -> URI.create("http://" + HostAndPort.fromParts(master.getHost(), MASTER_PAGE_PORT)));
+        Optional<String> version = versionShownAt(page);
+        if (version.isEmpty()) {
+            out.println("note     the Spark master's version cannot be read at " + page + " (see spark_ui);"
+                    + " make sure that it is " + spark.version());
+        } else if (version.get().equals(spark.version())) {
+            fine("the Spark master runs " + spark.version() + " too");
+        } else {
+            problem(
+                    "the Spark master runs " + version.get() + ", but the engine uses " + spark.version(),
+                    "set engine.spark_home to an installation of the master's Spark");
+        }
+    }
+
+    private static Optional<String> versionShownAt(URI page) {
+        try {
+            URLConnection connection = page.toURL().openConnection();
+            connection.setConnectTimeout(CONNECT_MILLIS);
+            connection.setReadTimeout(CONNECT_MILLIS);
+            try (InputStream html = connection.getInputStream()) {
+                Matcher version = SHOWN_VERSION.matcher(new String(html.readNBytes(PAGE_HEAD_BYTES), UTF_8));
+                return version.find() ? Optional.of(version.group(1)) : Optional.empty();
+            }
+        } catch (IOException unreachable) {
+            return Optional.empty();
         }
     }
 

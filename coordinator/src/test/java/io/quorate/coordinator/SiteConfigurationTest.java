@@ -86,6 +86,7 @@ class SiteConfigurationTest {
             hdfs://names:8020 | ''          | store.uri is wrong
             cores = 4      | master = "spark://m:7077" | engine.secret_file is missing
             cores = 4      | secret_file = "absent" | engine.secret_file is wrong
+            cores = 4      | spark_home = "absent" | engine.spark_home is wrong
             keys-a         | keys-b         | identity does not hold the keys
             name = "a"     | name = "e"     | name must be one of
             """)
@@ -93,6 +94,37 @@ class SiteConfigurationTest {
         assertThatThrownBy(() -> read(SITE.replace(good, bad)))
                 .isInstanceOf(ConfigurationException.class)
                 .hasMessageContaining("site.toml: " + message);
+    }
+
+    @Test
+    void aProvidersSparkComesAfterTheEnginesLibrariesAndIsShownInTheSandbox() throws IOException {
+        SiteConfiguration site = readWithSpark("spark-core_2.12-3.5.1-vendor-2.jar", "sandbox = 'bubblewrap'");
+
+        assertThat(site.engine().javaArguments())
+                .contains(folder + "/engine.jar:" + folder + "/lib/*:" + folder + "/spark/jars/*");
+        assertThat(site.engine().sandbox().orElseThrow().readable()).contains(folder.resolve("spark/jars"));
+    }
+
+    @Test
+    void aSparkThatIsTooOldIsRefusedWithItsVersion() {
+        assertThatThrownBy(() -> readWithSpark("spark-core_2.12-3.4.4.jar", ""))
+                .isInstanceOf(ConfigurationException.class)
+                .hasMessageContaining("holds Spark 3.4.4, which is not supported");
+    }
+
+    @Test
+    void aKubernetesMasterIsAcceptedAndNeedsSparksJarForIt() throws IOException {
+        String master = "k8s://https://cluster:6443";
+
+        SiteConfiguration site = readWithSpark("spark-core_2.13-4.0.1.jar", "master = '" + master + "'");
+
+        assertThat(site.engine().properties()).containsEntry("master", master);
+        assertThat(SparkHome.at(folder.resolve("spark")).missingJarFor(master)).contains("spark-kubernetes");
+    }
+
+    private SiteConfiguration readWithSpark(String jar, String line) throws IOException {
+        Files.createFile(Files.createDirectories(folder.resolve("spark/jars")).resolve(jar));
+        return read(SITE.replace("cores = 4", "spark_home = 'spark'\n" + line));
     }
 
     private SiteConfiguration read(String text) throws IOException {

@@ -2,6 +2,7 @@ package io.quorate.engine;
 
 import com.google.common.collect.Lists;
 import com.google.common.util.concurrent.ThreadFactoryBuilder;
+import com.google.common.util.concurrent.Uninterruptibles;
 import io.quorate.engine.machine.MachineSettings;
 import io.quorate.engine.work.OpenedJob;
 import io.quorate.protocol.model.Manifests;
@@ -11,9 +12,14 @@ import java.io.IOException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -28,6 +34,9 @@ final class Locator {
 
     // Stores keep blocks of a multiple of this, so the small splits of one such stretch share an answer.
     private static final long STRETCH_BYTES = 64L << 20;
+
+    // Enough for the first call, which opens the store.
+    private static final long SIZING_SECONDS = 5;
 
     private record Stretch(int file, long number) {}
 
@@ -60,6 +69,22 @@ final class Locator {
                 answer.accept(Map.of());
             }
         });
+    }
+
+    /** The size of the maps' splits. It is only shown to people, so it is empty if the store fails or is slow. */
+    Optional<Long> bytesOf(OpenedJob job, List<Integer> maps) {
+        Future<Long> sum = threads.submit(() -> {
+            List<Manifests.Split> splits = Manifests.splits(
+                    store().blobs().readManifest(job.specification().getManifestDigest()),
+                    job.specification().getSplitBytes());
+            return maps.stream().mapToLong(map -> splits.get(map).lengthBytes()).sum();
+        });
+        try {
+            return Optional.of(Uninterruptibles.getUninterruptibly(sum, SIZING_SECONDS, TimeUnit.SECONDS));
+        } catch (ExecutionException | TimeoutException e) {
+            LOG.debug("Cannot size the splits of job {}", job.id(), e);
+            return Optional.empty();
+        }
     }
 
     private Map<Integer, List<String>> hostsOf(

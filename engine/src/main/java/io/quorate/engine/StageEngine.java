@@ -7,6 +7,7 @@ import io.quorate.engine.stages.Stage;
 import io.quorate.engine.stages.StagePlanner;
 import io.quorate.engine.stages.spark.SparkDriver;
 import io.quorate.engine.work.Assignment;
+import io.quorate.engine.work.OpenedJob;
 import io.quorate.engine.work.Orders;
 import io.quorate.protocol.wire.EngineCommand;
 import io.quorate.protocol.wire.EngineEvent;
@@ -142,6 +143,11 @@ final class StageEngine implements ControlServer.Listener, SparkDriver.Owner {
                     }
                     act(() -> job.batching().located(hosts));
                 });
+    }
+
+    @Override
+    public Optional<Long> inputBytes(OpenedJob job, List<Integer> maps) {
+        return locator.bytesOf(job, maps);
     }
 
     @Override

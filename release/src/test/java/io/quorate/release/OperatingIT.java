@@ -173,7 +173,8 @@ class OperatingIT {
     void everyOptionalKeyInTheSitesFileExistsAndAWrongOneIsNamed() {
         Desk north = DESKS.get("north");
         assertThat(north.run(
-                                "echo x > spark.secret; sed -E '/\"console[.]/d; s/^#([^ ])/\\1/' site.toml > all.toml; quorate site check all.toml")
+                                "echo x > spark.secret; sed -E '/\"console[.]/d; s/^#([^ ])/\\1/' site.toml"
+                                        + " | sed \"s|/opt/spark|$QUORATE/lib/engine/lib/spark|\" > all.toml; quorate site check all.toml")
                         .output())
                 .contains("the site's file is valid", "the Spark master");
         assertThat(north.expect(2, "sed 's/^#cores/coers/' site.toml > wrong.toml; quorate site run wrong.toml"))

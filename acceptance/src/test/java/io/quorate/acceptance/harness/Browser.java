@@ -82,16 +82,20 @@ public final class Browser implements AutoCloseable {
                 .toList();
     }
 
+    public void photographOnce(String name) throws IOException {
+        Path folder = Files.createDirectories(Checkout.ROOT.resolve("acceptance/target/screenshots"));
+        Files.write(folder.resolve(name + ".png"), driver.getScreenshotAs(OutputType.BYTES));
+    }
+
     /** In light and in dark, which must differ. */
     public void photograph(String name) throws IOException {
-        Path folder = Files.createDirectories(Checkout.ROOT.resolve("acceptance/target/screenshots"));
         Set<Object> backgrounds = new HashSet<>();
         for (String scheme : List.of("dark", "light")) {
             driver.executeCdpCommand(
                     "Emulation.setEmulatedMedia",
                     Map.of("features", List.of(Map.of("name", "prefers-color-scheme", "value", scheme))));
             backgrounds.add(script("return getComputedStyle(document.body).backgroundColor"));
-            Files.write(folder.resolve(name + "-" + scheme + ".png"), driver.getScreenshotAs(OutputType.BYTES));
+            photographOnce(name + "-" + scheme);
         }
         assertThat(backgrounds).hasSize(2);
     }

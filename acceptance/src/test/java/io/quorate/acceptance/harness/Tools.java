@@ -25,7 +25,18 @@ public final class Tools {
                         .map(folder -> Path.of(folder, name)))
                 .filter(Files::isExecutable)
                 .findFirst();
-        String absence = purpose + ", since " + names[0] + " is not on the PATH; .ci/run installs it";
+        return require(found, purpose + ", since " + names[0] + " is not on the PATH; .ci/run installs it");
+    }
+
+    /** Likewise for an installation of Spark that scripts/spark/home has assembled under target/spark. */
+    public static Path requireSpark(String version) {
+        return require(
+                Optional.of(Checkout.ROOT.resolve("target/spark/" + version))
+                        .filter(home -> Files.exists(home.resolve("RELEASE"))),
+                "the tests on other Sparks, since target/spark/" + version + " is missing; .ci/run assembles it");
+    }
+
+    private static Path require(Optional<Path> found, String absence) {
         if ("required".equals(System.getProperty("quorate.tools"))) {
             assertThat(found).as("cannot run " + absence).isPresent();
         } else if (found.isEmpty()) {

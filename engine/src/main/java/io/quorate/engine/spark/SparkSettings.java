@@ -1,6 +1,5 @@
 package io.quorate.engine.spark;
 
-import com.google.common.base.Splitter;
 import io.quorate.engine.Settings;
 import io.quorate.engine.machine.MachineSettings;
 import java.io.File;
@@ -22,16 +21,16 @@ public final class SparkSettings {
         setDefaults(conf, settings, scratch);
         defaults.forEach(conf::set);
         settings.spark().forEach(conf::set);
-        if (settings.master().equals(Optional.of("yarn"))) {
-            // YARN kills a container whose processes together hold more than the heap and this.
+        if (settings.master().filter(url -> !url.startsWith("spark://")).isPresent()) {
+            // YARN and Kubernetes kill a container whose processes together hold more than the heap and this.
             long heapBytes = conf.getSizeAsMb("spark.executor.memory") << 20;
             long besideHeap = MachineSettings.bytesBesideHeap(heapBytes, conf.getInt("spark.executor.cores", 1));
-            conf.setIfMissing("spark.executor.minMemoryOverhead", (besideHeap >> 20) + "m");
+            conf.setIfMissing("spark.executor.memoryOverhead", (besideHeap >> 20) + "m");
         }
         conf.setMaster(settings.master().orElse("local[" + settings.cores() + "]"));
         conf.set("spark.serializer", "org.apache.spark.serializer.JavaSerializer");
         prepend(conf, "spark.plugins", plugin.getName(), ",");
-        prepend(conf, "spark.executor.extraClassPath", classpath(settings), File.pathSeparator);
+        prepend(conf, "spark.executor.extraClassPath", executorClasspath(settings), File.pathSeparator);
         prepend(conf, "spark.executor.extraJavaOptions", executorOptions(settings), " ");
         return conf;
     }
@@ -51,8 +50,7 @@ public final class SparkSettings {
             // The machines have the jars already, so there is nothing to upload at each start.
             conf.set(
                     "spark.yarn.jars",
-                    Splitter.on(File.pathSeparator)
-                            .splitToStream(classpath(settings))
+                    classpath(settings)
                             .filter(entry -> entry.endsWith(".jar"))
                             .map(jar -> "local:" + jar)
                             .collect(Collectors.joining(",")));
@@ -71,13 +69,21 @@ public final class SparkSettings {
         conf.set(key, conf.contains(key) ? value + separator + conf.get(key) : value);
     }
 
+    /** Spark puts these ahead of its own jars, which a machine may keep elsewhere than the driver does. */
+    private static String executorClasspath(Settings settings) {
+        Optional<Path> sparkJars =
+                Optional.ofNullable(settings.spark().get("spark.home")).map(home -> Path.of(home, "jars"));
+        return classpath(settings)
+                .filter(entry -> sparkJars.filter(Path.of(entry)::startsWith).isEmpty())
+                .collect(Collectors.joining(File.pathSeparator));
+    }
+
     /** Machines have the engine's jars at the same paths as the driver. */
-    private static String classpath(Settings settings) {
+    private static Stream<String> classpath(Settings settings) {
         return Stream.of(System.getProperty("java.class.path"), settings.executorClasspath())
                 .flatMap(paths -> Arrays.stream(paths.split(File.pathSeparator)))
                 .filter(path -> !path.isEmpty())
-                .map(path -> new File(path).getAbsolutePath())
-                .collect(Collectors.joining(File.pathSeparator));
+                .map(path -> new File(path).getAbsolutePath());
     }
 
     private static String executorOptions(Settings settings) {

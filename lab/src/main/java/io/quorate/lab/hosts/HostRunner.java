@@ -181,7 +181,6 @@ public final class HostRunner {
             // Nobody else would ever clear the shuffle files that a killed machine left.
             processes.kill(process -> process.role() == Role.EXECUTOR);
             Folders.delete(setup.scratch("shuffle"));
-            setup.spark().install(setup.scratch("spark"));
             startIfDown(setup.worker());
         }
     }

@@ -18,6 +18,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import org.apache.hadoop.fs.FileSystem;
 
@@ -95,7 +96,7 @@ public final class HostSetup {
     }
 
     SparkCommands spark() {
-        return new SparkCommands(runtime);
+        return new SparkCommands(runtime, Optional.empty());
     }
 
     /** The caller closes it. */
@@ -119,6 +120,7 @@ public final class HostSetup {
         file.put("store.uri", storeUri());
         hdfsSettings().forEach((key, value) -> file.put("store.hadoop." + key, value));
         file.put("engine.classpath", runtime.classpath("engine", addedJars()));
+        file.put("engine.spark_home", spark().home());
         file.put("engine.heap", "1G");
         file.put("engine.master", "spark://" + atHead(Port.MASTER));
         file.put("engine.secret_file", secret().file());
@@ -158,8 +160,7 @@ public final class HostSetup {
                         logs.resolve("executors"),
                         atHead(Port.MASTER),
                         secret());
-        Map<String, String> environment =
-                new TreeMap<>(SparkCommands.workerEnvironment(scratch("spark"), scratch("shuffle")));
+        Map<String, String> environment = new TreeMap<>(spark().workerEnvironment(scratch("shuffle")));
         environment.putAll(secret().environment());
         environment.put(Node.MACHINE_VARIABLE, host.name());
         environment.put(

@@ -63,10 +63,6 @@ public record LabHome(Path root) {
         return lab().resolve("link-bytes");
     }
 
-    public Path sparkHome() {
-        return lab().resolve("spark");
-    }
-
     public Path log(String name) {
         return lab().resolve(name + ".log");
     }

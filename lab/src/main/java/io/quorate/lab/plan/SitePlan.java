@@ -15,6 +15,9 @@ import java.util.stream.IntStream;
 public record SitePlan(
         String name, int workers, int cores, long heapBytes, StoreKind store, Map<String, String> settings) {
 
+    /** The setting that chooses the Spark of the site's engine, and so of its master and workers too. */
+    public static final String SPARK_HOME = "engine.spark_home";
+
     public enum StoreKind {
         FILE,
         HDFS

@@ -4,6 +4,7 @@ import com.google.common.base.Splitter;
 import io.quorate.lab.LabException;
 import io.quorate.lab.plan.SitePlan.StoreKind;
 import io.quorate.transport.Units;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -58,6 +59,12 @@ public final class Wishes {
             description = "A key of site.toml, such as timing.scrub=5s. An empty value takes it back.")
     private List<String> settings = new ArrayList<>();
 
+    @Option(
+            names = "--spark-home",
+            paramLabel = "[SITE:]DIR",
+            description = "A provider's Spark for the engine, master and workers (the engine's own).")
+    private List<String> sparkHomes = new ArrayList<>();
+
     public static Wishes forWorkers(int workers) {
         Wishes wishes = new Wishes();
         wishes.workers = Optional.of(Integer.toString(workers));
@@ -94,6 +101,7 @@ public final class Wishes {
                 sitePlans);
         overrides.forEach(each -> plan.site(siteOf(each).orElse(each)));
         settings.forEach(each -> siteOf(each).ifPresent(plan::site));
+        sparkHomes.forEach(each -> siteOf(each).ifPresent(plan::site));
         last.ifPresent(old -> checkSameStores(old, plan));
         checkCpus(plan, host);
         return plan;
@@ -110,6 +118,10 @@ public final class Wishes {
         }
         Map<String, String> allSettings = new TreeMap<>(site.settings());
         addressedTo(site, settings).forEach(pair -> assign(allSettings, pair));
+        for (String folder : addressedTo(site, sparkHomes)) {
+            allSettings.put(
+                    SitePlan.SPARK_HOME, Path.of(folder).toAbsolutePath().toString());
+        }
         allSettings.values().removeIf(String::isEmpty);
         SitePlan result = new SitePlan(
                 site.name(),

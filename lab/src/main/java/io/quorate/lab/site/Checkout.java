@@ -29,6 +29,11 @@ public record Checkout(Path root) {
         return root.resolve(module + "/target/lib");
     }
 
+    /** The Spark that comes with the engine. It lacks the libraries that the engine has itself. */
+    public Path sparkHome() {
+        return libraries("engine").resolve("spark");
+    }
+
     /** A module that is a process, its libraries, and the given entries. */
     public List<String> classpath(String module, List<String> more) {
         List<String> entries = new ArrayList<>(List.of(jar(module).toString(), libraries(module) + "/*"));

@@ -153,7 +153,6 @@ public final class Lab {
         } else {
             founding.updateAddresses();
         }
-        new SparkCommands(checkout).install(home.sparkHome());
         for (SiteSetup setup : setups(plan)) {
             setup.writeConfiguration();
             resetFaults(setup.faults(), plan.tap());

@@ -53,6 +53,12 @@ public record SiteSetup(LabHome home, LabPlan plan, SitePlan site, Checkout chec
                 : folder().store().toUri().toString();
     }
 
+    SparkCommands spark() {
+        return new SparkCommands(
+                checkout,
+                Optional.ofNullable(site.settings().get(SitePlan.SPARK_HOME)).map(folder().root()::resolve));
+    }
+
     String taskHeap() {
         return (host.taskHeapBytes(plan, site) >> 20) + "M";
     }
@@ -102,6 +108,7 @@ public record SiteSetup(LabHome home, LabPlan plan, SitePlan site, Checkout chec
         String processors = "-XX:ActiveProcessorCount=" + Math.max(2, site.coresPerMachine());
         String siteHost = addresses().siteHost(name());
         file.put("engine.classpath", checkout.classpath("engine", labJars()));
+        file.put(SitePlan.SPARK_HOME, spark().home());
         file.put("engine.jvm_options", List.of(processors));
         if (plan.sites().stream().mapToInt(SitePlan::cores).sum() > host.cores()) {
             // Where sites share cores, an idle one's rehearsal would hold up another's start or work.

@@ -8,7 +8,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 
-/** A site's standalone Spark cluster, run from the engine's own libraries. */
+/** A site's standalone Spark cluster. */
 record SparkCluster(SiteSetup setup) {
 
     Address address() {
@@ -30,7 +30,7 @@ record SparkCluster(SiteSetup setup) {
         return setup.launch(
                 Role.MASTER,
                 setup.name(),
-                new SparkCommands(setup.checkout())
+                setup.spark()
                         .master(
                                 address(),
                                 setup.addresses().masterPage(setup.name()).port(),
@@ -41,7 +41,7 @@ record SparkCluster(SiteSetup setup) {
     Launch worker(String machine) {
         String host = setup.addresses().machineHost(machine);
         Path scratch = setup.folder().machine(machine);
-        List<String> command = new SparkCommands(setup.checkout())
+        List<String> command = setup.spark()
                 .worker(
                         new Address(host, 0),
                         0,
@@ -51,7 +51,7 @@ record SparkCluster(SiteSetup setup) {
                         address(),
                         secret());
         Map<String, String> environment = new HashMap<>(setup.environmentOf(machine));
-        environment.putAll(SparkCommands.workerEnvironment(setup.home().sparkHome(), scratch.resolve("local")));
+        environment.putAll(setup.spark().workerEnvironment(scratch.resolve("local")));
         environment.putAll(secret().environment());
         return setup.launch(Role.WORKER, machine, command, environment);
     }

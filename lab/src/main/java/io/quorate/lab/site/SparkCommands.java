@@ -1,26 +1,25 @@
 package io.quorate.lab.site;
 
 import io.quorate.lab.plan.Address;
-import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.Base64;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.stream.Stream;
 
-/** How a standalone Spark cluster is run from the engine's own libraries. A port of 0 is any free one. */
-public record SparkCommands(Checkout checkout) {
+/**
+ * How a standalone Spark cluster is run. A port of 0 is any free one.
+ *
+ * @param provided a provider's installation of Spark; if empty, the engine's own is used
+ */
+public record SparkCommands(Checkout checkout, Optional<Path> provided) {
     private static final String PAGE_FILTER = "org.apache.spark.ui.JWSFilter";
     private static final int PAGE_KEY_BYTES = 48;
 
-    /** All that Spark needs of an installation to launch executors. */
-    public void install(Path sparkHome) throws IOException {
-        Files.createDirectories(sparkHome);
-        Files.writeString(sparkHome.resolve("RELEASE"), "");
-        Files.deleteIfExists(sparkHome.resolve("jars"));
-        Files.createSymbolicLink(sparkHome.resolve("jars"), checkout.libraries("engine"));
+    public Path home() {
+        return provided.orElseGet(checkout::sparkHome);
     }
 
     public List<String> master(Address address, int pagePort, SparkSecret secret) {
@@ -44,10 +43,11 @@ public record SparkCommands(Checkout checkout) {
         return command;
     }
 
-    public static Map<String, String> workerEnvironment(Path sparkHome, Path shuffleFolder) {
+    public Map<String, String> workerEnvironment(Path shuffleFolder) {
         return Map.of(
                 "JAVA_HOME", System.getProperty("java.home"),
-                "SPARK_HOME", sparkHome.toString(),
+                "SPARK_HOME", home().toString(),
+                // Spark insists on a value, and uses it only in a checkout of its own source.
                 "SPARK_SCALA_VERSION", "2.13",
                 "SPARK_LOCAL_DIRS", shuffleFolder.toString());
     }
@@ -57,7 +57,9 @@ public record SparkCommands(Checkout checkout) {
     }
 
     private List<String> daemon(Address address, SparkSecret secret) {
-        List<String> command = Checkout.lightJava("384m", checkout.classpath("engine", List.of()));
+        List<String> jars = List.of(home() + "/jars/*");
+        List<String> command =
+                Checkout.lightJava("384m", provided.isPresent() ? jars : checkout.classpath("engine", jars));
         command.add(secret.javaOption());
         // Spark's pages ask for no secret, so they must not be able to end an engine or a worker.
         command.add("-Dspark.ui.killEnabled=false");

@@ -59,12 +59,16 @@ public final class SparkDriver {
         void runStarted(Assignment assignment);
 
         void runEnded(long run);
+
+        /** May wait for the store. */
+        Optional<Long> inputBytes(OpenedJob job, List<Integer> maps);
     }
 
     private final Settings settings;
     private final Owner owner;
     private final JavaSparkContext spark;
     private final ExecutorFolders folders = new ExecutorFolders();
+    private final RunningJobs running = new RunningJobs();
     private final Map<Integer, JobShuffles> jobs = new ConcurrentHashMap<>();
 
     /** Spark's actions block, so each unfinished stage has a thread. */
@@ -93,19 +97,28 @@ public final class SparkDriver {
     public void submit(Stage stage, Map<Integer, List<String>> hostsByTask) {
         OpenedJob job = stage.job();
         JobShuffles shuffles = jobs.computeIfAbsent(job.serial(), serial -> new JobShuffles(spark));
+        running.add(stage);
         threads.execute(() -> {
             Optional<String> error = Optional.empty();
             try {
-                IntFunction<List<String>> locations = locationsOf(stage, hostsByTask);
-                label(job.id(), nameOf(stage), stage.request().again() ? "again" : "job-" + job.serial() % POOLS);
+IntFunction<List<String>> locations = locationsOf(stage, hostsByTask);
+                String name = nameOf(stage) + inputSizeOf(stage);
+                label(job.id(), name, stage.request().again() ? "again" : "job-" + job.serial() % POOLS);
                 spark.sc().addJobTag(tagOf(job));
-                shuffles.define(stage, locations).run();
+                Runnable action = shuffles.define(stage, locations);
+                if (stage.writesShuffle()) {
+                    // The shuffle's stage has its name by now. This one is for the empty stage that ends the Spark job.
+                    spark.setCallSite(job.id() + ": end of stage");
+                }
+                running.awaitInputOf(stage);
+                action.run();
             } catch (Exception | Error e) {
                 error = Optional.of(firstLineOf(e));
                 if (jobs.containsKey(job.serial())) {
                     LOG.warn("Spark has given up the stage '{}'", nameOf(stage), e);
                 }
             }
+            running.remove(stage);
             Optional<String> failure = error;
             tellJob(job.serial(), stages -> stages.stageEnded(stage.number(), failure));
         });
@@ -125,6 +138,17 @@ public final class SparkDriver {
                         stage.job().layout().size(stage.round()),
                         stage.round() == 0 ? "maps" : "reduces of round " + stage.round(),
                         stage.request().again() ? ", again" : "");
+    }
+
+    /** Spark has no public call that fills its column "Input", so the size goes into the name, if anyone can see it. */
+    private String inputSizeOf(Stage stage) {
+        if (stage.round() > 0 || !StageSettings.showsStages(spark.getConf())) {
+            return "";
+        }
+        List<Integer> maps = stage.batches().stream().flatMap(List::stream).toList();
+        return owner.inputBytes(stage.job(), maps)
+                .map(bytes -> ", on %,.1f MiB".formatted(bytes / (double) (1 << 20)))
+                .orElse("");
     }
 
     /** Names, in Spark's pages and event log, whatever this thread submits next. */

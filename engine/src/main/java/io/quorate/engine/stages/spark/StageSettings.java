@@ -38,6 +38,10 @@ final class StageSettings {
         return conf;
     }
 
+    static boolean showsStages(SparkConf conf) {
+        return conf.getBoolean("spark.ui.enabled", false) || conf.getBoolean("spark.eventLog.enabled", false);
+    }
+
     private static Map<String, String> defaults(Settings settings) {
         Map<String, String> defaults = new HashMap<>();
         // Reading a split across the site's network is cheaper than idling.
@@ -58,6 +62,14 @@ final class StageSettings {
         defaults.put("spark.ui.retainedJobs", "100");
         defaults.put("spark.ui.retainedStages", "100");
         defaults.put("spark.ui.retainedTasks", "1000");
+        // Spark's pages ask for no password, so a visitor must not be able to stop a stage or pause a JVM.
+        defaults.put("spark.ui.killEnabled", "false");
+        defaults.put("spark.ui.threadDumpsEnabled", "false");
+        defaults.put("spark.ui.heapHistogramEnabled", "false");
+        // The pages and the event log show every setting but these. Spark's default misses a store's account key.
+        defaults.put("spark.redaction.regex", "(?i)secret|password|token|key|credential");
+        // One file for all those months could never be pruned.
+        defaults.put("spark.eventLog.rolling.enabled", "true");
 
         if (!settings.isEmbedded()) {
             defaults.put("spark.executor.heartbeatInterval", "1s");
