@@ -54,6 +54,10 @@ on which every vote rests; [catch-up](catch-up.md), where our first rule was uns
 | [site-engine](site-engine.md) | Why Spark, and how much of it? Superseded by spark-stages. |
 | [isolating-jobs](isolating-jobs.md) | How is a job kept from changing another's result, or causing its failure? |
 | [without-sparks-scheduler](without-sparks-scheduler.md) | What did Spark's scheduler cost, and what does going without it? Superseded by spark-stages. |
+| [without-sparks-scheduler](without-sparks-scheduler.md) | What did Spark's scheduler cost, and what does going without it? |
+| [dynamic-allocation](dynamic-allocation.md) | Can a site without executors be ready, and what does starting them cost? |
+| [shuffle-service](shuffle-service.md) | Who deletes the files of an executor that is gone? |
+| [speculation](speculation.md) | How does a late task get a second attempt, when Spark schedules whole batches? |
 | [spark-stages](spark-stages.md) | Can Spark's own scheduler and shuffle keep the engine's promises, through public calls alone? |
 | [sort-and-segments](sort-and-segments.md) | How are records sorted, merged and laid out? |
 | [kernel-speed](kernel-speed.md) | Where did a task's CPU go, step by step? |

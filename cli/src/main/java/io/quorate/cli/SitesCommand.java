@@ -99,6 +99,11 @@ final class SitesCommand extends Subcommand {
             remarks.add("abstains on " + Units.count(view.getDoubtCount(), "name") + " in all");
         }
         remarks.addAll(first(view.getCustody().getGivenUpList()));
+        long released =
+                view.getMachinesList().stream().filter(MachineView::getReleased).count();
+        if (released > 0) {
+            remarks.add("has given back its executors on " + Units.count(released, "machine") + " until there is work");
+        }
         for (MachineView machine : first(view.getMachinesList())) {
             if (!machine.getProblem().isEmpty()) {
                 remarks.add("machine " + machine.getName() + " cannot run a task: " + machine.getProblem());
@@ -139,15 +144,20 @@ final class SitesCommand extends Subcommand {
                 Lists.transform(
                         first(view.getMachinesList()),
                         machine -> Json.object(
-                                "name", Untrusted.line(machine.getName()),
-                                "alive", machine.getAlive(),
+                                "name",
+                                Untrusted.line(machine.getName()),
+                                "alive",
+                                machine.getAlive(),
+                                "released",
+                                machine.getReleased(),
                                 "problem",
-                                        Optional.of(Untrusted.line(machine.getProblem()))
-                                                .filter(text -> !text.isEmpty()),
-                                "quarantined", !machine.getQuarantineReason().isEmpty(),
+                                Optional.of(Untrusted.line(machine.getProblem()))
+                                        .filter(text -> !text.isEmpty()),
+                                "quarantined",
+                                !machine.getQuarantineReason().isEmpty(),
                                 "reason",
-                                        Optional.of(Untrusted.line(machine.getQuarantineReason()))
-                                                .filter(text -> !text.isEmpty()))),
+                                Optional.of(Untrusted.line(machine.getQuarantineReason()))
+                                        .filter(text -> !text.isEmpty()))),
                 "peers",
                 Lists.transform(
                         first(view.getPeersList()),

@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.primitives.Ints;
 import io.quorate.engine.machine.MachineSettings;
+import io.quorate.engine.stages.StagePlanner;
 import java.io.IOException;
 import java.io.Reader;
 import java.nio.file.Files;
@@ -93,6 +94,12 @@ public record Settings(
                         required(properties, "store.key"),
                         positive(properties, "task.limit.seconds", DEFAULT_TASK_LIMIT_SECONDS),
                         compresses(properties)));
+    }
+
+    int machinesPerSpeculation() {
+        Properties properties = new Properties();
+        properties.putAll(spark);
+        return positive(properties, "spark.quorate.machinesPerSpeculation", StagePlanner.MACHINES_PER_SPECULATION);
     }
 
     public boolean isEmbedded() {

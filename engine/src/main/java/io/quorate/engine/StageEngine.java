@@ -5,6 +5,7 @@ import io.quorate.engine.stages.Effects;
 import io.quorate.engine.stages.JobStages;
 import io.quorate.engine.stages.Stage;
 import io.quorate.engine.stages.StagePlanner;
+import io.quorate.engine.stages.spark.DynamicAllocation;
 import io.quorate.engine.stages.spark.SparkDriver;
 import io.quorate.engine.work.Assignment;
 import io.quorate.engine.work.OpenedJob;
@@ -36,7 +37,7 @@ final class StageEngine implements ControlServer.Listener, SparkDriver.Owner {
     private static final long LOCATING_SECONDS = 5;
 
     private final Settings settings;
-    private final StagePlanner planner = new StagePlanner();
+    private final StagePlanner planner;
     private final Markers markers;
     private final Locator locator;
     private final Map<Long, Assignment> markedRuns = new HashMap<>();
@@ -49,6 +50,7 @@ final class StageEngine implements ControlServer.Listener, SparkDriver.Owner {
 
     StageEngine(Settings settings, WorkDirectory work) throws IOException {
         this.settings = settings;
+        this.planner = new StagePlanner(new DynamicAllocation(settings).demand(), settings.machinesPerSpeculation());
         this.markers = new Markers(work.markers());
         this.locator = new Locator(settings.machineSettings());
         this.spark = new SparkDriver(settings, work.scratch(), this);
@@ -56,15 +58,21 @@ final class StageEngine implements ControlServer.Listener, SparkDriver.Owner {
 
     /** Returns only when a new engine would do better, with the reason. */
     String run() throws InterruptedException {
-        boolean mayHaveNoExecutor = spark.releasesIdleExecutors();
         while (!spark.isStopped()) {
             Thread.sleep(Orders.PULSE_MILLIS);
-            act(planner::tick);
-            if (!mayHaveNoExecutor && decide(StagePlanner::isDeserted).orElse(false)) {
+            act(this::tick);
+            if (decide(StagePlanner::isDeserted).orElse(false)) {
                 return "Spark has long given the engine no machine";
             }
         }
         return "Spark has stopped";
+    }
+
+    private void tick() {
+        planner.tick();
+        if (planner.awaitsExecutor()) {
+            spark.requestExecutor(planner.cores());
+        }
     }
 
     @Override
@@ -206,6 +214,7 @@ final class StageEngine implements ControlServer.Listener, SparkDriver.Owner {
 
     private void survey(SurveyFiles request) {
         if (surveys.add(request)) {
+            planner.workArrived();
             spark.survey(
                     request,
                     answer -> act(() -> {

@@ -14,6 +14,7 @@ import java.util.concurrent.locks.LockSupport;
  * meets a fault uses it up, except {@code HOLD}, which keeps the task waiting until the test deletes it.
  * {@code BROKEN_CLASS} lasts too, and strikes every attempt that is not in a child JVM.
  * {@code DEAD_THREAD} makes a thread that belongs to no task run out of memory.
+ * {@code SLOW_ON_<machine>} lasts, and keeps an attempt on that machine waiting until it is interrupted.
  * A file named {@code slow-store} makes the next write to the store take {@link #SLOW_STORE}.
  * A file named {@code stuck-<pid>} stops every task and probe in that process for as long as it exists.
  */
@@ -67,6 +68,10 @@ public final class FaultFiles implements TaskHook, StoreHook {
             while (Files.exists(Path.of(prefix + "HOLD"))) {
                 LockSupport.parkNanos(Duration.ofMillis(10).toNanos());
             }
+        }
+        while (Files.exists(Path.of(prefix + "SLOW_ON_" + machine))
+                && !Thread.currentThread().isInterrupted()) {
+            LockSupport.parkNanos(Duration.ofMillis(10).toNanos());
         }
         return new Session() {
             @Override

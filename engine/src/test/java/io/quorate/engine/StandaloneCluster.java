@@ -4,12 +4,14 @@ import com.google.common.base.Splitter;
 import java.io.Closeable;
 import java.io.File;
 import java.io.IOException;
+import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -23,6 +25,8 @@ final class StandaloneCluster implements Closeable {
     private final List<Process> processes = new ArrayList<>();
     private final Map<String, Process> workers = new TreeMap<>();
     private String url;
+    private int coresEach;
+    private boolean hasShuffleServices;
 
     StandaloneCluster(Path home) {
         this.home = home;
@@ -45,26 +49,30 @@ final class StandaloneCluster implements Closeable {
             url = announced.find() ? announced.group(1) : null;
             return url != null;
         });
+        this.coresEach = coresEach;
         for (String machine : machines) {
-            String work = home.resolve(machine).toString();
-            workers.put(
-                    machine,
-                    launch(
-                            machine,
-                            "worker.Worker",
-                            "--cores",
-                            "" + coresEach,
-                            "--memory",
-                            "8g",
-                            "--work-dir",
-                            work,
-                            url));
+            startWorker(machine);
         }
     }
 
+    /** Gives each worker a shuffle service, and an address of its own, so that Spark does not bypass the service. */
+    StandaloneCluster withShuffleServices() {
+        hasShuffleServices = true;
+        return this;
+    }
+
+    void startWorker(String machine) throws IOException {
+        String work = home.resolve(machine).toString();
+        workers.put(
+                machine,
+                launch(machine, "worker.Worker", "--cores", "" + coresEach, "--memory", "8g", "--work-dir", work, url));
+    }
+
     private Process launch(String name, String role, String... arguments) throws IOException {
+        boolean serves = hasShuffleServices && role.startsWith("worker");
+        String host = serves ? "127.0.0." + (1 + processes.size()) : "127.0.0.1";
         List<String> command =
-                new ArrayList<>(List.of("org.apache.spark.deploy." + role, "--host", "127.0.0.1", "--webui-port", "0"));
+                new ArrayList<>(List.of("org.apache.spark.deploy." + role, "--host", host, "--webui-port", "0"));
         command.addAll(List.of(arguments));
         List<String> options = List.of(
                 "-Xmx256m",
@@ -80,11 +88,18 @@ final class StandaloneCluster implements Closeable {
                         "SPARK_SCALA_VERSION",
                         "2.13",
                         "SPARK_LOCAL_IP",
-                        "127.0.0.1",
+                        host,
                         "SPARK_LOCAL_DIRS",
                         home.resolve(name + "-scratch").toString(),
                         "QUORATE_MACHINE",
                         name));
+        if (serves) {
+            // The worker's executors inherit this, and so know its service's port.
+            builder.environment()
+                    .put(
+                            "JAVA_TOOL_OPTIONS",
+                            "-Dspark.shuffle.service.enabled=true -Dspark.shuffle.service.port=" + freePort());
+        }
         Process process = builder.start();
         processes.add(process);
         return process;
@@ -92,6 +107,39 @@ final class StandaloneCluster implements Closeable {
 
     String url() {
         return url;
+    }
+
+    /** Below the ports that the kernel hands out, so that no other process takes it meanwhile. */
+    private static int freePort() {
+        while (true) {
+            try (ServerSocket socket =
+                    new ServerSocket(ThreadLocalRandom.current().nextInt(10_000, 12_000))) {
+                return socket.getLocalPort();
+            } catch (IOException taken) {
+                // Try another.
+            }
+        }
+    }
+
+    /** An engine on this cluster, which the caller closes. */
+    Rig startEngine(Path folder, String... properties) throws Exception {
+        List<String> all = new ArrayList<>(List.of(
+                "master=" + url,
+                "spark.authenticate.secret=" + SECRET,
+                "memory=512m",
+                "spark.driver.host=127.0.0.1",
+                "spark.driver.bindAddress=127.0.0.1"));
+        all.addAll(List.of(properties));
+        return new Rig(folder, List.of("-Xmx512m"), all.toArray(String[]::new)).start();
+    }
+
+    ProcessHandle workerOf(String machine) {
+        return workers.get(machine).toHandle();
+    }
+
+    boolean hasExecutor() {
+        return workers.values().stream()
+                .anyMatch(worker -> worker.children().findAny().isPresent());
     }
 
     ProcessHandle executorOf(String machine) {

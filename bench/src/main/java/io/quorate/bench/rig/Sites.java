@@ -84,6 +84,15 @@ public final class Sites implements AutoCloseable {
         Cpu.awaitQuiet(pids(status()));
     }
 
+    /** Returns once the site, which has dynamic allocation, has given all its executors back. */
+    public void awaitReleased(String site) throws InterruptedException {
+        long deadlineNanos = System.nanoTime() + PATIENCE.toNanos();
+        while (!client.sites().views().get(site).getMachinesList().stream().allMatch(each -> each.getReleased())) {
+            checkState(System.nanoTime() - deadlineNanos < 0, "site %s keeps its executors", site);
+            Thread.sleep(200);
+        }
+    }
+
     /** How many times the site has obeyed an order whose kind starts so. */
     public long countInjections(String site, String kind) throws IOException {
         return new FaultFolder(Home.labAt(home).home().site(site).faults())

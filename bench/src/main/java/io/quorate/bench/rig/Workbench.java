@@ -88,11 +88,16 @@ public final class Workbench {
 
     /** Has every site run the current input twice, unless that was done. In service, sites take turns. */
     public void warmAllSites() throws Exception {
-        Sites sites = sites();
-        for (int run = 0; !workload.equals(warmed) && run < 2; run++) {
-            sites.run(workload, request -> request.replicas(4), Sites.Mishap.NONE);
+        if (!workload.equals(warmed)) {
+            warm(sites());
         }
         warmed = workload;
+    }
+
+    public void warm(Sites sites) throws Exception {
+        for (int run = 0; run < 2; run++) {
+            sites.run(workload, request -> request.replicas(4), Sites.Mishap.NONE);
+        }
     }
 
     /** Even an idle lab uses a little of the cores that it shares with the others. */

@@ -44,9 +44,13 @@ final class Faults {
     }
 
     Faults(Workbench bench) throws Exception {
+        this(bench, "");
+    }
+
+    private Faults(Workbench bench, String labOptions) throws Exception {
         this.bench = bench;
         this.night = bench.ordinaryNight();
-        this.sites = bench.sites();
+        this.sites = bench.sites(labOptions);
     }
 
     void small() throws Exception {
@@ -105,6 +109,26 @@ final class Faults {
                 return darkAtLastVote();
             });
         });
+    }
+
+    /** Only site d has dynamic allocation, and no executor when a run begins. The order of sites gives it its part. */
+    static void allocation(Workbench bench) throws Exception {
+        String dynamic = " --set d:engine.spark.spark.dynamicAllocation.";
+        Faults faults = new Faults(
+                bench, "--set timing.allowance=30s" + dynamic + "enabled=true" + dynamic + "executorIdleTimeout=5s");
+        bench.warm(faults.sites);
+        for (int run = 0; run < bench.setting().runs(); run++) {
+            faults.runInOrder("kept/none", "a,b,c,d", () -> Mishap.NONE);
+            faults.runInOrder("dynamic-active/none", "d,b,c,a", () -> Mishap.NONE);
+            faults.runInOrder("kept/dark", "a,b,c,d", faults::darkAtLastVote);
+            faults.runInOrder("dynamic-standby/dark", "a,b,d,c", faults::darkAtLastVote);
+        }
+        bench.discard(faults.sites);
+    }
+
+    private void runInOrder(String series, String order, Callable<Mishap> preparation) throws Exception {
+        sites.awaitReleased("d");
+        strike("allocation/" + series, request -> request.prefer(List.of(order.split(",", -1))), preparation);
     }
 
     private static JobRequest threeReplicas(JobRequest request) {

@@ -27,6 +27,8 @@ public enum Scenario {
     GARBAGE(bench -> new Faults(bench).garbage()),
     /** A standby, warm or new, a deadline and a third replica, in time and in cost. */
     STANDBY(bench -> new Faults(bench).standbys()),
+    /** What dynamic allocation costs an active site and a standby. It needs workers. */
+    ALLOCATION(Faults::allocation),
     /** The latency of very small jobs. */
     TINY(TinyJobs::run),
     /** Word count and sort, against the peers. */

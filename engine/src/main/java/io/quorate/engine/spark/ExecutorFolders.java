@@ -15,63 +15,73 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Deletes the shuffle files of killed executors. A worker would keep them until the application ends,
- * which an engine never does, and for ever if it was killed too. So each executor holds a lock in its
+ * which an engine never does, and for ever if it was killed too. So each executor holds a lock for each of its
  * folders, and the next one deletes those whose lock is free.
  */
 public final class ExecutorFolders {
     private static final Logger LOG = LoggerFactory.getLogger(ExecutorFolders.class);
 
-    private static final String LOCK = "quorate.lock";
+    private static final String LOCK_SUFFIX = ".lock";
+    private static final String LOCK_PREFIX = "quorate-";
 
     /** Open until the process ends. */
     private final List<FileChannel> locks = new ArrayList<>();
 
     private void claim(Path own) throws IOException {
         // Locked before it has its name, so that no neighbour ever finds it free.
-        Path draft = own.resolve(LOCK + ".draft");
+        Path draft = own.resolve("quorate.draft");
         FileChannel lock = FileChannel.open(draft, StandardOpenOption.CREATE, StandardOpenOption.WRITE);
         lock.lock();
         locks.add(lock);
-        Files.move(draft, own.resolve(LOCK));
+        Files.move(draft, lockOf(own));
     }
 
     /**
      * For an executor that cannot ask Spark for its folders. Its own is the one on each disk that nobody has claimed,
-     * unless there are several. Returns those that it has claimed, after deleting the orphans beside them.
+     * unless there are several. Returns those that it has claimed.
      */
     public List<Path> claimUnclaimed(List<Path> disks) throws IOException {
         List<Path> own = new ArrayList<>();
         for (Path disk : disks) {
             List<Path> unclaimed = children(disk, "blockmgr-*").stream()
-                    .filter(folder -> !Files.exists(folder.resolve(LOCK)))
+                    .filter(folder -> !Files.exists(lockOf(folder)))
                     .toList();
             if (unclaimed.size() == 1) {
                 own.add(unclaimed.get(0));
             }
         }
-        deleteOrphans(own);
         for (Path folder : own) {
             claim(folder);
             // Spark makes its one subfolder only once, and a cleaner of temporary files would remove it while empty.
-            Files.write(Files.createDirectories(folder.resolve("00")).resolve(LOCK), new byte[0]);
+            Files.write(Files.createDirectories(folder.resolve("00")).resolve("quorate.lock"), new byte[0]);
         }
         return own;
     }
 
-    /** A standalone worker's executors have their folders at {@code <local dir>/spark-…/executor-…/blockmgr-…}. */
-    private static void deleteOrphans(List<Path> own) {
-        for (Path folder : own) {
-            if (folder.getNameCount() > 3
-                    && folder.getParent().getFileName().toString().startsWith("executor-")) {
-                List<Path> found = List.of(folder.getParent().getParent().getParent());
-                for (String pattern : List.of("spark-*", "executor-*", "blockmgr-*")) {
-                    found = found.stream()
-                            .flatMap(parent -> children(parent, pattern).stream())
-                            .toList();
-                }
-                found.stream().filter(each -> !own.contains(each)).forEach(ExecutorFolders::deleteIfOrphaned);
-            }
+    /** The folders of executors that have ended on the same machine. Spark may have deleted some of them already. */
+    public static List<Path> orphansBeside(List<Path> own) {
+        return own.stream()
+                .flatMap(folder -> applicationFolders(folder.getParent()).stream())
+                .flatMap(parent -> children(parent, LOCK_PREFIX + "blockmgr-*" + LOCK_SUFFIX).stream())
+                .map(lock -> lock.resolveSibling(
+                        lock.getFileName().toString().replace(LOCK_PREFIX, "").replace(LOCK_SUFFIX, "")))
+                .filter(folder -> !own.contains(folder) && isOrphaned(folder))
+                .toList();
+    }
+
+    /** A standalone worker gives each application a folder at {@code <local dir>/spark-…/executor-…}. */
+    private static List<Path> applicationFolders(Path own) {
+        if (own.getNameCount() < 3 || !own.getFileName().toString().startsWith("executor-")) {
+            return List.of(own);
         }
+        return children(own.getParent().getParent(), "spark-*").stream()
+                .flatMap(parent -> children(parent, "executor-*").stream())
+                .toList();
+    }
+
+    /** Beside the folder, because a shuffle service deletes all but the shuffle files in it when the executor ends. */
+    private static Path lockOf(Path folder) {
+        return folder.resolveSibling(LOCK_PREFIX + folder.getFileName() + LOCK_SUFFIX);
     }
 
     private static List<Path> children(Path parent, String pattern) {
@@ -84,13 +94,23 @@ public final class ExecutorFolders {
         return children;
     }
 
-    private static void deleteIfOrphaned(Path folder) {
-        try (FileChannel lock = FileChannel.open(folder.resolve(LOCK), StandardOpenOption.WRITE)) {
-            if (lock.tryLock() != null) {
-                MoreFiles.deleteRecursively(folder, RecursiveDeleteOption.ALLOW_INSECURE);
-            }
+    private static boolean isOrphaned(Path folder) {
+        try (FileChannel lock = FileChannel.open(lockOf(folder), StandardOpenOption.WRITE)) {
+            return lock.tryLock() != null;
         } catch (IOException e) {
-            LOG.debug("Leaving {}, which is no engine's or is being deleted", folder, e);
+            LOG.debug("Leaving {}, which is another user's or is being deleted", folder, e);
+            return false;
+        }
+    }
+
+    public static void delete(Path orphan) {
+        try {
+            if (Files.exists(orphan)) {
+                MoreFiles.deleteRecursively(orphan, RecursiveDeleteOption.ALLOW_INSECURE);
+            }
+            Files.deleteIfExists(lockOf(orphan));
+        } catch (IOException e) {
+            LOG.debug("Leaving {} to the next executor", orphan, e);
         }
     }
 }

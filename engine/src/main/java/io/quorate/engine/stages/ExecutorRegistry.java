@@ -6,20 +6,50 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.SortedSet;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.Predicate;
 
-/** The executors that Spark has now, and which of them may run a task. */
+/** The executors that Spark has now, the machines whose executors it has released, and which may run a task. */
 final class ExecutorRegistry {
     private final Map<String, Machine> alive = new TreeMap<>();
+
+    /** The names of the machines that have had an executor released, and have none now. */
+    private final SortedSet<String> released = new TreeSet<>();
+
     private Set<String> quarantined = Set.of();
+    private int mostCores = 1;
 
     void add(Machine machine) {
-        alive.put(machine.executor(), machine);
+        if (alive.put(machine.executor(), machine) == null) {
+            released.remove(machine.name());
+            mostCores = Math.max(mostCores, cores());
+        }
     }
 
     void remove(String executor) {
         alive.remove(executor);
+    }
+
+    /** Spark has given this idle executor back, so its machine can probably be had again. */
+    void release(String executor) {
+        Machine machine = alive.remove(executor);
+        if (machine != null && !names().contains(machine.name())) {
+            released.add(machine.name());
+        }
+    }
+
+    void forgetReleased() {
+        released.clear();
+    }
+
+    List<String> released() {
+        return List.copyOf(released);
+    }
+
+    boolean isEmpty() {
+        return alive.isEmpty();
     }
 
     Optional<Machine> find(String executor) {
@@ -30,14 +60,23 @@ final class ExecutorRegistry {
         quarantined = Set.copyOf(names);
     }
 
+    /** Of the machines that have an executor, and of the released ones. */
     List<String> names() {
-        return alive.values().stream().map(Machine::name).distinct().sorted().toList();
+        SortedSet<String> names = new TreeSet<>(released);
+        alive.values().forEach(machine -> names.add(machine.name()));
+        return List.copyOf(names);
     }
 
-    /** Those that are not in quarantine, failing or avoided. Each rule in turn is dropped if it would leave none. */
+    /**
+     * The executors that are not in quarantine, failing or avoided. Each rule in turn is dropped if it would leave no
+     * machine. The list is empty if only released machines are left.
+     */
     List<Machine> acceptable(Set<String> failing, Set<String> avoided) {
-        List<Machine> free = without(List.copyOf(alive.values()), quarantined::contains);
-        return without(without(free, failing::contains), avoided::contains);
+        List<String> free = without(names(), quarantined::contains);
+        Set<String> names = Set.copyOf(without(without(free, failing::contains), avoided::contains));
+        return alive.values().stream()
+                .filter(machine -> names.contains(machine.name()))
+                .toList();
     }
 
     /** The same list, but empty if that is all of them, so that an executor that joins later is used too. */
@@ -45,14 +84,22 @@ final class ExecutorRegistry {
         return acceptable.size() == alive.size() ? List.of() : acceptable;
     }
 
-    int cores() {
-        return Math.max(1, alive.values().stream().mapToInt(Machine::cores).sum());
+    /** Whether a stage would only land on executors that it must avoid, while a released machine would do. */
+    boolean needsReleasedMachine(Set<String> failing, Set<String> avoided) {
+        return !alive.isEmpty() && acceptable(failing, avoided).isEmpty();
     }
 
-    private static List<Machine> without(List<Machine> machines, Predicate<String> isUnwanted) {
-        List<Machine> rest = machines.stream()
-                .filter(machine -> !isUnwanted.test(machine.name()))
-                .toList();
-        return rest.isEmpty() ? machines : rest;
+    int cores() {
+        return alive.values().stream().mapToInt(Machine::cores).sum();
+    }
+
+    /** The most that the site has had at once. Stages are planned for these, since executors may come after the stage. */
+    int mostCores() {
+        return mostCores;
+    }
+
+    private static List<String> without(List<String> names, Predicate<String> isUnwanted) {
+        List<String> rest = names.stream().filter(isUnwanted.negate()).toList();
+        return rest.isEmpty() ? names : rest;
     }
 }

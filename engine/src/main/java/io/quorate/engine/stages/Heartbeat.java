@@ -22,6 +22,8 @@ public record Heartbeat(Machine machine, boolean progressed, boolean failed, Lis
      * @param admitted whether the executor may start runs, which is once its first probes have been judged
      * @param probe whether it should run a probe now
      * @param restart whether it should end, so that the cluster starts another
+     * @param stoppedRuns the runs, at any executor, that should give up their running task
      */
-    public record Reply(Orders orders, boolean admitted, boolean probe, boolean restart) implements Serializable {}
+    public record Reply(Orders orders, boolean admitted, boolean probe, boolean restart, List<Long> stoppedRuns)
+            implements Serializable {}
 }

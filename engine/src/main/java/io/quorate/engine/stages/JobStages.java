@@ -52,6 +52,7 @@ public final class JobStages {
     private final ExecutorRegistry executors;
     private final Effects effects;
     private final List<RoundState> rounds = new ArrayList<>();
+    private final List<Speculation> speculations = new ArrayList<>();
     private final List<Stage> stages = new ArrayList<>();
     private final Set<Integer> unfinishedStages = new HashSet<>();
 
@@ -67,15 +68,23 @@ public final class JobStages {
 
     private long ticks;
 
-    JobStages(OpenedJob job, Collection<Integer> suspects, ExecutorRegistry executors, Effects effects) {
+    JobStages(
+            OpenedJob job,
+            Collection<Integer> suspects,
+            ExecutorRegistry executors,
+            Effects effects,
+            int machinesPerSpeculation) {
         this.job = job;
         this.layout = job.layout();
         this.executors = executors;
         this.effects = effects;
         this.placement = new Placement(executors);
+        Set<String> overtaken = new HashSet<>();
         this.readFailures = new ReadFailures(job, effects);
         for (int round = 0; round <= layout.lastRound(); round++) {
             rounds.add(new RoundState(layout, round));
+            speculations.add(
+                    new Speculation(rounds.get(round), executors, placement, machinesPerSpeculation, overtaken));
         }
         suspects.forEach(probation::suspect);
     }
@@ -104,6 +113,7 @@ public final class JobStages {
             if (++run.ticks >= SLOW_RUN_TICKS && run.tasks.size() > 1) {
                 shrinkBatches(run.stage);
             }
+            speculations.get(run.stage.round()).tick(run);
         }
         placement.tick();
         for (int number : List.copyOf(restrictedStages)) {
@@ -125,6 +135,25 @@ public final class JobStages {
     private void shrinkBatches(Stage stage) {
         batching.shrink(stage);
         withdraw(stage);
+    }
+
+    /** The runs whose task another run has ended first. */
+    List<Long> stoppedRuns() {
+        return runs.values().stream()
+                .filter(run -> run.stopped)
+                .map(run -> run.id)
+                .toList();
+    }
+
+    boolean hasUnfinishedStage() {
+        return !unfinishedStages.isEmpty();
+    }
+
+    /** Whether a task waits because it must avoid every executor that there is. */
+    boolean needsReleasedMachine() {
+        return rounds.stream()
+                .flatMap(round -> round.waitingRequests().stream())
+                .anyMatch(placement::needsReleasedMachine);
     }
 
     void step() {
@@ -149,7 +178,12 @@ public final class JobStages {
         RoundState state = rounds.get(round);
         RoundInput input = round == 0 ? RoundInput.NONE : rounds.get(round - 1).asInput();
         Map<Stage.Request, List<Integer>> alike = new LinkedHashMap<>();
-        state.takeWaiting().forEach((task, request) -> {
+        Set<Stage.Request> placeable = state.waitingRequests();
+        placeable.removeIf(placement::needsReleasedMachine);
+        if (placeable.isEmpty()) {
+            return;
+        }
+        state.takeWaiting(placeable).forEach((task, request) -> {
             Optional<RoundState.Output> good = state.output(task)
                     .filter(output -> !request.again() && output.inputFingerprint() == inputFingerprint(task));
             if (good.isPresent()) {
@@ -180,7 +214,7 @@ public final class JobStages {
 
     private List<List<Integer>> batches(int round, List<Integer> tasks) {
         return round == 0
-                ? batching.cut(tasks, executors.cores())
+                ? batching.cut(tasks, executors.mostCores())
                 : tasks.stream().map(List::of).toList();
     }
 
@@ -274,9 +308,10 @@ public final class JobStages {
     public Next taskEnded(long runId, TaskReport report) {
         Run run = runs.get(runId);
         if (run == null || run.tasks.isEmpty()) {
-            return Next.FAIL;
+            return run != null && run.stopped ? Next.FINISH : Next.FAIL;
         }
         int task = run.tasks.remove();
+        speculations.get(run.stage.round()).taskEnded(run, task, report, runs.values());
         RoundState state = rounds.get(run.stage.round());
         if (report instanceof TaskReport.Computed computed) {
             Attempt attempt = consuming(computed.attempt(), run.stage.input());
@@ -329,7 +364,7 @@ public final class JobStages {
         state.putBack(task);
         for (long upstreamRun : upstreamRuns) {
             if (readFailures.needsAnotherReader(upstream, upstreamRun, run.machine.name(), altered, description)) {
-                state.avoid(task, run.machine.name());
+                state.avoid(task, Set.of(run.machine.name()));
             }
         }
     }

@@ -55,6 +55,11 @@ final class Placement {
         return executors.acceptable(failing.keySet(), request.avoided());
     }
 
+    /** Whether such a task must wait, because only a released machine is fit for it. */
+    boolean needsReleasedMachine(Stage.Request request) {
+        return executors.needsReleasedMachine(failing.keySet(), request.avoided());
+    }
+
     /** The only machines that may run such a task; empty if any may. */
     List<Machine> restriction(Stage.Request request) {
         return executors.asRestriction(acceptable(request));

@@ -12,6 +12,7 @@ import io.quorate.protocol.model.TaskLayout;
 import io.quorate.protocol.wire.Attempt;
 import java.util.BitSet;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -56,18 +57,30 @@ final class RoundState {
         return !waiting.isEmpty();
     }
 
-    SortedMap<Integer, Stage.Request> takeWaiting() {
+    /** The different ways in which the waiting tasks were asked for. */
+    Set<Stage.Request> waitingRequests() {
+        return new HashSet<>(waiting.values());
+    }
+
+    /** Takes the tasks that were asked for in one of these ways. */
+    SortedMap<Integer, Stage.Request> takeWaiting(Set<Stage.Request> requests) {
         SortedMap<Integer, Stage.Request> taken = new TreeMap<>(waiting);
-        waiting.clear();
+        taken.values().retainAll(requests);
+        waiting.values().removeAll(requests);
         return taken;
     }
 
     void assign(int task, Stage stage) {
+        waiting.remove(task);
         assigned.put(task, stage);
     }
 
     boolean isPending(int task) {
         return waiting.containsKey(task) || assigned.containsKey(task);
+    }
+
+    int pendingCount() {
+        return waiting.size() + assigned.size();
     }
 
     boolean isAssigned(int task, Stage stage) {
@@ -84,9 +97,9 @@ final class RoundState {
         waiting.put(task, assigned.remove(task).request());
     }
 
-    /** A waiting task would now rather run anywhere but on this machine. */
-    void avoid(int task, String machine) {
-        waiting.computeIfPresent(task, (key, request) -> new Stage.Request(request.again(), Set.of(machine)));
+    /** A waiting task would now rather run anywhere but on these machines. */
+    void avoid(int task, Set<String> machines) {
+        waiting.computeIfPresent(task, (key, request) -> new Stage.Request(request.again(), Set.copyOf(machines)));
     }
 
     void putAllBack() {

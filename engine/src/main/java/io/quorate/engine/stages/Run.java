@@ -23,6 +23,11 @@ final class Run {
 
     int ticks;
 
+    /** Since the running task began. */
+    int taskTicks;
+
+    boolean stopped;
+
     Run(
             long id,
             Stage stage,
@@ -38,5 +43,11 @@ final class Run {
         this.isolated = isolated;
         this.inputFingerprint = inputFingerprint;
         this.tasks = new ArrayDeque<>(tasks);
+    }
+
+    /** Its executor is to give up the running task, and to keep the outputs of those that it has finished. */
+    void stop() {
+        tasks.clear();
+        stopped = true;
     }
 }

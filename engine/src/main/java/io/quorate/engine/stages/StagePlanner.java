@@ -21,6 +21,9 @@ import java.util.stream.Collectors;
 
 /** The open jobs and the executors. Tell it what happened, then call {@link #step}. Not thread-safe. */
 public final class StagePlanner {
+    /** By default. A smaller site so starts no speculative attempt. */
+    public static final int MACHINES_PER_SPECULATION = 10;
+
     /** Half a minute for a dead executor to be replaced, and five for a cluster to provide the first. */
     private static final int DESERTED_AFTER_TICKS = 60;
 
@@ -30,12 +33,29 @@ public final class StagePlanner {
     private final MachineHealth health = new MachineHealth();
     private final Map<String, JobStages> jobs = new LinkedHashMap<>();
     private final Effects effects = new Effects();
+    private final Optional<ExecutorDemand> demand;
+    private final int machinesPerSpeculation;
+    private List<Long> stoppedRuns = List.of();
 
     private List<String> quarantined = List.of();
     private Map<String, String> announcedProblems = Map.of();
-    private List<String> announcedMachines = List.of();
+    private Machines announcedMachines = Machines.getDefaultInstance();
     private int patienceTicks = FIRST_EXECUTOR_TICKS;
     private int lastSerial;
+
+    /** For an engine that keeps its executors. */
+    public StagePlanner() {
+        this(Optional.empty(), MACHINES_PER_SPECULATION);
+    }
+
+    /**
+     * @param demand present under dynamic allocation
+     * @param machinesPerSpeculation a round may have one speculative attempt at a time for so many machines
+     */
+    public StagePlanner(Optional<ExecutorDemand> demand, int machinesPerSpeculation) {
+        this.machinesPerSpeculation = machinesPerSpeculation;
+        this.demand = demand;
+    }
 
     /**
      * Opens a job, unless it is open.
@@ -45,7 +65,7 @@ public final class StagePlanner {
     public void open(OpenJob request, Collection<Integer> suspects) {
         jobs.computeIfAbsent(request.getJobId(), id -> {
             OpenedJob job = new OpenedJob(++lastSerial, id, request.getSpecification(), request.getDatasetRoot());
-            return new JobStages(job, suspects, executors, effects);
+            return new JobStages(job, suspects, executors, effects, machinesPerSpeculation);
         });
     }
 
@@ -115,13 +135,38 @@ public final class StagePlanner {
                 orders(),
                 health.isJudged(machine),
                 !due.probes().isEmpty(),
-                !due.restarts().isEmpty());
+                !due.restarts().isEmpty(),
+                stoppedRuns);
     }
 
     public void executorRemoved(String executor) {
         health.executorRemoved(executor);
         executors.remove(executor);
         announceChanges();
+    }
+
+    /** Spark has given an idle executor back. Its machine still counts, unless it has a problem. */
+    public void executorReleased(String executor) {
+        executors
+                .find(executor)
+                .filter(machine -> !health.problems().containsKey(machine.name()))
+                .ifPresent(machine -> executors.release(executor));
+        executorRemoved(executor);
+    }
+
+    /** Spark has been given work that is no stage of a job. */
+    public void workArrived() {
+        demand.ifPresent(ExecutorDemand::workArrived);
+    }
+
+    /** Whether Spark should be made to add an executor, even if it has idle ones. */
+    public boolean awaitsExecutor() {
+        return demand.filter(ExecutorDemand::isWaiting).isPresent();
+    }
+
+    /** Of the executors that there are now. */
+    public int cores() {
+        return executors.cores();
     }
 
     /** Tells a coordinator that has just connected how the machines are. */
@@ -134,7 +179,7 @@ public final class StagePlanner {
     private void announceChanges() {
         executors.quarantine(health.toAvoid(quarantined));
         announceProblems();
-        if (!executors.names().equals(announcedMachines)) {
+        if (!machines().equals(announcedMachines)) {
             announceMachines();
         }
     }
@@ -149,20 +194,42 @@ public final class StagePlanner {
     }
 
     private void announceMachines() {
-        announcedMachines = executors.names();
-        Machines.Builder machines = Machines.newBuilder().addAllNames(announcedMachines);
-        effects.events().add(EngineEvent.newBuilder().setMachines(machines).build());
+        announcedMachines = machines();
+        effects.events()
+                .add(EngineEvent.newBuilder().setMachines(announcedMachines).build());
+    }
+
+    private Machines machines() {
+        List<String> names = executors.names();
+        return Machines.newBuilder()
+                .addAllNames(names)
+                .addAllReleased(executors.released())
+                .setShortage(
+                        names.isEmpty() ? demand.map(ExecutorDemand::shortage).orElse("") : "")
+                .build();
     }
 
     /** To be called every {@link Orders#PULSE_MILLIS}, and never in bursts to catch up. */
     public void tick() {
-        patienceTicks = announcedMachines.isEmpty() ? Math.max(0, patienceTicks - 1) : DESERTED_AFTER_TICKS;
+        patienceTicks = announcedMachines.getNamesCount() == 0 ? Math.max(0, patienceTicks - 1) : DESERTED_AFTER_TICKS;
         health.tick();
+        if (jobs.values().stream().anyMatch(JobStages::hasUnfinishedStage)) {
+            workArrived();
+        }
+        demand.ifPresent(each -> each.tick(executors, needsAnotherMachine()));
         announceChanges();
         jobs.values().forEach(JobStages::tick);
+        stoppedRuns = jobs.values().stream()
+                .flatMap(job -> job.stoppedRuns().stream())
+                .toList();
     }
 
-    /** Whether there has been no executor for so long that the cluster may have forgotten this engine. */
+    private boolean needsAnotherMachine() {
+        return (!health.problems().isEmpty() && executors.needsReleasedMachine(Set.of(), Set.of()))
+                || jobs.values().stream().anyMatch(JobStages::needsReleasedMachine);
+    }
+
+    /** Whether there has been no machine for so long that the cluster may have forgotten this engine. */
     public boolean isDeserted() {
         return patienceTicks == 0;
     }

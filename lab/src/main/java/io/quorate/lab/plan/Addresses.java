@@ -33,6 +33,10 @@ public record Addresses(int block) {
     private static final int LINKS = CONSOLES + MAX_SITES;
     private static final int PORTS_PER_BLOCK = 64;
 
+    // Above the last block's ports. A lab with more machines than this uses the next block's too.
+    private static final int LOWEST_SHUFFLE_PORT = 28_400;
+    private static final int SHUFFLE_PORTS_PER_BLOCK = 16;
+
     /** In random order, leaving out blocks whose ports the kernel hands to outgoing connections. */
     public static List<Addresses> candidates() throws IOException {
         String[] ephemeral = Files.readAllLines(Path.of("/proc/sys/net/ipv4/ip_local_port_range"))
@@ -81,6 +85,11 @@ public record Addresses(int block) {
 
     public Address dataNode(String machine) {
         return new Address(machineHost(machine), port(DATA_NODE));
+    }
+
+    /** Spark's shuffle service listens on every address of the host, so each of the lab's machines needs its own port. */
+    public int shuffleServicePort(int machineOrdinal) {
+        return LOWEST_SHUFFLE_PORT + block * SHUFFLE_PORTS_PER_BLOCK + machineOrdinal;
     }
 
     /** Where one site calls another. */

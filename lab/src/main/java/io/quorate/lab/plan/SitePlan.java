@@ -33,6 +33,11 @@ public record SitePlan(
                 .toList();
     }
 
+    /** Whether {@code --set} has turned this one of Spark's switches on, such as {@code spark.shuffle.service.enabled}. */
+    public boolean enables(String sparkSetting) {
+        return Boolean.parseBoolean(settings.get("engine.spark." + sparkSetting));
+    }
+
     public int coresPerMachine() {
         return Math.max(1, cores / machines().size());
     }

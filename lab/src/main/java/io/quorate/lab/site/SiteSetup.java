@@ -16,6 +16,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.stream.Collectors;
 
 /** Turns the plan into one site's configuration file and command lines. Starts nothing. */
@@ -63,16 +64,22 @@ public record SiteSetup(LabHome home, LabPlan plan, SitePlan site, Checkout chec
         return (host.taskHeapBytes(plan, site) >> 20) + "M";
     }
 
+    /** Counts the machines of all sites. */
+    int ordinalOf(String machine) {
+        return plan.sites().stream()
+                .flatMap(each -> each.machines().stream())
+                .toList()
+                .indexOf(machine);
+    }
+
     /** Tells the processes that run a machine's tasks who and where they are. */
     Map<String, String> environmentOf(String machine) {
-        List<String> all =
-                plan.sites().stream().flatMap(each -> each.machines().stream()).toList();
         String address = addresses().machineHost(machine);
         return Map.of(
                 Node.MACHINE_VARIABLE,
                 machine,
                 Node.ORDINAL_VARIABLE,
-                Integer.toString(all.indexOf(machine)),
+                Integer.toString(ordinalOf(machine)),
                 "SPARK_LOCAL_IP",
                 address,
                 "SPARK_LOCAL_HOSTNAME",

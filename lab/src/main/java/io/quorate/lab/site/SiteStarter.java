@@ -74,9 +74,11 @@ public final class SiteStarter {
     }
 
     private Optional<String> whyNotReady(List<String> machines) {
+        // An idle engine under dynamic allocation has no reason to take a machine.
+        boolean takesAll = !setup.site().enables("spark.dynamicAllocation.enabled");
         return setup.console()
                 .whyNotReady()
-                .or(() -> setup.console().liveMachines().containsAll(machines)
+                .or(() -> !takesAll || setup.console().liveMachines().containsAll(machines)
                         ? Optional.empty()
                         : Optional.of("not every machine has joined the engine"));
     }

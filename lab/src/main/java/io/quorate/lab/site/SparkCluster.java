@@ -53,6 +53,13 @@ record SparkCluster(SiteSetup setup) {
         Map<String, String> environment = new HashMap<>(setup.environmentOf(machine));
         environment.putAll(setup.spark().workerEnvironment(scratch.resolve("local")));
         environment.putAll(secret().environment());
+        if (setup.site().enables("spark.shuffle.service.enabled")) {
+            // The worker's executors inherit this, and so know its service's port.
+            environment.put(
+                    "JAVA_TOOL_OPTIONS",
+                    "-Dspark.shuffle.service.enabled=true -Dspark.shuffle.service.db.enabled=false -Dspark.shuffle.service.port="
+                            + setup.addresses().shuffleServicePort(setup.ordinalOf(machine)));
+        }
         return setup.launch(Role.WORKER, machine, command, environment);
     }
 }

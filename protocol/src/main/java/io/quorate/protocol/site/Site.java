@@ -87,6 +87,7 @@ public final class Site implements SiteCore {
         } else if (event instanceof Event.EngineDetached detached) {
             engineAbsence = Optional.of(detached.reason());
             trust.machinesAlive(List.of());
+            trust.allocation(List.of(), "");
             trust.machineProblems(Map.of());
         } else if (event instanceof Event.EngineAttached) {
             engineAbsence = Optional.empty();
@@ -122,6 +123,8 @@ public final class Site implements SiteCore {
             jobs.onMended(event.getMended());
         } else if (event.hasMachines()) {
             trust.machinesAlive(event.getMachines().getNamesList());
+            trust.allocation(
+                    event.getMachines().getReleasedList(), event.getMachines().getShortage());
         } else if (event.hasMachineProblems()) {
             trust.machineProblems(event.getMachineProblems().getByNameMap());
         } else if (event.hasSurveyed()) {

@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
 
@@ -31,6 +32,8 @@ public final class Trust {
     private final List<Blame> demerits;
     private final List<Blame> quarantines;
     private SortedSet<String> aliveMachines = new TreeSet<>();
+    private Set<String> releasedMachines = Set.of();
+    private String shortage = "";
     private Map<String, String> machineProblems = Map.of();
 
     public Trust(Context context, Recovered journal) {
@@ -122,6 +125,12 @@ public final class Trust {
         aliveMachines = new TreeSet<>(machines);
     }
 
+    /** For people only: which live machines have no executor just now, and why the cluster provides none, if it does not. */
+    public void allocation(List<String> released, String shortage) {
+        this.releasedMachines = Set.copyOf(released);
+        this.shortage = shortage;
+    }
+
     public void machineProblems(Map<String, String> byName) {
         machineProblems = byName;
     }
@@ -129,7 +138,7 @@ public final class Trust {
     /** Why no machine can run a task; empty if one can. */
     public Optional<String> whyNoMachineWorks() {
         if (aliveMachines.isEmpty()) {
-            return Optional.of("its engine has no machine");
+            return Optional.of("its engine has no machine" + (shortage.isEmpty() ? "" : ": " + shortage));
         }
         String first = aliveMachines.first();
         return machineProblems.keySet().containsAll(aliveMachines)
@@ -151,6 +160,7 @@ public final class Trust {
                 .map(name -> MachineView.newBuilder()
                         .setName(name)
                         .setAlive(aliveMachines.contains(name))
+                        .setReleased(releasedMachines.contains(name))
                         .setProblem(aliveMachines.contains(name) ? machineProblems.getOrDefault(name, "") : "")
                         .setQuarantineReason(
                                 quarantineOf(name).map(Blame::getReason).orElse(""))

@@ -108,7 +108,7 @@ final class BatchRun extends AbstractIterator<Tuple2<Integer, ShuffleBlock>> imp
         services.threads().execute(() -> {
             try {
                 // Only a task that hung or broke down is reported here. The others have reported themselves.
-                Optional<Outcome> unreported = services.workshop().run(assignment, () -> stopped, this);
+                Optional<Outcome> unreported = services.workshop().run(assignment, this::isStopped, this);
                 if (unreported.isPresent()) {
                     stopWith(new TaskReport.NoOutput(unreported.get()));
                 }
@@ -123,6 +123,16 @@ final class BatchRun extends AbstractIterator<Tuple2<Integer, ShuffleBlock>> imp
                 }
             }
         });
+    }
+
+    /** A run that the driver stops still ends well, so that Spark keeps the outputs of its earlier tasks. */
+    private boolean isStopped() {
+        if (services.stoppedRuns().get().contains(run)) {
+            synchronized (reporting) {
+                stopped = true;
+            }
+        }
+        return stopped;
     }
 
     /** The kernel runs none of a reducer's code before the end of its input, and gets that only if all is there. */

@@ -24,6 +24,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Stream;
 import org.apache.spark.ExceptionFailure;
 import org.apache.spark.FetchFailed;
@@ -49,7 +50,8 @@ final class ExecutorAgent implements ExecutorPlugin {
             Machine machine,
             Workshop workshop,
             ExecutorService threads,
-            AtomicBoolean taskFailed) {
+            AtomicBoolean taskFailed,
+            AtomicReference<List<Long>> stoppedRuns) {
         Object ask(Object message) throws IOException {
             try {
                 return driver.ask(message);
@@ -76,6 +78,7 @@ final class ExecutorAgent implements ExecutorPlugin {
     private final ExecutorService threads = Executors.newCachedThreadPool(
             new ThreadFactoryBuilder().setNameFormat("agent-%d").setDaemon(true).build());
     private volatile ShuffleFolders shuffleFolders = new ShuffleFolders(List.of());
+    private ServedFolders served = new ServedFolders(List.of());
     private volatile boolean stopped;
 
     /** Waits until this executor has been admitted, since Spark may send it tasks before that. */
@@ -113,13 +116,16 @@ final class ExecutorAgent implements ExecutorPlugin {
                 .get(StageSettings.MACHINE_NAME, System.getenv().getOrDefault("QUORATE_MACHINE", welcome.host()));
         Machine machine = new Machine(driver.executorID(), name, welcome.host(), welcome.cores());
         Workshop workshop = new Workshop(welcome.settings(), scratch);
-        Services services = new Services(driver, machine, workshop, threads, new AtomicBoolean());
+        Services services =
+                new Services(driver, machine, workshop, threads, new AtomicBoolean(), new AtomicReference<>(List.of()));
         while (!stopped && !workshop.needsRestart()) {
             if (heartbeat(services) instanceof Heartbeat.Reply reply) {
                 if (reply.restart()) {
                     return;
                 }
                 workshop.obey(reply.orders());
+                services.stoppedRuns().set(reply.stoppedRuns());
+                served.deleteIfUnused(reply.orders(), threads);
                 if (reply.probe()) {
                     threads.execute(() -> probes.add(probe(services)));
                 }
@@ -207,9 +213,13 @@ final class ExecutorAgent implements ExecutorPlugin {
                 .orElseGet(() -> driver.conf().get("spark.local.dir"));
         List<Path> roots =
                 Splitter.onPattern("[,:]").splitToStream(disks).map(Path::of).toList();
-        // A shuffle service goes on serving the files of an executor that has died.
-        boolean filesDieWithExecutor = !driver.conf().getBoolean("spark.shuffle.service.enabled", false);
-        List<Path> own = filesDieWithExecutor ? folders.claimUnclaimed(roots) : List.of();
+        List<Path> own = folders.claimUnclaimed(roots);
+        List<Path> orphans = ExecutorFolders.orphansBeside(own);
+        if (driver.conf().getBoolean("spark.shuffle.service.enabled", false)) {
+            served = new ServedFolders(orphans);
+        } else {
+            orphans.forEach(ExecutorFolders::delete);
+        }
         shuffleFolders = ShuffleFolders.of(own, roots);
         return own.isEmpty()
                 ? Files.createTempDirectory(Files.createDirectories(roots.get(0)), "quorate-")

@@ -28,5 +28,8 @@ final class Messages {
     /** Spark could not fetch what this run wrote. */
     record FetchFailed(long run) implements Serializable {}
 
+    /** Answered with whether the planner still waits for Spark to add an executor. */
+    record IsExecutorAwaited() implements Serializable {}
+
     record Refused() implements Serializable {}
 }

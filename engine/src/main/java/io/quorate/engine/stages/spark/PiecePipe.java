@@ -54,14 +54,16 @@ final class PiecePipe {
         filling.add(piece);
     }
 
-    /** A broken pipe drops what is written to it. */
+    /** A pipe that is broken or has ended drops what is written to it, as by a task that was stopped but runs on. */
     synchronized void flush() throws InterruptedIOException {
         while (!crossing.pieces.isEmpty() && !broken) {
             await();
         }
-        Group empty = crossing;
-        crossing = filling;
-        filling = empty;
+        if (!ended) {
+            Group empty = crossing;
+            crossing = filling;
+            filling = empty;
+        }
         filling.pieces.clear();
         filling.used = 0;
         notifyAll();

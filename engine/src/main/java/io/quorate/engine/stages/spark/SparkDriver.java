@@ -24,6 +24,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntFunction;
@@ -66,6 +67,8 @@ public final class SparkDriver {
 
     private final Settings settings;
     private final Owner owner;
+    private final DynamicAllocation allocation;
+    private final AtomicBoolean awaitingExecutor = new AtomicBoolean();
     private final JavaSparkContext spark;
     private final ExecutorFolders folders = new ExecutorFolders();
     private final RunningJobs running = new RunningJobs();
@@ -78,6 +81,7 @@ public final class SparkDriver {
     public SparkDriver(Settings settings, Path scratch, Owner owner) throws IOException {
         this.settings = settings;
         this.owner = owner;
+        this.allocation = new DynamicAllocation(settings);
         StagePlugin.setDriver(new Endpoint());
         this.spark = new JavaSparkContext(StageSettings.of(settings, scratch));
         if (!settings.isEmbedded()) {
@@ -89,8 +93,20 @@ public final class SparkDriver {
         return spark.sc().isStopped();
     }
 
-    public boolean releasesIdleExecutors() {
-        return spark.getConf().getBoolean("spark.dynamicAllocation.enabled", false);
+    /** Has Spark add an executor to those with so many cores, unless that is under way. Returns at once. */
+    public void requestExecutor(int cores) {
+        if (awaitingExecutor.compareAndSet(false, true)) {
+            threads.execute(() -> {
+                try {
+                    label("executors", "Waiting for an executor", "executors");
+                    DynamicAllocation.awaitExecutor(spark, cores);
+                } catch (Exception e) {
+                    LOG.warn("Spark has given up a request for an executor: {}", firstLineOf(e));
+                } finally {
+                    awaitingExecutor.set(false);
+                }
+            });
+        }
     }
 
     /** Returns at once. The hosts that have a batch's input are listed under its first task. */
@@ -101,7 +117,7 @@ public final class SparkDriver {
         threads.execute(() -> {
             Optional<String> error = Optional.empty();
             try {
-IntFunction<List<String>> locations = locationsOf(stage, hostsByTask);
+                IntFunction<List<String>> locations = locationsOf(stage, hostsByTask);
                 String name = nameOf(stage) + inputSizeOf(stage);
                 label(job.id(), name, stage.request().again() ? "again" : "job-" + job.serial() % POOLS);
                 spark.sc().addJobTag(tagOf(job));
@@ -244,16 +260,20 @@ IntFunction<List<String>> locations = locationsOf(stage, hostsByTask);
         public void onExecutorAdded(SparkListenerExecutorAdded added) {
             String host = added.executorInfo().executorHost();
             int cores = added.executorInfo().totalCores();
+            int warmUpJobs = allocation.keepsExecutors() ? settings.rehearsalScenes() : 0;
             executors.put(
-                    added.executorId(),
-                    new Messages.Welcome(host, cores, settings.rehearsalScenes(), settings.machineSettings()));
+                    added.executorId(), new Messages.Welcome(host, cores, warmUpJobs, settings.machineSettings()));
         }
 
         @Override
         public void onExecutorRemoved(SparkListenerExecutorRemoved removed) {
             LOG.info("Executor {} is gone: {}", removed.executorId(), removed.reason());
             executors.remove(removed.executorId());
-            tell(planner -> planner.executorRemoved(removed.executorId()));
+            if (allocation.isRelease(removed)) {
+                tell(planner -> planner.executorReleased(removed.executorId()));
+            } else {
+                tell(planner -> planner.executorRemoved(removed.executorId()));
+            }
         }
 
         @Override
@@ -286,6 +306,9 @@ IntFunction<List<String>> locations = locationsOf(stage, hostsByTask);
                         .flatMap(job -> job.start(run.stage(), run.batch(), run.run(), run.executor()));
                 assignment.ifPresent(owner::runStarted);
                 return assignment.isPresent() ? assignment.get() : new Messages.Refused();
+            }
+            if (message instanceof Messages.IsExecutorAwaited) {
+                return planner.awaitsExecutor();
             }
             if (message instanceof Heartbeat beat) {
                 // An executor that Spark has given up may wake once more.

@@ -28,7 +28,7 @@ final class StageSettings {
         }
         // Jobs share the cores, and a task that is run again goes first.
         conf.set("spark.scheduler.mode", "FAIR");
-        // A second run of a batch replaces the first, so a speculative one would only delay it.
+        // A second run of a batch replaces the first, so the planner speculates itself, on single tasks.
         conf.set("spark.speculation", "false");
         // A stage that names executors may run nowhere else. One that names hosts only prefers them.
         conf.set("spark.locality.wait.process", "1d");
@@ -43,7 +43,7 @@ final class StageSettings {
     }
 
     private static Map<String, String> defaults(Settings settings) {
-        Map<String, String> defaults = new HashMap<>();
+        Map<String, String> defaults = new HashMap<>(new DynamicAllocation(settings).defaults());
         // Reading a split across the site's network is cheaper than idling.
         defaults.put("spark.locality.wait", "0");
 
@@ -72,6 +72,8 @@ final class StageSettings {
         defaults.put("spark.eventLog.rolling.enabled", "true");
 
         if (!settings.isEmbedded()) {
+            // Otherwise Spark 3.5 leaves the files of executors that are gone until the application ends.
+            defaults.put("spark.shuffle.service.removeShuffle", "true");
             defaults.put("spark.executor.heartbeatInterval", "1s");
             defaults.put("spark.executor.heartbeat.maxFailures", "600");
             defaults.put("spark.network.timeoutInterval", "1s");

@@ -63,6 +63,21 @@ class ShuffleOutputTest {
     }
 
     @Test
+    void aStoppedTaskThatWritesOnDoesNotCostTheRunItsEarlierTasks() throws IOException {
+        PiecePipe pipe = new PiecePipe();
+        ShuffleOutput output = ShuffleOutput.open(RUN, LAST_TASK, 1_000, pipe);
+        Piece earlier = new Piece(0, 1, new byte[10], 0, 10);
+        output.add(earlier);
+        pipe.end();
+        assertThat(writeAndRead(output, 0)).isEmpty();
+
+        output.add(new Piece(LAST_TASK, 0, new byte[10], 0, 10));
+        pipe.flush();
+
+        assertThat(writeAndRead(output, 1)).containsExactly(new Copy(earlier));
+    }
+
+    @Test
     void aBlockOfARunThatBrokeOffGetsNoEnd() {
         PiecePipe pipe = new PiecePipe();
         ShuffleOutput output = ShuffleOutput.open(RUN, LAST_TASK, 0, pipe);
