@@ -113,7 +113,7 @@ final class ExecutorAgent implements ExecutorPlugin {
         }
         Messages.Welcome welcome = (Messages.Welcome) answer;
         String name = driver.conf()
-                .get(StageSettings.MACHINE_NAME, System.getenv().getOrDefault("QUORATE_MACHINE", welcome.host()));
+                .get(SparkSettings.MACHINE_NAME, System.getenv().getOrDefault("QUORATE_MACHINE", welcome.host()));
         Machine machine = new Machine(driver.executorID(), name, welcome.host(), welcome.cores());
         Workshop workshop = new Workshop(welcome.settings(), scratch);
         Services services =

@@ -83,7 +83,7 @@ public final class SparkDriver {
         this.owner = owner;
         this.allocation = new DynamicAllocation(settings);
         StagePlugin.setDriver(new Endpoint());
-        this.spark = new JavaSparkContext(StageSettings.of(settings, scratch));
+        this.spark = new JavaSparkContext(SparkSettings.of(settings, scratch));
         if (!settings.isEmbedded()) {
             folders.claimUnclaimed(List.of(scratch));
         }
@@ -158,7 +158,7 @@ public final class SparkDriver {
 
     /** Spark has no public call that fills its column "Input", so the size goes into the name, if anyone can see it. */
     private String inputSizeOf(Stage stage) {
-        if (stage.round() > 0 || !StageSettings.showsStages(spark.getConf())) {
+        if (stage.round() > 0 || !SparkSettings.showsStages(spark.getConf())) {
             return "";
         }
         List<Integer> maps = stage.batches().stream().flatMap(List::stream).toList();

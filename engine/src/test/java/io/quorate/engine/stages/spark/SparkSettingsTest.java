@@ -27,7 +27,7 @@ class SparkSettingsTest {
                 Map.of("spark.executor.cores", cores),
                 new MachineSettings("/store", Map.of(), "", 1, false));
 
-        assertThat(StageSettings.of(settings, Path.of("scratch")).getSizeAsMb("spark.executor.memoryOverhead", "384m"))
+        assertThat(SparkSettings.of(settings, Path.of("scratch")).getSizeAsMb("spark.executor.memoryOverhead", "384m"))
                 .isGreaterThan(childHeapsMib + 384);
     }
 }
