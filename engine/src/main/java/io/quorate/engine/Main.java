@@ -1,6 +1,6 @@
 package io.quorate.engine;
 
-import io.quorate.engine.machine.MachineSettings;
+import io.quorate.engine.task.MachineSettings;
 import java.io.IOException;
 import java.nio.charset.Charset;
 import java.nio.charset.StandardCharsets;
@@ -25,7 +25,7 @@ public final class Main {
 
     public static void main(String[] arguments) {
         MachineSettings.pinLocaleAndTimeZone();
-        Settings settings = readSettings(arguments);
+        EngineProperties settings = readSettings(arguments);
         try {
             Optional<WorkDirectory> claimed = WorkDirectory.claim(settings.work());
             if (claimed.isEmpty()) {
@@ -35,7 +35,7 @@ public final class Main {
             try (WorkDirectory work = claimed.orElseThrow()) {
                 limitShutdown();
                 Thread.setDefaultUncaughtExceptionHandler(Main::threadDied);
-                StageEngine engine = new StageEngine(settings, work);
+                Engine engine = new Engine(settings, work);
                 ControlServer server = new ControlServer(engine);
                 work.announce(server.port(), server.token());
                 String reason = engine.run();
@@ -47,7 +47,7 @@ public final class Main {
         }
     }
 
-    private static Settings readSettings(String[] arguments) {
+    private static EngineProperties readSettings(String[] arguments) {
         String problem;
         if (arguments.length != 1) {
             problem = "give one argument, the path of its properties file";
@@ -55,7 +55,7 @@ public final class Main {
             problem = "start Java with " + String.join(" ", MachineSettings.PINNED_JVM_OPTIONS);
         } else {
             try {
-                return Settings.read(Path.of(arguments[0]));
+                return EngineProperties.read(Path.of(arguments[0]));
             } catch (IOException e) {
                 problem = "cannot read its properties: " + e;
             } catch (IllegalArgumentException e) {

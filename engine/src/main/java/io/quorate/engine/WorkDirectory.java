@@ -17,7 +17,7 @@ import java.util.Optional;
  * <pre>
  * lock       held for as long as the engine lives
  * control    how to reach the engine; appears when it is ready
- * running/   see {@link Markers}
+ * running/   see {@link CrashMarkers}
  * spark/     the embedded machine's spills and shuffle files; useless to the next engine
  * </pre>
  */

@@ -34,7 +34,7 @@ class ClusterEngineTest {
                 "master=" + cluster.url(),
                 "spark.authenticate.secret=" + StandaloneCluster.SECRET,
                 "memory=512m",
-                // As in service, jobs and faults meet machines that are rehearsing. These never finish.
+                // As in service, jobs and faults meet machines that are warming up. These never finish.
                 "rehearsal.scenes=1000000",
                 "spark.driver.host=127.0.0.1",
                 "spark.driver.bindAddress=127.0.0.1");
@@ -185,7 +185,7 @@ class ClusterEngineTest {
     @Test
     void worksWithoutAMachineWhoseScratchIsBrokenAndTakesItBack() throws Exception {
         Path scratch = rig.folder.resolve("spark/a1-scratch");
-        // Paused, or its rehearsal could make the folder again between the two steps.
+        // Paused, or its warm-up could make the folder again between the two steps.
         signal("STOP", cluster.executorOf("a1"));
         Files.move(scratch, rig.folder.resolve("removed-scratch"));
         Files.createFile(scratch);

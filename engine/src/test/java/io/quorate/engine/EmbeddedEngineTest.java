@@ -38,7 +38,7 @@ class EmbeddedEngineTest {
         rig = new Rig(folder, foreign, "cores=2", "machine=a1", "rehearsal.scenes=12").start();
         rig.awaitMachines("a1");
         // Tests look for their shuffle files among all that there are.
-        Rig.eventually(() -> log().contains("The rehearsal "));
+        Rig.eventually(() -> log().contains("The warm-up "));
     }
 
     private static String log() throws IOException {
@@ -62,10 +62,10 @@ class EmbeddedEngineTest {
     }
 
     @Test
-    void rehearsesEveryShapeUnheardAndLeavesNothingBehind() throws Exception {
-        assertThat(log()).contains("The rehearsal is over");
-        assertThat(rig.files("rehearsal")).isEmpty();
-        assertThat(rig.events).noneMatch(event -> event.getAttempt().getJobId().equals("rehearsal"));
+    void warmsUpEveryShapeUnheardAndLeavesNothingBehind() throws Exception {
+        assertThat(log()).contains("The warm-up is over");
+        assertThat(rig.files("warm-up")).isEmpty();
+        assertThat(rig.events).noneMatch(event -> event.getAttempt().getJobId().equals("warm-up"));
     }
 
     @Test
@@ -128,7 +128,7 @@ class EmbeddedEngineTest {
     }
 
     @Test
-    void letsNoTaskWaitForASlowOneThatSharesItsBundle() throws Exception {
+    void letsNoTaskWaitForASlowOneThatSharesItsBatch() throws Exception {
         TestJob job = new TestJob(rig, "slow", 2, TestJob.ordinaryFiles(60));
         job.arm(30, "HOLD");
         job.ask(job.all(), false);

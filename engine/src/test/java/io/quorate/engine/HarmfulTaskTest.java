@@ -78,7 +78,7 @@ class HarmfulTaskTest {
     }
 
     @Test
-    void doesNotTakeASlowStoreForAHangOfATaskOnProbation() throws Exception {
+    void doesNotTakeASlowStoreForAHangOfATaskInIsolation() throws Exception {
         try (Rig rig = start("cores=1", "task.limit.seconds=4")) {
             TestJob job = new TestJob(rig, "patient", 1, TestJob.ordinaryFiles(1));
             int last = job.layout.tasks() - 1;

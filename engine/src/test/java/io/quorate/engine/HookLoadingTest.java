@@ -69,7 +69,7 @@ class HookLoadingTest {
         }
 
         final FutureTask<Class<?>> task =
-                new FutureTask<>(() -> Class.forName("io.quorate.engine.machine.KernelComputer", true, this));
+                new FutureTask<>(() -> Class.forName("io.quorate.engine.task.KernelTaskExecutor", true, this));
 
         Interleaving(URL[] classpath) {
             super(classpath, ClassLoader.getPlatformClassLoader());

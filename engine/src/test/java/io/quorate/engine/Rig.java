@@ -3,7 +3,7 @@ package io.quorate.engine;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
-import io.quorate.engine.machine.MachineSettings;
+import io.quorate.engine.task.MachineSettings;
 import io.quorate.protocol.wire.EngineCommand;
 import io.quorate.protocol.wire.EngineEvent;
 import io.quorate.protocol.wire.SurveyFiles;

@@ -1,9 +1,9 @@
 package io.quorate.engine.plan;
 
-import io.quorate.engine.work.Machine;
-import io.quorate.engine.work.Orders;
-import io.quorate.engine.work.ProbeResult;
-import io.quorate.engine.work.ProbeResult.Finding;
+import io.quorate.engine.model.DriverStatus;
+import io.quorate.engine.model.MachineInfo;
+import io.quorate.engine.model.ProbeResult;
+import io.quorate.engine.model.ProbeResult.Finding;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -12,44 +12,44 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 
 /**
- * Decides which machines can run a task, by having each run a probe. A pulse shows only that a process lives.
+ * Decides which machines can run a task, by having each run a probe. A heartbeat shows only that a process lives.
  *
  * <p>An executor is probed when it joins, when one of its tasks meets trouble, and whenever no task has advanced on it
  * for a while. It has a problem after two failed probes in a row, or one that it does not answer, and until a probe
  * passes. If the problem lasts, the executor is restarted.
  *
- * <p>Time is counted in each executor's own pulses, so one that was paused is not restarted for it. This class
+ * <p>Time is counted in each executor's own heartbeats, so one that was paused is not restarted for it. This class
  * knows nothing of jobs. Not thread-safe.
  */
 public final class MachineHealth {
-    private static final int PULSES_PER_SECOND = (int) (1_000 / Orders.PULSE_MILLIS);
-    // A site of over 20 machines waits one pulse for each, so that its store sees two probes a second at most.
-    static final int IDLE_PULSES = 10 * PULSES_PER_SECOND;
+    private static final int HEARTBEATS_PER_SECOND = (int) (1_000 / DriverStatus.HEARTBEAT_MILLIS);
+    // A site of over 20 machines waits one heartbeat for each, so that its store sees two probes a second at most.
+    static final int IDLE_HEARTBEATS = 10 * HEARTBEATS_PER_SECOND;
     // Soon enough to notice a repair, and rare enough that a job whose tasks all fail does not keep machines probing.
-    static final int DOUBTED_PULSES = 2 * PULSES_PER_SECOND;
+    static final int DOUBTED_HEARTBEATS = 2 * HEARTBEATS_PER_SECOND;
     // One failure may be bad luck, such as a folder removed at that very moment, or a neighbour that filled the heap.
     private static final int FAILURES_FOR_A_PROBLEM = 2;
     // A probe takes well under a second, and a few in a cold JVM on a crowded host.
     private static final int UNANSWERED_SECONDS = 30;
-    static final int UNANSWERED_PULSES = UNANSWERED_SECONDS * PULSES_PER_SECOND;
+    static final int UNANSWERED_HEARTBEATS = UNANSWERED_SECONDS * HEARTBEATS_PER_SECOND;
     // A restart loses the executor's shuffle files, so a passing fault gets this long to pass. A site also restarts
     // only one executor in this time: when all fail together, the cause is more likely the store.
-    static final int RESTART_PULSES = 60 * PULSES_PER_SECOND;
+    static final int RESTART_HEARTBEATS = 60 * HEARTBEATS_PER_SECOND;
 
     /** What the shell must do now: probe these executors, and restart those. */
-    public record Step(List<Machine> probes, List<Machine> restarts) {}
+    public record Step(List<MachineInfo> probes, List<MachineInfo> restarts) {}
 
     private static final class State {
-        final Machine machine;
+        final MachineInfo machine;
         boolean hasPassed;
         boolean probing;
         boolean restarting;
         /** Another probe is wanted without the wait of an idle machine. */
         boolean doubted = true;
 
-        int pulsesSinceProbe = DOUBTED_PULSES;
-        /** While a probe is unanswered or has failed, the pulses since a task last advanced. */
-        int stalledPulses;
+        int heartbeatsSinceProbe = DOUBTED_HEARTBEATS;
+        /** While a probe is unanswered or has failed, the heartbeats since a task last advanced. */
+        int stalledHeartbeats;
 
         int silentTicks;
         int failures;
@@ -57,45 +57,48 @@ public final class MachineHealth {
         /** Empty if it has none. */
         String problem = "";
 
-        State(Machine machine) {
+        State(MachineInfo machine) {
             this.machine = machine;
         }
     }
 
     private final Map<String, State> executors = new TreeMap<>();
-    private final List<Machine> probes = new ArrayList<>();
-    private final List<Machine> restarts = new ArrayList<>();
+    private final List<MachineInfo> probes = new ArrayList<>();
+    private final List<MachineInfo> restarts = new ArrayList<>();
     private SortedMap<String, String> problems = new TreeMap<>();
     private int ticksUntilRestart;
 
-    /** To be called for each pulse. */
-    public void heardFrom(Machine machine) {
+    /** To be called for each heartbeat. */
+    public void heardFrom(MachineInfo machine) {
         State state = executors.computeIfAbsent(machine.executor(), executor -> new State(machine));
         state.silentTicks = 0;
-        state.pulsesSinceProbe++;
-        state.stalledPulses = state.probing || state.failures > 0 ? state.stalledPulses + 1 : 0;
-        if (state.probing && state.stalledPulses >= UNANSWERED_PULSES && state.problem.isEmpty()) {
+        state.heartbeatsSinceProbe++;
+        state.stalledHeartbeats = state.probing || state.failures > 0 ? state.stalledHeartbeats + 1 : 0;
+        if (state.probing && state.stalledHeartbeats >= UNANSWERED_HEARTBEATS && state.problem.isEmpty()) {
             setProblem(state, "it has not finished a test job in " + UNANSWERED_SECONDS + " s");
         }
         // A new executor could not start without its scratch folder, and the cause would no longer be reported.
         boolean restartMayHelp = state.probing || state.finding != Finding.SCRATCH_UNWRITABLE;
-        if (state.stalledPulses >= RESTART_PULSES && restartMayHelp && ticksUntilRestart == 0 && !state.restarting) {
-            ticksUntilRestart = RESTART_PULSES;
+        if (state.stalledHeartbeats >= RESTART_HEARTBEATS
+                && restartMayHelp
+                && ticksUntilRestart == 0
+                && !state.restarting) {
+            ticksUntilRestart = RESTART_HEARTBEATS;
             restart(state);
         }
-        int waitPulses = state.doubted ? DOUBTED_PULSES : Math.max(IDLE_PULSES, executors.size());
-        if (!state.probing && state.pulsesSinceProbe >= waitPulses) {
+        int waitHeartbeats = state.doubted ? DOUBTED_HEARTBEATS : Math.max(IDLE_HEARTBEATS, executors.size());
+        if (!state.probing && state.heartbeatsSinceProbe >= waitHeartbeats) {
             state.probing = true;
             probes.add(machine);
         }
     }
 
-    /** To be called every {@link Orders#PULSE_MILLIS}. */
+    /** To be called every {@link DriverStatus#HEARTBEAT_MILLIS}. */
     public void tick() {
         ticksUntilRestart = Math.max(0, ticksUntilRestart - 1);
         // Spark ends a silent executor much sooner, unless it is the embedded one or Spark's own heartbeats go on.
         for (State state : executors.values()) {
-            if (++state.silentTicks == UNANSWERED_PULSES) {
+            if (++state.silentTicks == UNANSWERED_HEARTBEATS) {
                 state.doubted = true;
                 setProblem(state, "it has been silent for " + UNANSWERED_SECONDS + " s");
             }
@@ -106,9 +109,9 @@ public final class MachineHealth {
     public void progressed(String executor) {
         State state = executors.get(executor);
         if (state != null) {
-            state.stalledPulses = 0;
+            state.stalledHeartbeats = 0;
             if (!state.doubted) {
-                state.pulsesSinceProbe = 0;
+                state.heartbeatsSinceProbe = 0;
             }
         }
     }
@@ -124,13 +127,13 @@ public final class MachineHealth {
             return;
         }
         state.probing = false;
-        state.pulsesSinceProbe = 0;
+        state.heartbeatsSinceProbe = 0;
         state.finding = report.finding();
         state.doubted = report.finding() != Finding.PASSED;
         if (report.finding() == Finding.PASSED) {
             state.hasPassed = true;
             state.failures = 0;
-            state.stalledPulses = 0;
+            state.stalledHeartbeats = 0;
             setProblem(state, "");
         } else if (report.finding() == Finding.SCRATCH_DELETED) {
             setProblem(state, report.description());
@@ -171,7 +174,7 @@ public final class MachineHealth {
     }
 
     /** Whether the executor has passed a probe or has a problem. Until then it must not count as alive. */
-    public boolean isJudged(Machine machine) {
+    public boolean isJudged(MachineInfo machine) {
         State state = executors.get(machine.executor());
         return state != null && (state.hasPassed || !state.problem.isEmpty());
     }

@@ -2,9 +2,9 @@ package io.quorate.engine.plan;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.quorate.engine.work.Machine;
-import io.quorate.engine.work.ProbeResult;
-import io.quorate.engine.work.ProbeResult.Finding;
+import io.quorate.engine.model.MachineInfo;
+import io.quorate.engine.model.ProbeResult;
+import io.quorate.engine.model.ProbeResult.Finding;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -14,27 +14,27 @@ import java.util.Set;
 import org.junit.jupiter.api.Test;
 
 class MachineHealthTest {
-    private static final Machine A1 = new Machine("0", "a1", "host1", 2);
-    private static final Machine A2 = new Machine("1", "a2", "host2", 2);
-    private static final int UNTIL_NOTICED = MachineHealth.IDLE_PULSES + 3 * MachineHealth.DOUBTED_PULSES;
+    private static final MachineInfo A1 = new MachineInfo("0", "a1", "host1", 2);
+    private static final MachineInfo A2 = new MachineInfo("1", "a2", "host2", 2);
+    private static final int UNTIL_NOTICED = MachineHealth.IDLE_HEARTBEATS + 3 * MachineHealth.DOUBTED_HEARTBEATS;
 
     private final MachineHealth health = new MachineHealth();
-    private final List<Machine> pulsing = new ArrayList<>(List.of(A1, A2));
+    private final List<MachineInfo> beating = new ArrayList<>(List.of(A1, A2));
     /** What each machine's probes find. A machine that is left out never answers. */
-    private final Map<Machine, Finding> findings = new HashMap<>(Map.of(A1, Finding.PASSED, A2, Finding.PASSED));
+    private final Map<MachineInfo, Finding> findings = new HashMap<>(Map.of(A1, Finding.PASSED, A2, Finding.PASSED));
 
-    private final Set<Machine> working = new HashSet<>();
-    private final List<Machine> probed = new ArrayList<>();
-    private final List<Machine> restarted = new ArrayList<>();
+    private final Set<MachineInfo> working = new HashSet<>();
+    private final List<MachineInfo> probed = new ArrayList<>();
+    private final List<MachineInfo> restarted = new ArrayList<>();
 
-    private void pass(int pulses) {
-        for (int pulse = 0; pulse < pulses; pulse++) {
-            pulsing.forEach(health::heardFrom);
+    private void pass(int heartbeats) {
+        for (int heartbeat = 0; heartbeat < heartbeats; heartbeat++) {
+            beating.forEach(health::heardFrom);
             working.forEach(machine -> health.progressed(machine.executor()));
             health.tick();
             MachineHealth.Step step = health.step();
             restarted.addAll(step.restarts());
-            for (Machine machine : step.probes()) {
+            for (MachineInfo machine : step.probes()) {
                 probed.add(machine);
                 if (findings.containsKey(machine)) {
                     health.probed(machine.executor(), new ProbeResult(findings.get(machine), "the cause"));
@@ -55,7 +55,7 @@ class MachineHealthTest {
     @Test
     void anIdleMachineIsProbedAgainAndAWorkingOneIsNot() {
         working.add(A2);
-        pass(2 * MachineHealth.IDLE_PULSES + 1);
+        pass(2 * MachineHealth.IDLE_HEARTBEATS + 1);
 
         assertThat(probed).containsExactly(A1, A2, A1, A1);
     }
@@ -74,7 +74,7 @@ class MachineHealthTest {
         findings.put(A1, Finding.FAILED);
         pass(UNTIL_NOTICED);
         working.add(A1);
-        pass(2 * MachineHealth.RESTART_PULSES);
+        pass(2 * MachineHealth.RESTART_HEARTBEATS);
 
         assertThat(health.problems()).containsExactly(Map.entry("a1", "the cause"));
         assertThat(health.toAvoid(List.of())).containsExactly("a1");
@@ -82,19 +82,19 @@ class MachineHealthTest {
         assertThat(restarted).isEmpty();
 
         findings.put(A1, Finding.PASSED);
-        pass(MachineHealth.DOUBTED_PULSES);
+        pass(MachineHealth.DOUBTED_HEARTBEATS);
         assertThat(health.problems()).isEmpty();
     }
 
     @Test
-    void aMachineThatPulsesButNeverAnswersIsReportedAndThenRestarted() {
+    void aMachineThatBeatsButNeverAnswersIsReportedAndThenRestarted() {
         pass(1);
         findings.remove(A1);
-        pass(MachineHealth.IDLE_PULSES + MachineHealth.UNANSWERED_PULSES);
+        pass(MachineHealth.IDLE_HEARTBEATS + MachineHealth.UNANSWERED_HEARTBEATS);
         assertThat(health.problems()).containsOnlyKeys("a1");
         assertThat(restarted).isEmpty();
 
-        pass(3 * MachineHealth.RESTART_PULSES);
+        pass(3 * MachineHealth.RESTART_HEARTBEATS);
         assertThat(restarted).containsExactly(A1);
     }
 
@@ -102,9 +102,9 @@ class MachineHealthTest {
     void aProbeThatWaitsBehindAdvancingTasksIsNoProblem() {
         pass(1);
         findings.remove(A1);
-        pass(MachineHealth.IDLE_PULSES);
+        pass(MachineHealth.IDLE_HEARTBEATS);
         working.add(A1);
-        pass(3 * MachineHealth.RESTART_PULSES);
+        pass(3 * MachineHealth.RESTART_HEARTBEATS);
 
         assertThat(health.problems()).isEmpty();
         assertThat(restarted).isEmpty();
@@ -113,7 +113,7 @@ class MachineHealthTest {
     @Test
     void aFaultThatAllShareRestartsOneExecutorAtATime() {
         findings.replaceAll((machine, finding) -> Finding.FAILED);
-        pass(MachineHealth.RESTART_PULSES + UNTIL_NOTICED);
+        pass(MachineHealth.RESTART_HEARTBEATS + UNTIL_NOTICED);
 
         assertThat(health.problems()).containsOnlyKeys("a1", "a2");
         assertThat(restarted).hasSize(1);
@@ -122,23 +122,23 @@ class MachineHealthTest {
     @Test
     void anExecutorIsRestartedOnlyOnceItsScratchCanBeWrittenAgain() {
         findings.put(A1, Finding.SCRATCH_UNWRITABLE);
-        pass(3 * MachineHealth.RESTART_PULSES);
+        pass(3 * MachineHealth.RESTART_HEARTBEATS);
         assertThat(restarted).isEmpty();
 
         findings.put(A1, Finding.SCRATCH_DELETED);
-        pass(MachineHealth.DOUBTED_PULSES + 1);
+        pass(MachineHealth.DOUBTED_HEARTBEATS + 1);
         assertThat(restarted).containsExactly(A1);
     }
 
     @Test
     void pausedMachinesAreReportedAndKeepTheirExecutors() {
         pass(1);
-        pulsing.clear();
-        pass(3 * MachineHealth.RESTART_PULSES);
+        beating.clear();
+        pass(3 * MachineHealth.RESTART_HEARTBEATS);
         assertThat(health.problems()).containsOnlyKeys("a1", "a2");
 
-        pulsing.addAll(List.of(A1, A2));
-        pass(MachineHealth.DOUBTED_PULSES);
+        beating.addAll(List.of(A1, A2));
+        pass(MachineHealth.DOUBTED_HEARTBEATS);
         assertThat(health.problems()).isEmpty();
         assertThat(restarted).isEmpty();
     }

@@ -1,0 +1,226 @@
+package io.quorate.engine;
+
+import io.quorate.engine.ControlServer.Connection;
+import io.quorate.engine.model.Assignment;
+import io.quorate.engine.model.DriverStatus;
+import io.quorate.engine.model.JobHandle;
+import io.quorate.engine.plan.JobStages;
+import io.quorate.engine.plan.Planner;
+import io.quorate.engine.plan.PlannerEffects;
+import io.quorate.engine.plan.Stage;
+import io.quorate.engine.spark.DynamicAllocation;
+import io.quorate.engine.spark.SparkDriver;
+import io.quorate.protocol.wire.EngineCommand;
+import io.quorate.protocol.wire.EngineEvent;
+import io.quorate.protocol.wire.RunTasks;
+import io.quorate.protocol.wire.SurveyFiles;
+import java.io.IOException;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Joins the coordinator, the {@link Planner} and Spark. */
+final class Engine implements ControlServer.Listener, SparkDriver.Owner {
+    private static final Logger LOG = LoggerFactory.getLogger(Engine.class);
+
+    /** Maps wait no longer than this to learn where their splits lie. */
+    private static final long LOCATING_SECONDS = 5;
+
+    private final EngineProperties settings;
+    private final Planner planner;
+    private final CrashMarkers markers;
+    private final SplitLocator locator;
+    private final Map<Long, Assignment> markedRuns = new HashMap<>();
+    private final Set<SurveyFiles> surveys = new HashSet<>();
+
+    /** Null while Spark starts, when executors may call already. */
+    private final SparkDriver spark;
+
+    private Optional<Connection> coordinator = Optional.empty();
+
+    Engine(EngineProperties settings, WorkDirectory work) throws IOException {
+        this.settings = settings;
+        this.planner = new Planner(new DynamicAllocation(settings).demand(), settings.machinesPerSpeculation());
+        this.markers = new CrashMarkers(work.markers());
+        this.locator = new SplitLocator(settings.machineSettings());
+        this.spark = new SparkDriver(settings, work.scratch(), this);
+    }
+
+    /** Returns only when a new engine would do better, with the reason. */
+    String run() throws InterruptedException {
+        while (!spark.isStopped()) {
+            Thread.sleep(DriverStatus.HEARTBEAT_MILLIS);
+            act(this::tick);
+            if (decide(Planner::isDeserted).orElse(false)) {
+                return "Spark has long given the engine no machine";
+            }
+        }
+        return "Spark has stopped";
+    }
+
+    private void tick() {
+        planner.tick();
+        if (planner.awaitsExecutor()) {
+            spark.requestExecutor(planner.cores());
+        }
+    }
+
+    @Override
+    public synchronized <T> Optional<T> decide(Function<Planner, T> decision) {
+        // The markers must stay as they are, since the task that stopped Spark may be among them.
+        if (spark != null && spark.isStopped()) {
+            return Optional.empty();
+        }
+        try {
+            T result = decision.apply(planner);
+            PlannerEffects effects = planner.step();
+            effects.events().forEach(this::send);
+            for (Stage stage : effects.stages()) {
+                planner.find(stage.job().serial()).ifPresent(job -> spark.submit(stage, job.hostsOf(stage)));
+            }
+            return Optional.of(result);
+        } catch (RuntimeException | Error e) {
+            Main.halt("The engine broke", e);
+            throw e;
+        }
+    }
+
+    private void act(Runnable action) {
+        decide(unused -> {
+            action.run();
+            return true;
+        });
+    }
+
+    private void send(EngineEvent event) {
+        if (event.hasMachines()) {
+            LOG.info("Machines alive: {}", event.getMachines().getNamesList());
+        } else if (event.hasMended()) {
+            LOG.warn(
+                    "Replacing the output of task {} of job {}: {}",
+                    event.getMended().getTask(),
+                    event.getMended().getJobId(),
+                    event.getMended().getDescription());
+        } else if (event.hasMachineProblems()) {
+            LOG.warn(
+                    "Machines that cannot run a task: {}",
+                    event.getMachineProblems().getByNameMap());
+        }
+        coordinator.ifPresent(connection -> connection.send(event));
+    }
+
+    private void run(RunTasks request) {
+        planner.run(request);
+        if (!settings.isEmbedded() && !settings.machineSettings().hasLocalStore()) {
+            planner.find(request.getJobId()).ifPresent(job -> locate(job, request.getTasksList()));
+        }
+    }
+
+    private void locate(JobStages job, List<Integer> tasks) {
+        int maps = job.job().layout().size(0);
+        List<Integer> unknown = job.batching()
+                .startLocating(
+                        tasks.stream().filter(task -> task >= 0 && task < maps).toList());
+        if (unknown.isEmpty()) {
+            return;
+        }
+        Map<Integer, List<String>> hosts = new ConcurrentHashMap<>();
+        CompletableFuture<Boolean> done = new CompletableFuture<>();
+        locator.locate(job.job(), unknown, some -> {
+            hosts.putAll(some);
+            if (some.isEmpty() || hosts.size() == unknown.size()) {
+                done.complete(true);
+            }
+        });
+        var unused = done.completeOnTimeout(false, LOCATING_SECONDS, TimeUnit.SECONDS)
+                .thenAcceptAsync(inTime -> {
+                    if (!inTime) {
+                        LOG.warn(
+                                "The store is slow to say where the splits of job {} lie",
+                                job.job().id());
+                    }
+                    act(() -> job.batching().located(hosts));
+                });
+    }
+
+    @Override
+    public Optional<Long> inputBytes(JobHandle job, List<Integer> maps) {
+        return locator.bytesOf(job, maps);
+    }
+
+    @Override
+    public void runStarted(Assignment assignment) {
+        if (settings.isEmbedded()) {
+            markers.mark(assignment);
+            markedRuns.put(assignment.id(), assignment);
+        }
+    }
+
+    @Override
+    public void runEnded(long run) {
+        Optional.ofNullable(markedRuns.remove(run)).ifPresent(markers::clear);
+    }
+
+    @Override
+    public void connected(Connection connection) {
+        act(() -> {
+            coordinator.ifPresent(Connection::close);
+            coordinator = Optional.of(connection);
+            planner.connected();
+        });
+    }
+
+    @Override
+    public void received(Connection connection, EngineCommand command) {
+        act(() -> {
+            if (coordinator.equals(Optional.of(connection))) {
+                handle(command);
+            }
+        });
+    }
+
+    private void handle(EngineCommand command) {
+        switch (command.getKindCase()) {
+            case OPEN_JOB ->
+                planner.open(
+                        command.getOpenJob(),
+                        markers.tasksOf(command.getOpenJob().getJobId()));
+            case RUN_TASKS -> run(command.getRunTasks());
+            case CLOSE_JOB -> closeJobs(command.getCloseJob()::equals);
+            case KEEP_JOBS ->
+                closeJobs(Predicate.not(Set.copyOf(command.getKeepJobs().getIdsList())::contains));
+            case QUARANTINE -> planner.quarantine(command.getQuarantine().getNamesList());
+            case SURVEY -> survey(command.getSurvey());
+            case PING ->
+                send(EngineEvent.newBuilder().setPong(command.getPing()).build());
+            case KIND_NOT_SET -> LOG.warn("Ignoring a command that this version of the engine does not know");
+        }
+    }
+
+    private void closeJobs(Predicate<String> which) {
+        planner.close(which).forEach(spark::close);
+        markers.clearJobs(which);
+    }
+
+    private void survey(SurveyFiles request) {
+        if (surveys.add(request)) {
+            planner.workArrived();
+            spark.survey(
+                    request,
+                    answer -> act(() -> {
+                        surveys.remove(request);
+                        send(EngineEvent.newBuilder().setSurveyed(answer).build());
+                    }));
+        }
+    }
+}

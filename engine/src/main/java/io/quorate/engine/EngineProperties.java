@@ -1,0 +1,145 @@
+package io.quorate.engine;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import com.google.common.primitives.Ints;
+import io.quorate.engine.plan.Planner;
+import io.quorate.engine.task.MachineSettings;
+import java.io.IOException;
+import java.io.Reader;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Properties;
+import java.util.Set;
+import java.util.TreeMap;
+
+/**
+ * The engine's properties file.
+ *
+ * @param master Spark's master URL; empty for the embedded engine
+ * @param cores the embedded engine's; on a cluster, Spark uses all of an executor's
+ * @param memory each executor's heap, in Spark's notation
+ * @param machine the name of the embedded engine's one machine
+ * @param warmUpJobs how many made-up jobs each new executor runs while the site is idle
+ * @param spark the {@code spark.*} properties, by their whole names
+ */
+public record EngineProperties(
+        Path work,
+        Optional<String> master,
+        int cores,
+        String memory,
+        Optional<String> machine,
+        String executorClasspath,
+        String executorJavaOptions,
+        int warmUpJobs,
+        Map<String, String> spark,
+        MachineSettings machineSettings) {
+
+    private static final String SPARK = "spark.";
+    private static final String HADOOP = "hadoop.";
+    private static final int DEFAULT_TASK_LIMIT_SECONDS = 600;
+    // Some seconds of one core, by when the compiler has nearly finished with the kernel.
+    private static final int DEFAULT_WARM_UP_JOBS = 48;
+    private static final Set<String> KEYS = Set.of(
+            "store",
+            "store.key",
+            "work",
+            "master",
+            "cores",
+            "memory",
+            "machine",
+            "task.limit.seconds",
+            "rehearsal.scenes",
+            "compression",
+            "executor.classpath",
+            "executor.java.options");
+
+    /** @throws IllegalArgumentException with a line for the operator */
+    static EngineProperties read(Path file) throws IOException {
+        Properties properties = new Properties();
+        try (Reader reader = Files.newBufferedReader(file)) {
+            properties.load(reader);
+        }
+        Map<String, String> spark = new TreeMap<>();
+        Map<String, String> hadoop = new TreeMap<>();
+        for (String key : properties.stringPropertyNames()) {
+            if (key.startsWith(SPARK)) {
+                spark.put(key, properties.getProperty(key));
+            } else if (key.startsWith(HADOOP)) {
+                hadoop.put(key.substring(HADOOP.length()), properties.getProperty(key));
+            } else {
+                checkArgument(KEYS.contains(key), "there is no property '%s'", key);
+            }
+        }
+        Optional<String> master = optional(properties, "master");
+        checkArgument(
+                master.filter(url -> url.startsWith("local")).isEmpty(),
+                "for the embedded engine leave 'master' out, and set 'cores'");
+        int allCores = master.isEmpty() ? Runtime.getRuntime().availableProcessors() : Integer.MAX_VALUE;
+        return new EngineProperties(
+                Path.of(required(properties, "work")).toAbsolutePath(),
+                master,
+                positive(properties, "cores", allCores),
+                optional(properties, "memory").orElse("2g"),
+                optional(properties, "machine"),
+                properties.getProperty("executor.classpath", ""),
+                properties.getProperty("executor.java.options", ""),
+                atLeast(0, properties, "rehearsal.scenes", DEFAULT_WARM_UP_JOBS),
+                spark,
+                new MachineSettings(
+                        absolute(required(properties, "store")),
+                        hadoop,
+                        required(properties, "store.key"),
+                        positive(properties, "task.limit.seconds", DEFAULT_TASK_LIMIT_SECONDS),
+                        compresses(properties)));
+    }
+
+    int machinesPerSpeculation() {
+        Properties properties = new Properties();
+        properties.putAll(spark);
+        return positive(properties, "spark.quorate.machinesPerSpeculation", Planner.MACHINES_PER_SPECULATION);
+    }
+
+    public boolean isEmbedded() {
+        return master.isEmpty();
+    }
+
+    private static boolean compresses(Properties properties) {
+        String name = optional(properties, "compression").orElse("none");
+        checkArgument(name.equals("none") || name.equals("lz4"), "'compression' must be none or lz4, not '%s'", name);
+        return name.equals("lz4");
+    }
+
+    /** Executors have working directories of their own. */
+    private static String absolute(String store) {
+        return store.contains(":/") ? store : Path.of(store).toAbsolutePath().toString();
+    }
+
+    private static Optional<String> optional(Properties properties, String key) {
+        return Optional.ofNullable(properties.getProperty(key))
+                .map(String::strip)
+                .filter(value -> !value.isEmpty());
+    }
+
+    private static String required(Properties properties, String key) {
+        return optional(properties, key).orElseThrow(() -> new IllegalArgumentException("'" + key + "' is missing"));
+    }
+
+    private static int positive(Properties properties, String key, int otherwise) {
+        return atLeast(1, properties, key, otherwise);
+    }
+
+    private static int atLeast(int least, Properties properties, String key, int otherwise) {
+        String text = optional(properties, key).orElse(Integer.toString(otherwise));
+        Integer number = Ints.tryParse(text);
+        checkArgument(
+                number != null && number >= least,
+                "'%s' must be a whole number, %s or more, not '%s'",
+                key,
+                least,
+                text);
+        return number;
+    }
+}

@@ -1,0 +1,118 @@
+package io.quorate.engine;
+
+import com.google.common.collect.Lists;
+import com.google.common.util.concurrent.ThreadFactoryBuilder;
+import com.google.common.util.concurrent.Uninterruptibles;
+import io.quorate.engine.model.JobHandle;
+import io.quorate.engine.task.MachineSettings;
+import io.quorate.protocol.model.Manifests;
+import io.quorate.protocol.wire.Manifest;
+import io.quorate.store.Store;
+import java.io.IOException;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Asks the store, in the background and in task order, which hosts have each split on their disks. */
+final class SplitLocator {
+    private static final Logger LOG = LoggerFactory.getLogger(SplitLocator.class);
+
+    // Each answer is a call to the name node, of about a millisecond. Together they keep well ahead of 4,000 cores.
+    private static final int THREADS = 8;
+    private static final int MAPS_PER_ANSWER = 64;
+
+    // Stores keep blocks of a multiple of this, so the small splits of one such stretch share an answer.
+    private static final long STRETCH_BYTES = 64L << 20;
+
+    // Enough for the first call, which opens the store.
+    private static final long SIZING_SECONDS = 5;
+
+    private record Stretch(int file, long number) {}
+
+    private final MachineSettings settings;
+    private final ExecutorService threads = Executors.newFixedThreadPool(
+            THREADS,
+            new ThreadFactoryBuilder()
+                    .setNameFormat("locator-%d")
+                    .setDaemon(true)
+                    .build());
+    private Store store;
+
+    SplitLocator(MachineSettings settings) {
+        this.settings = settings;
+    }
+
+    /** Answers once at least. Placement is a preference, so a map that cannot be located is left out. */
+    void locate(JobHandle job, List<Integer> maps, Consumer<Map<Integer, List<String>>> answer) {
+        threads.execute(() -> {
+            try {
+                Manifest manifest =
+                        store().blobs().readManifest(job.specification().getManifestDigest());
+                List<Manifests.Split> splits =
+                        Manifests.splits(manifest, job.specification().getSplitBytes());
+                for (List<Integer> some : Lists.partition(maps, MAPS_PER_ANSWER)) {
+                    threads.execute(() -> answer.accept(hostsOf(job, manifest, splits, some)));
+                }
+            } catch (IOException | RuntimeException e) {
+                LOG.warn("Cannot locate the splits of job {}: {}", job.id(), e.toString());
+                answer.accept(Map.of());
+            }
+        });
+    }
+
+    /** The size of the maps' splits. It is only shown to people, so it is empty if the store fails or is slow. */
+    Optional<Long> bytesOf(JobHandle job, List<Integer> maps) {
+        Future<Long> sum = threads.submit(() -> {
+            List<Manifests.Split> splits = Manifests.splits(
+                    store().blobs().readManifest(job.specification().getManifestDigest()),
+                    job.specification().getSplitBytes());
+            return maps.stream().mapToLong(map -> splits.get(map).lengthBytes()).sum();
+        });
+        try {
+            return Optional.of(Uninterruptibles.getUninterruptibly(sum, SIZING_SECONDS, TimeUnit.SECONDS));
+        } catch (ExecutionException | TimeoutException e) {
+            LOG.debug("Cannot size the splits of job {}", job.id(), e);
+            return Optional.empty();
+        }
+    }
+
+    private Map<Integer, List<String>> hostsOf(
+            JobHandle job, Manifest manifest, List<Manifests.Split> splits, List<Integer> maps) {
+        Map<Integer, List<String>> hosts = new TreeMap<>();
+        Map<Stretch, List<String>> known = new HashMap<>();
+        try {
+            for (int map : maps) {
+                Manifests.Split split = splits.get(map);
+                Stretch stretch = new Stretch(split.file(), split.offsetBytes() / STRETCH_BYTES);
+                if (!known.containsKey(stretch)) {
+                    String path = manifest.getFiles(split.file()).getPath();
+                    known.put(
+                            stretch,
+                            store().inputs().hosts(job.datasetRoot(), path, split.offsetBytes(), split.lengthBytes()));
+                }
+                hosts.put(map, known.get(stretch));
+            }
+        } catch (IOException | RuntimeException e) {
+            LOG.warn("Cannot locate some splits of job {}: {}", job.id(), e.toString());
+        }
+        return hosts;
+    }
+
+    private synchronized Store store() throws IOException {
+        if (store == null) {
+            store = settings.openStore();
+        }
+        return store;
+    }
+}

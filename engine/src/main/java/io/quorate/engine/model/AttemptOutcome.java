@@ -1,0 +1,29 @@
+package io.quorate.engine.model;
+
+import io.quorate.protocol.wire.Attempt;
+import java.io.Serializable;
+
+/** How one attempt at a task ended. */
+public sealed interface AttemptOutcome extends Serializable {
+    /** The task has an output. */
+    record Computed(Attempt attempt, SegmentTable segments) implements AttemptOutcome {}
+
+    /** A failure or trouble: an answer for the coordinator, but no output. */
+    record Failed(Attempt attempt) implements AttemptOutcome {}
+
+    /** A reduce found that the segment which this task had written for it fails its checksum. */
+    record DamagedSegment(int upstreamTask, String description) implements AttemptOutcome {}
+
+    /**
+     * A signal ended the task's child JVM. Once, that was probably an operator.
+     *
+     * @param attempt the failure to report if it keeps happening
+     */
+    record Killed(Attempt attempt) implements AttemptOutcome {}
+
+    /**
+     * The task failed in a JVM that had run other tasks, or had little memory, so the fault may not be its own. It runs
+     * again in isolation.
+     */
+    record Unconfirmed() implements AttemptOutcome {}
+}

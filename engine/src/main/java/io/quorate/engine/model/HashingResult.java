@@ -1,0 +1,21 @@
+package io.quorate.engine.model;
+
+import com.google.protobuf.ByteString;
+import io.quorate.protocol.wire.ManifestFile;
+import io.quorate.store.ChunkSums;
+import io.quorate.store.StoredFile;
+import java.io.Serializable;
+import java.util.List;
+import java.util.Map;
+
+/** What a {@link HashingStep} gave. */
+public sealed interface HashingResult extends Serializable {
+    /** The known files, by path, need not be read again. */
+    record Listed(List<StoredFile> files, long epochMillis, Map<String, ManifestFile> known) implements HashingResult {}
+
+    record Hashed(List<ManifestFile> files, Map<HashingStep.Range, ChunkSums> ranges) implements HashingResult {}
+
+    record ManifestStored(ByteString digest) implements HashingResult {}
+
+    record Failed(String description) implements HashingResult {}
+}

@@ -1,0 +1,27 @@
+package io.quorate.engine.model;
+
+import io.quorate.kernel.Digest;
+import java.io.Serializable;
+import java.util.SortedMap;
+
+/** The first eight bytes of the digest of each segment that an attempt wrote. They tell which reduces it affects. */
+public final class SegmentTable implements Serializable {
+    private static final long serialVersionUID = 1;
+
+    private final int[] partitions;
+    private final long[] digests;
+
+    public SegmentTable(SortedMap<Integer, Digest> segments) {
+        partitions = segments.keySet().stream().mapToInt(Integer::intValue).toArray();
+        digests = segments.values().stream().mapToLong(Digest::first).toArray();
+    }
+
+    /** The start of each segment's digest, or zero where there is no segment. */
+    public long[] byPartition(int count) {
+        long[] result = new long[count];
+        for (int index = 0; index < partitions.length; index++) {
+            result[partitions[index]] = digests[index];
+        }
+        return result;
+    }
+}

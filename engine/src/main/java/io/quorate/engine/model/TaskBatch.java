@@ -1,0 +1,13 @@
+package io.quorate.engine.model;
+
+import java.io.Serializable;
+import java.util.List;
+
+/**
+ * Tasks of one round that run one after another, in one Spark task.
+ *
+ * @param afresh whether an earlier attempt is in doubt, so that nothing kept from it may be used
+ * @param isolated whether they run in a fresh child JVM, because one of them failed or may have killed a JVM before
+ */
+public record TaskBatch(JobHandle job, int round, List<Integer> tasks, boolean afresh, boolean isolated)
+        implements Serializable {}

@@ -1,0 +1,2 @@
+/** What the driver sends to its machines, and what they send back. Immutable and serialisable. */
+package io.quorate.engine.model;

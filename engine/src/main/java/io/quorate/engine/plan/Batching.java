@@ -1,0 +1,90 @@
+package io.quorate.engine.plan;
+
+import static com.google.common.math.IntMath.divide;
+import static java.math.RoundingMode.CEILING;
+
+import com.google.common.primitives.Ints;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Cuts one job's maps into batches. Every batch adds a block to every partition, so there should be few. But a batch runs on
+ * one machine, so its splits should lie on one host, and the last batches should be short, so that all cores finish together.
+ */
+public final class Batching {
+    /** Bounds what one damaged block or lost executor makes the engine do again. */
+    private static final int MOST_MAPS = 1024;
+
+    /** Sites run their maps in orders that differ by one batch's time. That must stay well under a peer's allowance. */
+    private static final int LEAST_BATCHES_FOR_EACH_CORE = 8;
+
+    /** A stage's first batches are at most so many times as large as its last. */
+    private static final int FIRST_TO_LAST = 8;
+
+    private final Map<Integer, List<String>> hostsByMap = new HashMap<>();
+    private final BitSet lookedUp = new BitSet();
+    private int unansweredLookups;
+    private int mostMaps = MOST_MAPS;
+
+    /**
+     * Returns those of the maps whose hosts have not been looked up yet. If there are any, no map is given a stage until
+     * {@link #located} answers.
+     */
+    public List<Integer> startLocating(List<Integer> maps) {
+        List<Integer> unknown = maps.stream().filter(map -> !lookedUp.get(map)).toList();
+        unknown.forEach(lookedUp::set);
+        unansweredLookups += unknown.isEmpty() ? 0 : 1;
+        return unknown;
+    }
+
+    /** The answer may leave maps out. Those then run anywhere. */
+    public void located(Map<Integer, List<String>> hosts) {
+        hostsByMap.putAll(hosts);
+        unansweredLookups--;
+    }
+
+    boolean isLocating() {
+        return unansweredLookups > 0;
+    }
+
+    /** The hosts that have all of the batch's splits. */
+    List<String> hostsOf(List<Integer> batch) {
+        List<String> common = new ArrayList<>(hostsOf(batch.get(0)));
+        batch.forEach(map -> common.retainAll(hostsOf(map)));
+        return common;
+    }
+
+    private List<String> hostsOf(int map) {
+        return hostsByMap.getOrDefault(map, List.of());
+    }
+
+    /** Makes later batches a quarter the size of this stage's largest, since one of its runs was too slow or too large. */
+    void shrink(Stage stage) {
+        int largest = stage.batches().stream().mapToInt(List::size).max().orElseThrow();
+        mostMaps = Math.min(mostMaps, Math.max(1, largest / 4));
+    }
+
+    /** The maps are in ascending order, as are those of each batch, and the batches by their first map. */
+    List<List<Integer>> cut(List<Integer> maps, int cores) {
+        int most = Math.min(mostMaps, divide(maps.size(), LEAST_BATCHES_FOR_EACH_CORE * cores, CEILING));
+        int least = divide(most, FIRST_TO_LAST, CEILING);
+        List<List<Integer>> batches = new ArrayList<>();
+        Map<String, List<Integer>> openByHost = new HashMap<>();
+        int left = maps.size();
+        for (int map : maps) {
+            String host = hostsOf(map).stream().findFirst().orElse("");
+            List<Integer> batch = openByHost.get(host);
+            if (batch == null || batch.size() >= Ints.constrainToRange(left / (2 * cores), least, most)) {
+                batch = new ArrayList<>();
+                openByHost.put(host, batch);
+                batches.add(batch);
+            }
+            batch.add(map);
+            left--;
+        }
+        return batches.stream().map(List::copyOf).toList();
+    }
+}

@@ -1,0 +1,105 @@
+package io.quorate.engine.plan;
+
+import io.quorate.engine.model.MachineInfo;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.SortedSet;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Predicate;
+
+/** The executors that Spark has now, the machines whose executors it has released, and which may run a task. */
+final class ExecutorRegistry {
+    private final Map<String, MachineInfo> alive = new TreeMap<>();
+
+    /** The names of the machines that have had an executor released, and have none now. */
+    private final SortedSet<String> released = new TreeSet<>();
+
+    private Set<String> quarantined = Set.of();
+    private int mostCores = 1;
+
+    void add(MachineInfo machine) {
+        if (alive.put(machine.executor(), machine) == null) {
+            released.remove(machine.name());
+            mostCores = Math.max(mostCores, cores());
+        }
+    }
+
+    void remove(String executor) {
+        alive.remove(executor);
+    }
+
+    /** Spark has given this idle executor back, so its machine can probably be had again. */
+    void release(String executor) {
+        MachineInfo machine = alive.remove(executor);
+        if (machine != null && !names().contains(machine.name())) {
+            released.add(machine.name());
+        }
+    }
+
+    void forgetReleased() {
+        released.clear();
+    }
+
+    List<String> released() {
+        return List.copyOf(released);
+    }
+
+    boolean isEmpty() {
+        return alive.isEmpty();
+    }
+
+    Optional<MachineInfo> find(String executor) {
+        return Optional.ofNullable(alive.get(executor));
+    }
+
+    void quarantine(Collection<String> names) {
+        quarantined = Set.copyOf(names);
+    }
+
+    /** Of the machines that have an executor, and of the released ones. */
+    List<String> names() {
+        SortedSet<String> names = new TreeSet<>(released);
+        alive.values().forEach(machine -> names.add(machine.name()));
+        return List.copyOf(names);
+    }
+
+    /**
+     * The executors that are not in quarantine, failing or avoided. Each rule in turn is dropped if it would leave no
+     * machine. The list is empty if only released machines are left.
+     */
+    List<MachineInfo> acceptable(Set<String> failing, Set<String> avoided) {
+        List<String> free = without(names(), quarantined::contains);
+        Set<String> names = Set.copyOf(without(without(free, failing::contains), avoided::contains));
+        return alive.values().stream()
+                .filter(machine -> names.contains(machine.name()))
+                .toList();
+    }
+
+    /** The same list, but empty if that is all of them, so that an executor that joins later is used too. */
+    List<MachineInfo> asRestriction(List<MachineInfo> acceptable) {
+        return acceptable.size() == alive.size() ? List.of() : acceptable;
+    }
+
+    /** Whether a stage would only land on executors that it must avoid, while a released machine would do. */
+    boolean needsReleasedMachine(Set<String> failing, Set<String> avoided) {
+        return !alive.isEmpty() && acceptable(failing, avoided).isEmpty();
+    }
+
+    int cores() {
+        return alive.values().stream().mapToInt(MachineInfo::cores).sum();
+    }
+
+    /** The most that the site has had at once. Stages are planned for these, since executors may come after the stage. */
+    int mostCores() {
+        return mostCores;
+    }
+
+    private static List<String> without(List<String> names, Predicate<String> isUnwanted) {
+        List<String> rest = names.stream().filter(isUnwanted.negate()).toList();
+        return rest.isEmpty() ? names : rest;
+    }
+}

@@ -1,0 +1,153 @@
+package io.quorate.engine.plan;
+
+import io.quorate.engine.model.HashingResult;
+import io.quorate.engine.model.HashingStep;
+import io.quorate.engine.model.HashingStep.Range;
+import io.quorate.protocol.model.Manifests;
+import io.quorate.protocol.wire.ManifestFile;
+import io.quorate.protocol.wire.SurveyFiles;
+import io.quorate.protocol.wire.Surveyed;
+import io.quorate.store.ChunkSums;
+import io.quorate.store.HashMemory;
+import io.quorate.store.StoredFile;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+
+/** Cuts the hashing of a folder into steps of about equal cost, whether it holds one file or a million. */
+public final class HashingPlan {
+    // A tenth of a second of hashing, and a whole number of chunks.
+    static final long STEP_BYTES = 2048L * Manifests.CHUNK_BYTES;
+    // Opening and syncing a file costs about as much as hashing this.
+    private static final long BYTES_PER_FILE = 2 << 20;
+
+    private final String root;
+    private final boolean onlyNewFiles;
+    private final Consumer<Surveyed> answer;
+    private final Deque<HashingStep> steps = new ArrayDeque<>();
+    private final List<ManifestFile> hashed = new ArrayList<>();
+    /** By path and offset, for the files that are partly hashed. */
+    private final Map<String, SortedMap<Long, ChunkSums>> ranges = new HashMap<>();
+
+    private final Map<String, String> stamps = new HashMap<>();
+    private long rememberedBytes;
+    private int files;
+    private boolean answered;
+
+    public HashingPlan(SurveyFiles request, Consumer<Surveyed> answer) {
+        this.root = request.getRoot();
+        this.onlyNewFiles = request.getOnlyNewFiles();
+        this.answer = answer;
+        steps.add(new HashingStep.ListFiles(root, onlyNewFiles));
+    }
+
+    public boolean isAnswered() {
+        return answered;
+    }
+
+    /** The caller must give each step an answer. */
+    public List<HashingStep> take(int most) {
+        List<HashingStep> taken = new ArrayList<>();
+        while (taken.size() < most && !steps.isEmpty()) {
+            taken.add(steps.remove());
+        }
+        return taken;
+    }
+
+    public void ended(HashingResult report) {
+        if (answered) {
+            return;
+        }
+        if (report instanceof HashingResult.Listed listed) {
+            listed(listed);
+        } else if (report instanceof HashingResult.Hashed some) {
+            hashed(some);
+        } else if (report instanceof HashingResult.ManifestStored stored) {
+            finish(Surveyed.newBuilder()
+                    .setManifestDigest(stored.digest())
+                    .setFiles(files)
+                    .setRememberedBytes(rememberedBytes)
+                    .setTotalBytes(hashed.stream()
+                            .mapToLong(ManifestFile::getLengthBytes)
+                            .sum()));
+        } else if (report instanceof HashingResult.Failed failed) {
+            finish(Surveyed.newBuilder().setError(failed.description()));
+        }
+    }
+
+    private void listed(HashingResult.Listed listing) {
+        files = listing.files().size();
+        if (files == 0) {
+            finish(Surveyed.newBuilder().setError("the store has no files under " + root));
+            return;
+        }
+        List<StoredFile> unknown = new ArrayList<>();
+        for (StoredFile file : listing.files()) {
+            if (HashMemory.isSettled(file, listing.epochMillis())) {
+                stamps.put(file.path(), file.stamp());
+            }
+            if (listing.known().containsKey(file.path())) {
+                hashed.add(listing.known().get(file.path()));
+                rememberedBytes += file.lengthBytes();
+            } else {
+                unknown.add(file);
+            }
+        }
+        planHashing(unknown);
+        storeManifestIfComplete();
+    }
+
+    private void planHashing(List<StoredFile> listing) {
+        List<Range> step = new ArrayList<>();
+        long cost = 0;
+        for (StoredFile file : listing) {
+            long offset = 0;
+            do {
+                long length = Math.min(STEP_BYTES, file.lengthBytes() - offset);
+                step.add(new Range(file.path(), file.lengthBytes(), offset, length));
+                offset += length;
+                cost += length + BYTES_PER_FILE;
+                if (cost >= STEP_BYTES) {
+                    steps.add(new HashingStep.Hash(root, List.copyOf(step)));
+                    step.clear();
+                    cost = 0;
+                }
+            } while (offset < file.lengthBytes());
+        }
+        if (!step.isEmpty()) {
+            steps.add(new HashingStep.Hash(root, step));
+        }
+    }
+
+    private void hashed(HashingResult.Hashed some) {
+        some.ranges().forEach((range, sums) -> {
+            SortedMap<Long, ChunkSums> ofFile = ranges.computeIfAbsent(range.path(), path -> new TreeMap<>());
+            ofFile.put(range.offsetBytes(), sums);
+            if (ofFile.size() * STEP_BYTES >= range.fileBytes()) {
+                // At once, so that the driver holds the sums of only a few files.
+                steps.addFirst(new HashingStep.Index(range.path(), range.fileBytes(), List.copyOf(ofFile.values())));
+                ranges.remove(range.path());
+            }
+        });
+        hashed.addAll(some.files());
+        storeManifestIfComplete();
+    }
+
+    private void storeManifestIfComplete() {
+        if (hashed.size() == files) {
+            steps.add(new HashingStep.StoreManifest(root, Manifests.of(hashed), stamps));
+        }
+    }
+
+    private void finish(Surveyed.Builder surveyed) {
+        answered = true;
+        steps.clear();
+        answer.accept(surveyed.setRoot(root).setOnlyNewFiles(onlyNewFiles).build());
+    }
+}

@@ -1,0 +1,30 @@
+package io.quorate.engine.plan;
+
+import io.quorate.engine.model.DriverStatus;
+import io.quorate.engine.model.MachineInfo;
+import io.quorate.engine.model.ProbeResult;
+import java.io.Serializable;
+import java.util.List;
+
+/**
+ * What an executor tells the driver every {@link DriverStatus#HEARTBEAT_MILLIS}.
+ *
+ * @param progressed whether a task has advanced since the last heartbeat
+ * @param failed whether a task has failed since then
+ * @param probes the results of the probes that have ended since then
+ */
+public record Heartbeat(MachineInfo machine, boolean progressed, boolean failed, List<ProbeResult> probes)
+        implements Serializable {
+
+    /**
+     * The driver's answer.
+     *
+     * @param admitted whether the executor may start runs, which is once its first probes have been judged
+     * @param probe whether it should run a probe now
+     * @param restart whether it should end, so that the cluster starts another
+     * @param stoppedRuns the runs, at any executor, that should give up their running task
+     */
+    public record Reply(
+            DriverStatus driverStatus, boolean admitted, boolean probe, boolean restart, List<Long> stoppedRuns)
+            implements Serializable {}
+}

@@ -1,0 +1,446 @@
+package io.quorate.engine.plan;
+
+import static com.google.common.base.Preconditions.checkState;
+
+import io.quorate.engine.model.Assignment;
+import io.quorate.engine.model.AttemptOutcome;
+import io.quorate.engine.model.JobHandle;
+import io.quorate.engine.model.MachineInfo;
+import io.quorate.engine.model.OutputSnapshot;
+import io.quorate.engine.model.TaskBatch;
+import io.quorate.engine.plan.RunState.BatchId;
+import io.quorate.protocol.model.TaskLayout;
+import io.quorate.protocol.wire.Attempt;
+import io.quorate.protocol.wire.EngineEvent;
+import io.quorate.protocol.wire.RunTasks;
+import io.quorate.protocol.wire.Trouble;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
+
+/**
+ * The stages of one open job. Spark decides when and where a batch runs, and runs it again if it fails or its output
+ * is lost. Each run first asks here which of its tasks are still wanted, and then reports each as it ends.
+ *
+ * <p>A stage cannot be changed once Spark has it. So when it no longer fits, it is <em>withdrawn</em>: its tasks that
+ * have not started wait for a new stage, and its remaining batches run nothing. That happens when a batch is slow or
+ * too large, when a batch lands on a machine that it must avoid, when the stage names too few of the machines that it
+ * could now use, and when an output that the stage reads has been replaced.
+ */
+public final class JobStages {
+    /** Two to three seconds. No task waits longer behind the others of its batch. */
+    private static final int SLOW_RUN_TICKS = 6;
+
+    /** Beyond this, tasks are collected for a tick, so that a trickle of requests does not make a shuffle of each. */
+    private static final int MOST_STAGES_AT_ONCE = 6;
+
+    /** Five seconds between tries to replace a lost output that could not be made. */
+    private static final int RETRY_TICKS = 10;
+
+    private final JobHandle job;
+    private final TaskLayout layout;
+    private final ExecutorRegistry executors;
+    private final PlannerEffects effects;
+    private final List<RoundState> rounds = new ArrayList<>();
+    private final List<Speculation> speculations = new ArrayList<>();
+    private final List<Stage> stages = new ArrayList<>();
+    private final Set<Integer> unfinishedStages = new HashSet<>();
+
+    /** The unfinished stages that name their machines, until they are withdrawn. */
+    private final Set<Integer> restrictedStages = new TreeSet<>();
+
+    private final Map<BatchId, Long> latestRuns = new HashMap<>();
+    private final Map<Long, RunState> runs = new TreeMap<>();
+    private final Batching batching = new Batching();
+    private final IsolatedRetries isolatedRetries = new IsolatedRetries();
+    private final ReadFailures readFailures;
+    private final Placement placement;
+
+    private long ticks;
+
+    JobStages(
+            JobHandle job,
+            Collection<Integer> suspects,
+            ExecutorRegistry executors,
+            PlannerEffects effects,
+            int machinesPerSpeculation) {
+        this.job = job;
+        this.layout = job.layout();
+        this.executors = executors;
+        this.effects = effects;
+        this.placement = new Placement(executors);
+        Set<String> overtaken = new HashSet<>();
+        this.readFailures = new ReadFailures(job, effects);
+        for (int round = 0; round <= layout.lastRound(); round++) {
+            rounds.add(new RoundState(layout, round));
+            speculations.add(
+                    new Speculation(rounds.get(round), executors, placement, machinesPerSpeculation, overtaken));
+        }
+        suspects.forEach(isolatedRetries::suspect);
+    }
+
+    public JobHandle job() {
+        return job;
+    }
+
+    public Batching batching() {
+        return batching;
+    }
+
+    void ask(RunTasks request) {
+        Stage.Request how = new Stage.Request(request.getAgain(), Set.copyOf(request.getAvoidMachinesList()));
+        for (int task : request.getTasksList()) {
+            if (layout.contains(task)) {
+                rounds.get(layout.roundOf(task)).ask(task, how);
+            } else {
+                report(trouble(job.id(), task, "", "job " + job.id() + " has no task " + task));
+            }
+        }
+    }
+
+    void tick() {
+        for (RunState run : runs.values()) {
+            if (++run.ticks >= SLOW_RUN_TICKS && run.tasks.size() > 1) {
+                shrinkBatches(run.stage);
+            }
+            speculations.get(run.stage.round()).tick(run);
+        }
+        placement.tick();
+        for (int number : List.copyOf(restrictedStages)) {
+            if (placement.widen(stages.get(number))) {
+                withdraw(stages.get(number));
+            }
+        }
+        if (++ticks % RETRY_TICKS == 0) {
+            for (int round = 1; round < rounds.size(); round++) {
+                RoundState upstream = rounds.get(round - 1);
+                if (rounds.get(round).hasWaiting()) {
+                    upstream.lost().forEach(task -> upstream.ask(task, Stage.Request.PLAIN));
+                }
+            }
+        }
+        submitWaiting();
+    }
+
+    private void shrinkBatches(Stage stage) {
+        batching.shrink(stage);
+        withdraw(stage);
+    }
+
+    /** The runs whose task another run has ended first. */
+    List<Long> stoppedRuns() {
+        return runs.values().stream()
+                .filter(run -> run.stopped)
+                .map(run -> run.id)
+                .toList();
+    }
+
+    boolean hasUnfinishedStage() {
+        return !unfinishedStages.isEmpty();
+    }
+
+    /** Whether a task waits because it must avoid every executor that there is. */
+    boolean needsReleasedMachine() {
+        return rounds.stream()
+                .flatMap(round -> round.waitingRequests().stream())
+                .anyMatch(placement::needsReleasedMachine);
+    }
+
+    void step() {
+        if (unfinishedStages.size() < MOST_STAGES_AT_ONCE) {
+            submitWaiting();
+        }
+    }
+
+    private void submitWaiting() {
+        for (int round = 0; round < rounds.size(); round++) {
+            if (rounds.get(round).hasWaiting()
+                    && (round == 0
+                            ? !batching.isLocating()
+                            : rounds.get(round - 1).isComplete())) {
+                submitWaiting(round);
+            }
+        }
+    }
+
+    /** Answers from the outputs that are still good, and makes stages of the other tasks. */
+    private void submitWaiting(int round) {
+        RoundState state = rounds.get(round);
+        RoundInput input = round == 0 ? RoundInput.NONE : rounds.get(round - 1).asInput();
+        Map<Stage.Request, List<Integer>> alike = new LinkedHashMap<>();
+        Set<Stage.Request> placeable = state.waitingRequests();
+        placeable.removeIf(placement::needsReleasedMachine);
+        if (placeable.isEmpty()) {
+            return;
+        }
+        state.takeWaiting(placeable).forEach((task, request) -> {
+            Optional<RoundState.Output> good = state.output(task)
+                    .filter(output -> !request.again() && output.inputFingerprint() == inputFingerprint(task));
+            if (good.isPresent()) {
+                report(consuming(good.get().attempt(), input).toBuilder()
+                        .setRepeated(true)
+                        .build());
+            } else {
+                alike.computeIfAbsent(request, key -> new ArrayList<>()).add(task);
+            }
+        });
+        alike.forEach((request, tasks) -> {
+            List<MachineInfo> machines = placement.restriction(request);
+            Stage stage = new Stage(job, stages.size(), round, batches(round, tasks), input, request, machines);
+            stages.add(stage);
+            unfinishedStages.add(stage.number());
+            if (!machines.isEmpty()) {
+                restrictedStages.add(stage.number());
+            }
+            tasks.forEach(task -> state.assign(task, stage));
+            effects.stages().add(stage);
+        });
+    }
+
+    private long inputFingerprint(int task) {
+        int round = layout.roundOf(task);
+        return round == 0 ? 0 : rounds.get(round - 1).fingerprintOf(layout.indexOf(task));
+    }
+
+    private List<List<Integer>> batches(int round, List<Integer> tasks) {
+        return round == 0
+                ? batching.cut(tasks, executors.mostCores())
+                : tasks.stream().map(List::of).toList();
+    }
+
+    /** By the first task of each of the stage's batches, the hosts that have its input. */
+    public Map<Integer, List<String>> hostsOf(Stage stage) {
+        return stage.batches().stream().collect(Collectors.toMap(batch -> batch.get(0), batching::hostsOf));
+    }
+
+    /** The only machines that may run the stage now, which may be long after its end; empty if any may. */
+    public List<MachineInfo> machinesFor(Stage stage) {
+        return placement.restriction(stage.request());
+    }
+
+    /**
+     * Spark has started a run. It replaces any earlier run of the same batch, and whatever that one wrote.
+     *
+     * @return the tasks to run, which may be none. Empty if the run must fail, because Spark has given it up already
+     */
+    public Optional<Assignment> start(int stageNumber, int batch, long runId, String executor) {
+        Optional<MachineInfo> machine = executors.find(executor);
+        BatchId batchId = new BatchId(stageNumber, batch);
+        // Without an unfinished stage, Spark waits for no run, and would not try this one again if it failed.
+        if (machine.isEmpty() || unfinishedStages.isEmpty() || latestRuns.getOrDefault(batchId, -1L) > runId) {
+            return Optional.empty();
+        }
+        Stage stage = stages.get(stageNumber);
+        Optional<Long> earlier = Optional.ofNullable(latestRuns.put(batchId, runId));
+        earlier.ifPresent(id -> replaceRun(id, stage));
+        boolean fits =
+                inputIsCurrent(stage) && placement.acceptable(stage.request()).contains(machine.get());
+        if (!fits && !assignedTasks(stage, batch).isEmpty()) {
+            withdraw(stage);
+        }
+        List<Integer> tasks = assignedTasks(stage, batch);
+        boolean isolated = tasks.stream().anyMatch(isolatedRetries::covers);
+        long fingerprint = inputFingerprint(stage.batches().get(batch).get(0));
+        runs.put(runId, new RunState(runId, stage, batch, machine.get(), isolated, fingerprint, tasks));
+        boolean afresh = stage.request().again() || earlier.isPresent();
+        TaskBatch taskBatch = new TaskBatch(job, stage.round(), tasks, afresh, isolated);
+        return Optional.of(new Assignment(runId, machine.get(), taskBatch));
+    }
+
+    private boolean inputIsCurrent(Stage stage) {
+        return stage.round() == 0 || rounds.get(stage.round() - 1).isCurrent(stage.input());
+    }
+
+    private void replaceRun(long earlierId, Stage stage) {
+        // A run that never said that it had ended may have killed its JVM.
+        Optional.ofNullable(runs.remove(earlierId)).map(run -> run.tasks.peek()).ifPresent(isolatedRetries::suspect);
+        RoundState state = rounds.get(stage.round());
+        // The last round's outputs are in the store, whatever becomes of the run.
+        for (int task : stage.writesShuffle() ? state.tasksOf(earlierId) : List.<Integer>of()) {
+            state.discard(task);
+            if (!state.isPending(task)) {
+                state.assign(task, stage);
+            }
+        }
+    }
+
+    private List<Integer> assignedTasks(Stage stage, int batch) {
+        return stage.batches().get(batch).stream()
+                .filter(task -> rounds.get(stage.round()).isAssigned(task, stage))
+                .toList();
+    }
+
+    private void withdraw(Stage stage) {
+        restrictedStages.remove(stage.number());
+        Set<Integer> running = new HashSet<>();
+        for (RunState run : runs.values()) {
+            if (run.stage.number() == stage.number() && !run.tasks.isEmpty()) {
+                running.add(run.tasks.peek());
+                run.tasks.retainAll(List.of(run.tasks.peek()));
+            }
+        }
+        for (int batch = 0; batch < stage.batches().size(); batch++) {
+            assignedTasks(stage, batch).stream()
+                    .filter(task -> !running.contains(task))
+                    .forEach(rounds.get(stage.round())::putBack);
+        }
+    }
+
+    /** What a run is told when it has reported a task. */
+    public enum Next {
+        RUN_NEXT_TASK,
+        FINISH,
+        /** The run has been replaced, so Spark must not keep what it wrote. */
+        FAIL
+    }
+
+    /** The running task of a run has ended. */
+    public Next taskEnded(long runId, TaskReport report) {
+        RunState run = runs.get(runId);
+        if (run == null || run.tasks.isEmpty()) {
+            return run != null && run.stopped ? Next.FINISH : Next.FAIL;
+        }
+        int task = run.tasks.remove();
+        speculations.get(run.stage.round()).taskEnded(run, task, report, runs.values());
+        RoundState state = rounds.get(run.stage.round());
+        if (report instanceof TaskReport.Computed computed) {
+            Attempt attempt = consuming(computed.attempt(), run.stage.input());
+            checkState(attempt.getTask() == task, "run %s reports task %s, not %s", runId, attempt.getTask(), task);
+            state.put(
+                    task,
+                    new RoundState.Output(
+                            attempt,
+                            run.stage.number(),
+                            run.id,
+                            run.machine,
+                            computed.fingerprints(),
+                            run.inputFingerprint));
+            isolatedRetries.succeeded(task);
+            answer(run.stage, attempt);
+        } else if (report instanceof TaskReport.InputMissing missing) {
+            List<Long> lost = readFailures.runsToReplace(rounds.get(run.stage.round() - 1), task, missing);
+            readFailed(run, task, lost, false, "a block is incomplete");
+        } else {
+            endedWithoutOutput(run, task, ((TaskReport.NoOutput) report).outcome());
+        }
+        return run.tasks.isEmpty() ? Next.FINISH : Next.RUN_NEXT_TASK;
+    }
+
+    private void endedWithoutOutput(RunState run, int task, AttemptOutcome outcome) {
+        if (outcome instanceof AttemptOutcome.Failed failure) {
+            failed(run.stage, failure.attempt());
+        } else if (outcome instanceof AttemptOutcome.Killed killed && isolatedRetries.isKilledAgain(task)) {
+            failed(run.stage, killed.attempt());
+        } else if (outcome instanceof AttemptOutcome.DamagedSegment damage) {
+            List<Long> writers = run.stage.input().wanted().sources().stream()
+                    .filter(source -> source.tasks().contains(damage.upstreamTask()))
+                    .map(OutputSnapshot.Source::run)
+                    .toList();
+            readFailed(run, task, writers, true, damage.description());
+        } else {
+            isolatedRetries.suspect(task);
+            rounds.get(run.stage.round()).putBack(task);
+        }
+    }
+
+    private void readFailed(RunState run, int task, List<Long> upstreamRuns, boolean altered, String description) {
+        RoundState state = rounds.get(run.stage.round());
+        if (readFailures.isTooOften(task)) {
+            String text = "its input was unreadable again: " + description;
+            failed(run.stage, trouble(job.id(), task, run.machine.name(), text));
+            return;
+        }
+        RoundState upstream = rounds.get(run.stage.round() - 1);
+        state.putBack(task);
+        for (long upstreamRun : upstreamRuns) {
+            if (readFailures.needsAnotherReader(upstream, upstreamRun, run.machine.name(), altered, description)) {
+                state.avoid(task, Set.of(run.machine.name()));
+            }
+        }
+    }
+
+    /** Spark could not fetch what this run wrote. If its executor has died, Spark's recomputation is all that is needed. */
+    void fetchFailed(long runId) {
+        for (RoundState round : rounds) {
+            round.holderOf(runId)
+                    .flatMap(holder -> executors.find(holder.executor()))
+                    .ifPresent(holder ->
+                            readFailures.replace(round, runId, holder.name(), false, "Spark could not fetch a block"));
+        }
+    }
+
+    private void failed(Stage stage, Attempt attempt) {
+        isolatedRetries.failed(attempt.getTask(), attempt.getResult().getFailure());
+        answer(stage, consuming(attempt, stage.input()));
+    }
+
+    private void answer(Stage stage, Attempt attempt) {
+        rounds.get(stage.round()).release(attempt.getTask());
+        readFailures.forget(attempt.getTask());
+        report(attempt);
+    }
+
+    /** If the run failed, Spark will try the batch again, so its tasks stay with their stage. */
+    public void runEnded(long runId, boolean succeeded) {
+        RunState run = runs.remove(runId);
+        if (run == null) {
+            return;
+        }
+        placement.runEnded(run, succeeded);
+        if (succeeded && !run.tasks.isEmpty()) {
+            // The run ended early, most likely because the batch's output did not fit in memory.
+            shrinkBatches(run.stage);
+        }
+    }
+
+    /**
+     * The error says why Spark gave the stage up, if it did. That is the tasks' trouble only if a new stage would be
+     * no different.
+     */
+    public void stageEnded(int stageNumber, Optional<String> error) {
+        Stage stage = stages.get(stageNumber);
+        unfinishedStages.remove(stageNumber);
+        restrictedStages.remove(stageNumber);
+        boolean troubled = error.isPresent() && inputIsCurrent(stage) && !placement.isTooWide(stage);
+        runs.values().removeIf(run -> run.stage.number() == stageNumber || unfinishedStages.isEmpty());
+        for (int batch = 0; batch < stage.batches().size(); batch++) {
+            for (int task : assignedTasks(stage, batch)) {
+                if (troubled) {
+                    failed(stage, trouble(job.id(), task, "", "Spark gave its stage up: " + error.orElseThrow()));
+                } else {
+                    rounds.get(stage.round()).putBack(task);
+                }
+            }
+        }
+        if (unfinishedStages.isEmpty()) {
+            // Spark may have been making a finished stage's lost outputs again, for a stage that has now ended.
+            rounds.forEach(RoundState::putAllBack);
+        }
+    }
+
+    private static Attempt consuming(Attempt attempt, RoundInput input) {
+        return attempt.toBuilder().setConsumed(input.wanted().lineage()).build();
+    }
+
+    static Attempt trouble(String jobId, int task, String machine, String description) {
+        return Attempt.newBuilder()
+                .setJobId(jobId)
+                .setTask(task)
+                .setMachine(machine)
+                .setTrouble(Trouble.newBuilder().setDescription(description))
+                .build();
+    }
+
+    private void report(Attempt attempt) {
+        effects.events().add(EngineEvent.newBuilder().setAttempt(attempt).build());
+    }
+}

@@ -1,0 +1,92 @@
+package io.quorate.engine.plan;
+
+import io.quorate.engine.model.MachineInfo;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * The machines that one job's stages may use, and whether a submitted stage still names the right ones.
+ *
+ * <p>Spark retries a failed batch on the first free core, which is usually the core that failed it, and gives the whole
+ * stage up at the fourth failure. So a machine that fails one batch twice, as with a nearly full disk, is avoided.
+ */
+final class Placement {
+    /** A minute. */
+    private static final int FAILING_TICKS = 120;
+
+    /** A stage is replaced to gain a quarter more cores, but not for less, since every new stage adds a shuffle. */
+    private static final double LEAST_GAIN = 1.25;
+
+    /** Ten minutes. The wait doubles up to this, so that a machine that comes and goes does not add many shuffles. */
+    private static final int LONGEST_WAIT_TICKS = 1_200;
+
+    private final ExecutorRegistry executors;
+
+    /** By batch, the machine that failed its latest run. */
+    private final Map<RunState.BatchId, String> failures = new HashMap<>();
+
+    /** By machine, the tick until which it is avoided. */
+    private final Map<String, Long> failing = new HashMap<>();
+
+    private long ticks;
+    private long nextWideningTick;
+    private int waitTicks = 1;
+
+    Placement(ExecutorRegistry executors) {
+        this.executors = executors;
+    }
+
+    void tick() {
+        ticks++;
+        failing.values().removeIf(until -> until <= ticks);
+    }
+
+    void runEnded(RunState run, boolean succeeded) {
+        String machine = run.machine.name();
+        if (succeeded) {
+            failures.remove(run.batch);
+        } else if (machine.equals(failures.put(run.batch, machine))) {
+            failing.put(machine, ticks + FAILING_TICKS);
+        }
+    }
+
+    List<MachineInfo> acceptable(Stage.Request request) {
+        return executors.acceptable(failing.keySet(), request.avoided());
+    }
+
+    /** Whether such a task must wait, because only a released machine is fit for it. */
+    boolean needsReleasedMachine(Stage.Request request) {
+        return executors.needsReleasedMachine(failing.keySet(), request.avoided());
+    }
+
+    /** The only machines that may run such a task; empty if any may. */
+    List<MachineInfo> restriction(Stage.Request request) {
+        return executors.asRestriction(acceptable(request));
+    }
+
+    /** Whether the stage allows a machine that a new stage would not. */
+    boolean isTooWide(Stage stage) {
+        List<MachineInfo> now = restriction(stage.request());
+        return !now.isEmpty() && (stage.machines().isEmpty() || !now.containsAll(stage.machines()));
+    }
+
+    /** Whether to replace this stage, which names its machines, because a new one could use many more cores. */
+    boolean widen(Stage stage) {
+        List<MachineInfo> now = acceptable(stage.request());
+        int usable = now.stream()
+                .filter(stage.machines()::contains)
+                .mapToInt(MachineInfo::cores)
+                .sum();
+        if (usable == 0) {
+            return !now.isEmpty();
+        }
+        if (ticks < nextWideningTick
+                || now.stream().mapToInt(MachineInfo::cores).sum() < LEAST_GAIN * usable) {
+            return false;
+        }
+        waitTicks = Math.min(2 * waitTicks, LONGEST_WAIT_TICKS);
+        nextWideningTick = ticks + waitTicks;
+        return true;
+    }
+}

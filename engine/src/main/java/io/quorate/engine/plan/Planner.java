@@ -1,0 +1,250 @@
+package io.quorate.engine.plan;
+
+import io.quorate.engine.model.DriverStatus;
+import io.quorate.engine.model.JobHandle;
+import io.quorate.engine.model.MachineInfo;
+import io.quorate.protocol.wire.Attempt;
+import io.quorate.protocol.wire.EngineEvent;
+import io.quorate.protocol.wire.MachineProblems;
+import io.quorate.protocol.wire.Machines;
+import io.quorate.protocol.wire.OpenJob;
+import io.quorate.protocol.wire.RunTasks;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+
+/** The open jobs and the executors. Tell it what happened, then call {@link #step}. Not thread-safe. */
+public final class Planner {
+    /** By default. A smaller site so starts no speculative attempt. */
+    public static final int MACHINES_PER_SPECULATION = 10;
+
+    /** Half a minute for a dead executor to be replaced, and five for a cluster to provide the first. */
+    private static final int DESERTED_AFTER_TICKS = 60;
+
+    private static final int FIRST_EXECUTOR_TICKS = 600;
+
+    private final ExecutorRegistry executors = new ExecutorRegistry();
+    private final MachineHealth health = new MachineHealth();
+    private final Map<String, JobStages> jobs = new LinkedHashMap<>();
+    private final PlannerEffects effects = new PlannerEffects();
+    private final Optional<ExecutorDemand> demand;
+    private final int machinesPerSpeculation;
+    private List<Long> stoppedRuns = List.of();
+
+    private List<String> quarantined = List.of();
+    private Map<String, String> announcedProblems = Map.of();
+    private Machines announcedMachines = Machines.getDefaultInstance();
+    private int patienceTicks = FIRST_EXECUTOR_TICKS;
+    private int lastSerial;
+
+    /** For an engine that keeps its executors. */
+    public Planner() {
+        this(Optional.empty(), MACHINES_PER_SPECULATION);
+    }
+
+    /**
+     * @param demand present under dynamic allocation
+     * @param machinesPerSpeculation a round may have one speculative attempt at a time for so many machines
+     */
+    public Planner(Optional<ExecutorDemand> demand, int machinesPerSpeculation) {
+        this.machinesPerSpeculation = machinesPerSpeculation;
+        this.demand = demand;
+    }
+
+    /**
+     * Opens a job, unless it is open.
+     *
+     * @param suspects the tasks that were running when an earlier engine died
+     */
+    public void open(OpenJob request, Collection<Integer> suspects) {
+        jobs.computeIfAbsent(request.getJobId(), id -> {
+            JobHandle job = new JobHandle(++lastSerial, id, request.getSpecification(), request.getDatasetRoot());
+            return new JobStages(job, suspects, executors, effects, machinesPerSpeculation);
+        });
+    }
+
+    public void run(RunTasks request) {
+        JobStages job = jobs.get(request.getJobId());
+        if (job != null) {
+            job.ask(request);
+            return;
+        }
+        for (int task : request.getTasksList()) {
+            Attempt attempt = JobStages.trouble(request.getJobId(), task, "", "the job is not open in the engine");
+            effects.events().add(EngineEvent.newBuilder().setAttempt(attempt).build());
+        }
+    }
+
+    /** Returns the jobs that it has closed. */
+    public List<JobHandle> close(Predicate<String> which) {
+        return List.copyOf(jobs.keySet()).stream()
+                .filter(which)
+                .map(id -> jobs.remove(id).job())
+                .toList();
+    }
+
+    public Optional<JobStages> find(String id) {
+        return Optional.ofNullable(jobs.get(id));
+    }
+
+    /** Empty if the job has been closed since, even if it is open again. */
+    public Optional<JobStages> find(int serial) {
+        return jobs.values().stream()
+                .filter(each -> each.job().serial() == serial)
+                .findFirst();
+    }
+
+    /** Spark could not fetch a block of what this run wrote. */
+    public void fetchFailed(long run) {
+        jobs.values().forEach(job -> job.fetchFailed(run));
+    }
+
+    public void quarantine(List<String> machines) {
+        quarantined = machines;
+        announceChanges();
+    }
+
+    /** The only machines that may be given work; empty if any may. */
+    public List<MachineInfo> restriction() {
+        return executors.asRestriction(executors.acceptable(Set.of(), Set.of()));
+    }
+
+    public Heartbeat.Reply heartbeat(Heartbeat beat) {
+        MachineInfo machine = beat.machine();
+        health.heardFrom(machine);
+        beat.probes().forEach(result -> health.probed(machine.executor(), result));
+        if (beat.failed()) {
+            health.doubt(machine.executor());
+        }
+        if (beat.progressed()) {
+            health.progressed(machine.executor());
+        }
+        if (health.isJudged(machine)) {
+            executors.add(machine);
+        }
+        announceChanges();
+        // Both lists can name only the machine that has just spoken.
+        MachineHealth.Step due = health.step();
+        return new Heartbeat.Reply(
+                driverStatus(),
+                health.isJudged(machine),
+                !due.probes().isEmpty(),
+                !due.restarts().isEmpty(),
+                stoppedRuns);
+    }
+
+    public void executorRemoved(String executor) {
+        health.executorRemoved(executor);
+        executors.remove(executor);
+        announceChanges();
+    }
+
+    /** Spark has given an idle executor back. Its machine still counts, unless it has a problem. */
+    public void executorReleased(String executor) {
+        executors
+                .find(executor)
+                .filter(machine -> !health.problems().containsKey(machine.name()))
+                .ifPresent(machine -> executors.release(executor));
+        executorRemoved(executor);
+    }
+
+    /** Spark has been given work that is no stage of a job. */
+    public void workArrived() {
+        demand.ifPresent(ExecutorDemand::workArrived);
+    }
+
+    /** Whether Spark should be made to add an executor, even if it has idle ones. */
+    public boolean awaitsExecutor() {
+        return demand.filter(ExecutorDemand::isWaiting).isPresent();
+    }
+
+    /** Of the executors that there are now. */
+    public int cores() {
+        return executors.cores();
+    }
+
+    /** Tells a coordinator that has just connected how the machines are. */
+    public void connected() {
+        announcedProblems = Map.of();
+        announceProblems();
+        announceMachines();
+    }
+
+    private void announceChanges() {
+        executors.quarantine(health.toAvoid(quarantined));
+        announceProblems();
+        if (!machines().equals(announcedMachines)) {
+            announceMachines();
+        }
+    }
+
+    private void announceProblems() {
+        if (!health.problems().equals(announcedProblems)) {
+            announcedProblems = health.problems();
+            MachineProblems.Builder problems = MachineProblems.newBuilder().putAllByName(announcedProblems);
+            effects.events()
+                    .add(EngineEvent.newBuilder().setMachineProblems(problems).build());
+        }
+    }
+
+    private void announceMachines() {
+        announcedMachines = machines();
+        effects.events()
+                .add(EngineEvent.newBuilder().setMachines(announcedMachines).build());
+    }
+
+    private Machines machines() {
+        List<String> names = executors.names();
+        return Machines.newBuilder()
+                .addAllNames(names)
+                .addAllReleased(executors.released())
+                .setShortage(
+                        names.isEmpty() ? demand.map(ExecutorDemand::shortage).orElse("") : "")
+                .build();
+    }
+
+    /** To be called every {@link DriverStatus#HEARTBEAT_MILLIS}, and never in bursts to catch up. */
+    public void tick() {
+        patienceTicks = announcedMachines.getNamesCount() == 0 ? Math.max(0, patienceTicks - 1) : DESERTED_AFTER_TICKS;
+        health.tick();
+        if (jobs.values().stream().anyMatch(JobStages::hasUnfinishedStage)) {
+            workArrived();
+        }
+        demand.ifPresent(each -> each.tick(executors, needsAnotherMachine()));
+        announceChanges();
+        jobs.values().forEach(JobStages::tick);
+        stoppedRuns = jobs.values().stream()
+                .flatMap(job -> job.stoppedRuns().stream())
+                .toList();
+    }
+
+    private boolean needsAnotherMachine() {
+        return (!health.problems().isEmpty() && executors.needsReleasedMachine(Set.of(), Set.of()))
+                || jobs.values().stream().anyMatch(JobStages::needsReleasedMachine);
+    }
+
+    /** Whether there has been no machine for so long that the cluster may have forgotten this engine. */
+    public boolean isDeserted() {
+        return patienceTicks == 0;
+    }
+
+    /** Returns all that has followed since the last step. */
+    public PlannerEffects step() {
+        jobs.values().forEach(JobStages::step);
+        PlannerEffects taken = new PlannerEffects(List.copyOf(effects.stages()), List.copyOf(effects.events()));
+        effects.stages().clear();
+        effects.events().clear();
+        return taken;
+    }
+
+    private DriverStatus driverStatus() {
+        Set<Integer> open =
+                jobs.values().stream().map(each -> each.job().serial()).collect(Collectors.toUnmodifiableSet());
+        return new DriverStatus(lastSerial, open);
+    }
+}

@@ -1,0 +1,95 @@
+package io.quorate.engine.plan;
+
+import io.quorate.engine.model.JobHandle;
+import io.quorate.engine.model.MachineInfo;
+import io.quorate.protocol.wire.EngineEvent;
+import io.quorate.protocol.wire.Mended;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+
+/**
+ * What follows when a reduce's input is damaged, incomplete or out of reach: the outputs of the run that wrote it are
+ * made again, on another machine.
+ *
+ * <p>Damage that one other machine has seen may be that machine's own, or the network's. So the reduce first moves. The
+ * holder is blamed only if it sees the damage itself, or if two machines do.
+ */
+final class ReadFailures {
+    /** A reduce that fails so often in a row is answered with trouble, so that the coordinator slows the retries. */
+    static final int MOST_IN_A_ROW = 8;
+
+    private final JobHandle job;
+    private final PlannerEffects effects;
+    private final Map<Integer, Integer> inARow = new HashMap<>();
+
+    /** The unanswered reduces for which incomplete outputs have been replaced. */
+    private final Set<Integer> lackedInput = new HashSet<>();
+
+    /** By run, the first machine that found its output damaged. */
+    private final Map<Long, String> firstReaders = new HashMap<>();
+
+    ReadFailures(JobHandle job, PlannerEffects effects) {
+        this.job = job;
+        this.effects = effects;
+    }
+
+    /** Counts a failure of this reduce. */
+    boolean isTooOften(int task) {
+        return inARow.merge(task, 1, Integer::sum) > MOST_IN_A_ROW;
+    }
+
+    void forget(int task) {
+        inARow.remove(task);
+        lackedInput.remove(task);
+    }
+
+    /**
+     * Spark reads every file of a shuffle, wanted or not, and stops at the first that it cannot read. So if it has not
+     * helped to replace what a reduce lacked, the whole round is replaced, and its shuffles are read no more.
+     */
+    List<Long> runsToReplace(RoundState round, int task, TaskReport.InputMissing missing) {
+        boolean isNews = missing.upstreamRuns().stream()
+                .anyMatch(run -> round.holderOf(run).isPresent());
+        return isNews && !lackedInput.add(task) ? round.runs() : missing.upstreamRuns();
+    }
+
+    /**
+     * Has the run's outputs made again, unless another machine should try to read them first.
+     *
+     * @param altered whether bytes failed their checksum, as opposed to being absent
+     */
+    boolean needsAnotherReader(RoundState round, long run, String reader, boolean altered, String description) {
+        Optional<String> holder = round.holderOf(run).map(MachineInfo::name);
+        if (holder.isEmpty()) {
+            return false;
+        }
+        boolean blamed = altered;
+        if (altered && !reader.equals(holder.get())) {
+            String firstReader = firstReaders.putIfAbsent(run, reader);
+            if (firstReader == null) {
+                return true;
+            }
+            blamed = !firstReader.equals(reader);
+        }
+        replace(round, run, holder.get(), blamed, description);
+        return false;
+    }
+
+    /** Has the wanted outputs of this run made again, if possible on another machine. */
+    void replace(RoundState round, long run, String holder, boolean blamed, String description) {
+        for (int task : round.tasksOf(run)) {
+            round.discard(task);
+            round.ask(task, new Stage.Request(true, Set.of(holder)));
+            Mended.Builder mended = Mended.newBuilder()
+                    .setJobId(job.id())
+                    .setTask(task)
+                    .setDescription("in the shuffle file on " + holder + " that holds its output, " + description)
+                    .setMachineAtFault(blamed ? holder : "");
+            effects.events().add(EngineEvent.newBuilder().setMended(mended).build());
+        }
+    }
+}

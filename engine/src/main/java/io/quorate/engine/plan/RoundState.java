@@ -1,0 +1,190 @@
+package io.quorate.engine.plan;
+
+import static com.google.common.base.Preconditions.checkState;
+
+import com.google.common.collect.SortedSetMultimap;
+import com.google.common.collect.TreeMultimap;
+import com.google.protobuf.ByteString;
+import io.quorate.engine.model.MachineInfo;
+import io.quorate.engine.model.OutputSnapshot;
+import io.quorate.protocol.model.Digests;
+import io.quorate.protocol.model.TaskLayout;
+import io.quorate.protocol.wire.Attempt;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+
+/**
+ * The tasks of one round: which are pending, and the output that is wanted of each. A pending task is either
+ * <em>waiting</em> for a stage or <em>assigned</em> to one. A task can be pending and have an output too, which then
+ * stays until a new one replaces it.
+ */
+final class RoundState {
+    /** @param inputFingerprint of the segments that it was computed from */
+    record Output(
+            Attempt attempt,
+            int stage,
+            long run,
+            MachineInfo holder,
+            SegmentSums fingerprints,
+            long inputFingerprint) {}
+
+    private final int size;
+    private final SortedMap<Integer, Stage.Request> waiting = new TreeMap<>();
+    private final Map<Integer, Stage> assigned = new HashMap<>();
+    private final SortedMap<Integer, Output> outputs = new TreeMap<>();
+    private final SortedSetMultimap<Long, Integer> tasksByRun = TreeMultimap.create();
+    private final BitSet lost = new BitSet();
+    private final SegmentSums fingerprints;
+
+    private Optional<RoundInput> asInput = Optional.empty();
+    private int version;
+
+    RoundState(TaskLayout layout, int round) {
+        this.size = layout.size(round);
+        this.fingerprints = new SegmentSums(layout, round);
+    }
+
+    /** Asking for a task that is assigned adds nothing, nor does asking plainly for one that waits. */
+    void ask(int task, Stage.Request request) {
+        if (!assigned.containsKey(task)) {
+            waiting.merge(task, request, (earlier, later) -> later.again() ? later : earlier);
+        }
+    }
+
+    boolean hasWaiting() {
+        return !waiting.isEmpty();
+    }
+
+    /** The different ways in which the waiting tasks were asked for. */
+    Set<Stage.Request> waitingRequests() {
+        return new HashSet<>(waiting.values());
+    }
+
+    /** Takes the tasks that were asked for in one of these ways. */
+    SortedMap<Integer, Stage.Request> takeWaiting(Set<Stage.Request> requests) {
+        SortedMap<Integer, Stage.Request> taken = new TreeMap<>(waiting);
+        taken.values().retainAll(requests);
+        waiting.values().removeAll(requests);
+        return taken;
+    }
+
+    void assign(int task, Stage stage) {
+        waiting.remove(task);
+        assigned.put(task, stage);
+    }
+
+    boolean isPending(int task) {
+        return waiting.containsKey(task) || assigned.containsKey(task);
+    }
+
+    int pendingCount() {
+        return waiting.size() + assigned.size();
+    }
+
+    boolean isAssigned(int task, Stage stage) {
+        return assigned.containsKey(task) && assigned.get(task).number() == stage.number();
+    }
+
+    /** The task is no longer pending. */
+    void release(int task) {
+        assigned.remove(task);
+    }
+
+    /** Lets an assigned task wait for another stage. */
+    void putBack(int task) {
+        waiting.put(task, assigned.remove(task).request());
+    }
+
+    /** A waiting task would now rather run anywhere but on these machines. */
+    void avoid(int task, Set<String> machines) {
+        waiting.computeIfPresent(task, (key, request) -> new Stage.Request(request.again(), Set.copyOf(machines)));
+    }
+
+    void putAllBack() {
+        List.copyOf(assigned.keySet()).forEach(this::putBack);
+    }
+
+    Optional<Output> output(int task) {
+        return Optional.ofNullable(outputs.get(task));
+    }
+
+    /** The tasks whose wanted outputs this run wrote. */
+    List<Integer> tasksOf(long run) {
+        return List.copyOf(tasksByRun.get(run));
+    }
+
+    /** Those that wrote a wanted output. */
+    List<Long> runs() {
+        return List.copyOf(tasksByRun.keySet());
+    }
+
+    /** Empty if nothing that this run wrote is wanted. */
+    Optional<MachineInfo> holderOf(long run) {
+        return tasksOf(run).stream().findFirst().map(task -> outputs.get(task).holder());
+    }
+
+    void put(int task, Output output) {
+        discard(task);
+        lost.clear(task);
+        outputs.put(task, output);
+        tasksByRun.put(output.run(), task);
+        fingerprints.add(output.fingerprints(), 1);
+    }
+
+    void discard(int task) {
+        Output old = outputs.remove(task);
+        if (old != null) {
+            fingerprints.add(old.fingerprints(), -1);
+            tasksByRun.remove(old.run(), task);
+        }
+        lost.set(task);
+        asInput = Optional.empty();
+        version++;
+    }
+
+    /** The tasks that had an output, and have none now. */
+    List<Integer> lost() {
+        return lost.stream().boxed().toList();
+    }
+
+    /** Whether the next round may start. */
+    boolean isComplete() {
+        return outputs.size() == size && waiting.isEmpty() && assigned.isEmpty();
+    }
+
+    /** Whether a reduce that starts now may read this input. */
+    boolean isCurrent(RoundInput input) {
+        return isComplete() && input.wanted().version() == version;
+    }
+
+    long fingerprintOf(int partition) {
+        return fingerprints.ofPartition(partition);
+    }
+
+    RoundInput asInput() {
+        checkState(outputs.size() == size, "only %s of a round's %s tasks have an output", outputs.size(), size);
+        if (asInput.isEmpty()) {
+            List<Integer> shuffles = outputs.values().stream()
+                    .map(Output::stage)
+                    .distinct()
+                    .sorted()
+                    .toList();
+            List<ByteString> digests = outputs.values().stream()
+                    .map(output -> output.attempt().getResult().getDigest())
+                    .toList();
+            List<OutputSnapshot.Source> runs = tasksByRun.keySet().stream()
+                    .map(run -> new OutputSnapshot.Source(run, tasksOf(run)))
+                    .toList();
+            asInput =
+                    Optional.of(new RoundInput(shuffles, new OutputSnapshot(version, Digests.lineage(digests), runs)));
+        }
+        return asInput.get();
+    }
+}

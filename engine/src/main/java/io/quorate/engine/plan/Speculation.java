@@ -1,0 +1,96 @@
+package io.quorate.engine.plan;
+
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.Set;
+
+/**
+ * Gives a late task of one round a speculative attempt on another machine, since a round ends with its last task and among
+ * hundreds of machines one is slow. The attempt that ends first counts, and the other run is stopped.
+ *
+ * <p>Spark's own speculation would repeat a whole batch, including the tasks that have been reported and voted on.
+ */
+final class Speculation {
+    // Late is half as long again as the round's mean, and a second more for the ticks' coarseness and for stutters.
+    private static final double LATE_FACTOR = 1.5;
+    private static final int LATE_TICKS = 2;
+
+    private final RoundState round;
+    private final ExecutorRegistry executors;
+    private final Placement placement;
+    private final int machinesPerAttempt;
+
+    /** The tasks that have two attempts. None gets a third, or a task that hangs would go from machine to machine. */
+    private final Set<Integer> doubled = new HashSet<>();
+
+    /** The machines that a speculative attempt has overtaken, in any round of the job. */
+    private final Set<String> overtaken;
+
+    private long computedTasks;
+    private long computedTicks;
+
+    /** @param machinesPerAttempt a task that is long by nature runs twice for nothing, so a site allows few at once */
+    Speculation(
+            RoundState round,
+            ExecutorRegistry executors,
+            Placement placement,
+            int machinesPerAttempt,
+            Set<String> overtaken) {
+        this.overtaken = overtaken;
+        this.round = round;
+        this.executors = executors;
+        this.placement = placement;
+        this.machinesPerAttempt = machinesPerAttempt;
+    }
+
+    /** Lets the run's task wait for another stage while it runs on, if it is late and another machine has time for it. */
+    void tick(RunState run) {
+        run.taskTicks++;
+        if (run.tasks.size() != 1 || run.isolated || !isLate(run)) {
+            return;
+        }
+        int task = run.tasks.element();
+        Set<String> avoided = new HashSet<>(run.stage.request().avoided());
+        avoided.add(run.machine.name());
+        if (!doubled.contains(task)
+                && round.isAssigned(task, run.stage)
+                && round.pendingCount() < executors.cores()
+                && doubled.size() < executors.names().size() / machinesPerAttempt
+                && placement.acceptable(new Stage.Request(false, avoided)).stream()
+                        .anyMatch(other -> !avoided.contains(other.name()))) {
+            doubled.add(task);
+            round.putBack(task);
+            round.avoid(task, avoided);
+        }
+    }
+
+    /** A round of one task never has a mean. Without a mean, only a machine that has proved slow can be late. */
+    private boolean isLate(RunState run) {
+        return (computedTasks > 0 || overtaken.contains(run.machine.name()))
+                && run.taskTicks > LATE_FACTOR * computedTicks / Math.max(1, computedTasks) + LATE_TICKS;
+    }
+
+    /**
+     * The run has ended this task, so the task belongs to that run's stage alone.
+     *
+     * @param runs all that are under way. Any other that has the task is stopped
+     */
+    void taskEnded(RunState run, int task, TaskReport report, Collection<RunState> runs) {
+        if (report instanceof TaskReport.Computed) {
+            computedTasks++;
+            computedTicks += run.taskTicks;
+        }
+        run.taskTicks = 0;
+        if (doubled.remove(task)) {
+            round.assign(task, run.stage);
+            for (RunState other : runs) {
+                if (other.tasks.contains(task)) {
+                    other.stop();
+                    if (other.id < run.id) {
+                        overtaken.add(other.machine.name());
+                    }
+                }
+            }
+        }
+    }
+}

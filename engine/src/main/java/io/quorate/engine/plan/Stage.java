@@ -1,0 +1,37 @@
+package io.quorate.engine.plan;
+
+import io.quorate.engine.model.JobHandle;
+import io.quorate.engine.model.MachineInfo;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * Tasks of one round that are submitted to Spark together.
+ *
+ * @param number counts the job's stages from zero
+ * @param batches the tasks of each Spark task, in ascending order. A reduce is always alone in its batch
+ * @param machines the only ones that may run it; empty if any may
+ */
+public record Stage(
+        JobHandle job,
+        int number,
+        int round,
+        List<List<Integer>> batches,
+        RoundInput input,
+        Request request,
+        List<MachineInfo> machines) {
+
+    /**
+     * How a task was asked for. Only tasks that were asked for alike share a stage.
+     *
+     * @param again whether an earlier output is in doubt, so that the task goes first and is computed afresh
+     * @param avoided the names of the machines that it would rather not run on
+     */
+    public record Request(boolean again, Set<String> avoided) {
+        static final Request PLAIN = new Request(false, Set.of());
+    }
+
+    public boolean writesShuffle() {
+        return round < job.layout().lastRound();
+    }
+}

@@ -1,0 +1,17 @@
+package io.quorate.engine.plan;
+
+import io.quorate.engine.model.AttemptOutcome;
+import io.quorate.protocol.wire.Attempt;
+import java.io.Serializable;
+import java.util.List;
+
+/** How one task of a run ended. It is sent at once, while the run goes on. */
+public sealed interface TaskReport extends Serializable {
+    record Computed(Attempt attempt, SegmentSums fingerprints) implements TaskReport {}
+
+    /** Some of what these runs wrote for this reduce never arrived. */
+    record InputMissing(List<Long> upstreamRuns) implements TaskReport {}
+
+    /** Any other end. */
+    record NoOutput(AttemptOutcome outcome) implements TaskReport {}
+}

@@ -1,0 +1,259 @@
+package io.quorate.engine.spark;
+
+import com.google.common.collect.AbstractIterator;
+import com.google.common.collect.Iterables;
+import io.quorate.engine.model.Assignment;
+import io.quorate.engine.model.AttemptOutcome;
+import io.quorate.engine.model.OutputSnapshot;
+import io.quorate.engine.model.SegmentTable;
+import io.quorate.engine.model.TaskBatch;
+import io.quorate.engine.plan.JobStages.Next;
+import io.quorate.engine.plan.SegmentSums;
+import io.quorate.engine.plan.TaskReport;
+import io.quorate.engine.task.TaskStreams;
+import io.quorate.kernel.Piece;
+import io.quorate.protocol.model.TaskLayout;
+import io.quorate.protocol.wire.Attempt;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.Collections;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Supplier;
+import org.apache.spark.TaskContext;
+import org.apache.spark.util.TaskCompletionListener;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import scala.Tuple2;
+
+/**
+ * The body of one Spark task: it runs a batch, and is the iterator of the records that the batch writes.
+ *
+ * <p>Spark's thread reads and writes the shuffle, since Spark notices a failed fetch only there. The job's code runs
+ * on another thread, which can be abandoned if it hangs. Two pipes join them.
+ */
+final class BatchRun extends AbstractIterator<Tuple2<Integer, ShuffleBlock>> implements TaskStreams {
+    private static final Logger LOG = LoggerFactory.getLogger(BatchRun.class);
+
+    /** Spark gives a stage up when a task has failed four times. */
+    private static final int RETRIES_BY_SPARK = 2;
+
+    private final ExecutorAgent.Services services = ExecutorAgent.services();
+    private final PiecePipe input = new PiecePipe();
+    private final PiecePipe output = new PiecePipe();
+    private final int job;
+    private final long run;
+    private final ShuffleBlock block;
+
+    private TaskLayout layout;
+    private int round;
+    private ShuffleOutput pieces;
+
+    /** Zero if the run writes nothing. */
+    private int partitions;
+
+    private int nextPartition;
+    private boolean succeeded;
+
+    /** Once this is set, the job's thread reports nothing more. Guarded by {@link #reporting}. */
+    private volatile boolean stopped;
+
+    /** The last task is reported with the end of the run, when Spark has stored the output. */
+    private volatile Optional<TaskReport> lastReport = Optional.empty();
+
+    private final Object reporting = new Object();
+
+    private BatchRun(int job, long run) {
+        this.job = job;
+        this.run = run;
+        this.block = new ShuffleBlock.Outgoing(run);
+    }
+
+    /** @param shuffled all that the stage's shuffles hold for this batch's reduce */
+    static Iterator<Tuple2<Integer, ShuffleBlock>> start(
+            int job,
+            int stage,
+            int batch,
+            OutputSnapshot wanted,
+            TaskContext context,
+            Supplier<Iterator<Tuple2<Integer, ShuffleBlock>>> shuffled)
+            throws IOException {
+        BatchRun self = new BatchRun(job, context.taskAttemptId());
+        context.addTaskCompletionListener((TaskCompletionListener) self::end);
+        String executor = self.services.machine().executor();
+        if (!(self.services.ask(new Messages.RunStarted(job, stage, batch, self.run, executor))
+                instanceof Assignment assignment)) {
+            throw new IOException("the driver no longer wants this run");
+        }
+        TaskBatch taskBatch = assignment.taskBatch();
+        if (taskBatch.tasks().isEmpty()) {
+            return Collections.emptyIterator();
+        }
+        self.launch(assignment, taskBatch);
+        if (taskBatch.round() > 0) {
+            int partition = self.layout.indexOf(taskBatch.tasks().get(0));
+            self.feed(shuffled, new ShuffleInput(wanted, partition), context);
+        }
+        self.input.end();
+        return self;
+    }
+
+    private void launch(Assignment assignment, TaskBatch taskBatch) {
+        layout = taskBatch.job().layout();
+        round = taskBatch.round();
+        partitions = round == layout.lastRound() ? 0 : layout.size(round + 1);
+        long limitBytes = services.taskRunner().heldOutputBytes(assignment.machine());
+        pieces = ShuffleOutput.open(run, Iterables.getLast(taskBatch.tasks()), limitBytes, output);
+        services.threads().execute(() -> {
+            try {
+                // Only a task that hung or broke down is reported here. The others have reported themselves.
+                Optional<AttemptOutcome> unreported = services.taskRunner().run(assignment, this::isStopped, this);
+                if (unreported.isPresent()) {
+                    stopWith(new TaskReport.NoOutput(unreported.get()));
+                }
+            } catch (IOException | InterruptedException | RuntimeException e) {
+                LOG.warn("Run {} of job {} broke down", run, taskBatch.job().id(), e);
+            } finally {
+                input.breakOff();
+                if (stopped) {
+                    output.end();
+                } else {
+                    output.breakOff();
+                }
+            }
+        });
+    }
+
+    /** A run that the driver stops still ends well, so that Spark keeps the outputs of its earlier tasks. */
+    private boolean isStopped() {
+        if (services.stoppedRuns().get().contains(run)) {
+            synchronized (reporting) {
+                stopped = true;
+            }
+        }
+        return stopped;
+    }
+
+    /** The kernel runs none of a reducer's code before the end of its input, and gets that only if all is there. */
+    private void feed(
+            Supplier<Iterator<Tuple2<Integer, ShuffleBlock>>> shuffled, ShuffleInput check, TaskContext context)
+            throws IOException {
+        try {
+            for (var records = shuffled.get(); !input.isBroken() && records.hasNext(); ) {
+                check.read(((ShuffleBlock.Incoming) records.next()._2()).bytes(), input::write);
+            }
+        } catch (Exception e) {
+            // Spark recomputes what it cannot fetch, and retries after any other error. When its retries have not
+            // helped, the driver has all that is missing made again. In local mode that happens at once, because a
+            // failed fetch would make Spark give up its only executor for good.
+            boolean isLocalMode = services.machine().executor().equals("driver");
+            if (context.isInterrupted() || (!isLocalMode && context.attemptNumber() < RETRIES_BY_SPARK)) {
+                throw e;
+            }
+            LOG.warn("A reduce cannot read its input: {}", e.toString());
+        }
+        List<Long> incomplete = check.incompleteRuns();
+        if (!incomplete.isEmpty() && !input.isBroken()) {
+            stopWith(new TaskReport.InputMissing(incomplete));
+            input.breakOff();
+        }
+        input.flush();
+    }
+
+    /** Waits until the run can be written: until a task is streamed, or all have ended. */
+    @Override
+    protected Tuple2<Integer, ShuffleBlock> computeNext() {
+        try {
+            output.peek();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        if (nextPartition < partitions) {
+            return new Tuple2<>(nextPartition++, block);
+        }
+        succeeded = true;
+        return endOfData();
+    }
+
+    /** Spark calls this however its task ends. */
+    private void end(TaskContext context) {
+        synchronized (reporting) {
+            stopped = true;
+        }
+        input.breakOff();
+        output.breakOff();
+        ShuffleOutput.close(run);
+        boolean stored = succeeded && !context.isFailed();
+        if (!stored || lastReport.isEmpty()) {
+            services.tell(new Messages.RunEnded(job, run, stored, List.of()));
+            return;
+        }
+        try {
+            // A one-way message could be overtaken by the end of the stage, and the task would then run twice.
+            services.ask(new Messages.RunEnded(job, run, true, List.of(lastReport.orElseThrow())));
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    @Override
+    public Piece read() throws IOException {
+        return input.read();
+    }
+
+    @Override
+    public void write(Piece piece) throws IOException {
+        pieces.add(piece);
+    }
+
+    @Override
+    public boolean computed(Attempt attempt, SegmentTable segments) throws IOException {
+        TaskReport report = new TaskReport.Computed(attempt, SegmentSums.of(layout, round, segments));
+        if (!pieces.endsWith(attempt.getTask())) {
+            return report(report);
+        }
+        output.flush();
+        synchronized (reporting) {
+            lastReport = stopped ? Optional.empty() : Optional.of(report);
+            stopped = true;
+            return false;
+        }
+    }
+
+    @Override
+    public boolean failed(AttemptOutcome outcome) throws IOException {
+        services.taskFailed().set(true);
+        if (pieces.isStreaming()) {
+            stopWith(new TaskReport.NoOutput(outcome));
+            return false;
+        }
+        return report(new TaskReport.NoOutput(outcome));
+    }
+
+    /** Returns whether to run the next task. */
+    private boolean report(TaskReport report) throws IOException {
+        synchronized (reporting) {
+            if (stopped) {
+                return false;
+            }
+            Next next = Next.FAIL;
+            try {
+                next = (Next) services.ask(new Messages.TaskEnded(job, run, report));
+                return next == Next.RUN_NEXT_TASK;
+            } finally {
+                stopped = next != Next.RUN_NEXT_TASK;
+                if (next == Next.FAIL) {
+                    output.breakOff();
+                }
+            }
+        }
+    }
+
+    private void stopWith(TaskReport report) throws IOException {
+        synchronized (reporting) {
+            report(report);
+            stopped = true;
+        }
+    }
+}

@@ -1,0 +1,232 @@
+package io.quorate.engine.spark;
+
+import static com.google.common.base.Preconditions.checkState;
+
+import com.google.common.base.Splitter;
+import com.google.common.util.concurrent.ThreadFactoryBuilder;
+import io.quorate.engine.model.DriverStatus;
+import io.quorate.engine.model.MachineInfo;
+import io.quorate.engine.model.ProbeResult;
+import io.quorate.engine.plan.Heartbeat;
+import io.quorate.engine.task.Prober;
+import io.quorate.engine.task.TaskRunner;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.Stream;
+import org.apache.spark.ExceptionFailure;
+import org.apache.spark.FetchFailed;
+import org.apache.spark.TaskFailedReason;
+import org.apache.spark.api.plugin.ExecutorPlugin;
+import org.apache.spark.api.plugin.PluginContext;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Sets an executor up for running tasks, and then sends its heartbeats and runs its probes. */
+final class ExecutorAgent implements ExecutorPlugin {
+    private static final Logger LOG = LoggerFactory.getLogger(ExecutorAgent.class);
+    private static final long STARTING_POLL_MILLIS = 20;
+
+    /** A minute. Spark drops events when its listeners fall behind, so the driver may never learn of this executor. */
+    private static final int MOST_STARTING_POLLS = 3_000;
+
+    private static final int EXIT_CODE = 70;
+
+    /** What the Spark tasks of one executor share. */
+    record Services(
+            PluginContext driver,
+            MachineInfo machine,
+            TaskRunner taskRunner,
+            ExecutorService threads,
+            AtomicBoolean taskFailed,
+            AtomicReference<List<Long>> stoppedRuns) {
+        Object ask(Object message) throws IOException {
+            try {
+                return driver.ask(message);
+            } catch (Exception e) {
+                throw new IOException("the driver did not answer", e);
+            }
+        }
+
+        /** For news that the driver can do without. */
+        void tell(Object message) {
+            try {
+                driver.send(message);
+            } catch (IOException e) {
+                LOG.debug("Cannot send {} to the driver", message, e);
+            }
+        }
+    }
+
+    private static final CompletableFuture<Services> SERVICES = new CompletableFuture<>();
+
+    private final ExecutorFolders folders = new ExecutorFolders();
+    private final AtomicInteger sparkTasks = new AtomicInteger();
+    private final Queue<ProbeResult> probes = new ConcurrentLinkedQueue<>();
+    private final ExecutorService threads = Executors.newCachedThreadPool(
+            new ThreadFactoryBuilder().setNameFormat("agent-%d").setDaemon(true).build());
+    private volatile ShuffleFolders shuffleFolders = new ShuffleFolders(List.of());
+    private ServedFolders served = new ServedFolders(List.of());
+    private volatile boolean stopped;
+
+    /** Waits until this executor has been admitted, since Spark may send it tasks before that. */
+    static Services services() {
+        return SERVICES.join();
+    }
+
+    @Override
+    public void init(PluginContext driver, Map<String, String> unused) {
+        threads.execute(() -> {
+            try {
+                live(driver);
+                if (stopped) {
+                    return;
+                }
+                LOG.warn("This executor ends, because it cannot run a task or cannot stop one");
+            } catch (Exception | Error e) {
+                LOG.error("This executor cannot run tasks", e);
+            }
+            Runtime.getRuntime().halt(EXIT_CODE);
+        });
+    }
+
+    /** Returns when this executor should end. */
+    private void live(PluginContext driver) throws Exception {
+        Path scratch = scratch(driver);
+        Object answer = driver.ask(new Messages.Hello(driver.executorID()));
+        for (int polls = 0; answer instanceof Messages.Refused; polls++) {
+            checkState(polls < MOST_STARTING_POLLS, "Spark has not told the driver of this executor");
+            Thread.sleep(STARTING_POLL_MILLIS);
+            answer = driver.ask(new Messages.Hello(driver.executorID()));
+        }
+        Messages.Welcome welcome = (Messages.Welcome) answer;
+        String name = driver.conf()
+                .get(SparkSettings.MACHINE_NAME, System.getenv().getOrDefault("QUORATE_MACHINE", welcome.host()));
+        MachineInfo machine = new MachineInfo(driver.executorID(), name, welcome.host(), welcome.cores());
+        TaskRunner taskRunner = new TaskRunner(welcome.settings(), scratch);
+        Services services = new Services(
+                driver, machine, taskRunner, threads, new AtomicBoolean(), new AtomicReference<>(List.of()));
+        while (!stopped && !taskRunner.needsRestart()) {
+            if (heartbeat(services) instanceof Heartbeat.Reply reply) {
+                if (reply.restart()) {
+                    return;
+                }
+                taskRunner.handle(reply.driverStatus());
+                services.stoppedRuns().set(reply.stoppedRuns());
+                served.deleteIfUnused(reply.driverStatus(), threads);
+                if (reply.probe()) {
+                    threads.execute(() -> probes.add(probe(services)));
+                }
+                if (reply.admitted() && SERVICES.complete(services)) {
+                    threads.execute(() -> warmUp(taskRunner, machine, welcome.warmUpJobs()));
+                }
+            }
+            Thread.sleep(DriverStatus.HEARTBEAT_MILLIS);
+        }
+    }
+
+    private Object heartbeat(Services services) {
+        try {
+            List<ProbeResult> ended = List.copyOf(probes);
+            Object reply = services.ask(new Heartbeat(
+                    services.machine(),
+                    services.taskRunner().takeProgress(),
+                    services.taskFailed().getAndSet(false),
+                    ended));
+            ended.forEach(unused -> probes.remove());
+            return reply;
+        } catch (IOException | OutOfMemoryError e) {
+            // Spark ends an executor whose driver is really gone.
+            LOG.debug("The driver did not answer a heartbeat", e);
+            return new Messages.Refused();
+        }
+    }
+
+    private ProbeResult probe(Services services) {
+        try {
+            shuffleFolders.probe();
+            return services.taskRunner().probe(services.machine());
+        } catch (IOException e) {
+            return Prober.unwritableScratch(e);
+        } catch (RuntimeException | Error e) {
+            LOG.warn("A probe broke down", e);
+            return new ProbeResult(ProbeResult.Finding.FAILED, "a test job broke down; see the executor's log");
+        }
+    }
+
+    /** Gets the kernel compiled while this executor has no task, so that a standby does not start cold. */
+    private void warmUp(TaskRunner taskRunner, MachineInfo machine, int jobs) {
+        try {
+            for (int job = 0; job < jobs; job++) {
+                while (sparkTasks.get() > 0) {
+                    Thread.sleep(DriverStatus.HEARTBEAT_MILLIS);
+                }
+                if (!taskRunner.warmUp(job, job == jobs - 1, machine, () -> sparkTasks.get() > 0)) {
+                    return;
+                }
+            }
+        } catch (InterruptedException e) {
+            LOG.debug("The warm-up was interrupted", e);
+        }
+    }
+
+    @Override
+    public void onTaskStart() {
+        sparkTasks.incrementAndGet();
+        shuffleFolders.restore();
+    }
+
+    @Override
+    public void onTaskSucceeded() {
+        sparkTasks.decrementAndGet();
+    }
+
+    @Override
+    public void onTaskFailed(TaskFailedReason reason) {
+        sparkTasks.decrementAndGet();
+        if (reason instanceof FetchFailed failure) {
+            // Spark names a shuffle file after the attempt that wrote it.
+            services().tell(new Messages.FetchFailed(failure.mapId()));
+        } else if (reason instanceof ExceptionFailure) {
+            services().taskFailed().set(true);
+        }
+    }
+
+    /** A folder for spills and jars on Spark's own disks, which a standalone worker and YARN name in variables. */
+    private Path scratch(PluginContext driver) throws IOException {
+        String disks = Stream.of("SPARK_EXECUTOR_DIRS", "LOCAL_DIRS", "SPARK_LOCAL_DIRS")
+                .map(System::getenv)
+                .filter(Objects::nonNull)
+                .findFirst()
+                .orElseGet(() -> driver.conf().get("spark.local.dir"));
+        List<Path> roots =
+                Splitter.onPattern("[,:]").splitToStream(disks).map(Path::of).toList();
+        List<Path> own = folders.claimUnclaimed(roots);
+        List<Path> orphans = ExecutorFolders.orphansBeside(own);
+        if (driver.conf().getBoolean("spark.shuffle.service.enabled", false)) {
+            served = new ServedFolders(orphans);
+        } else {
+            orphans.forEach(ExecutorFolders::delete);
+        }
+        shuffleFolders = ShuffleFolders.of(own, roots);
+        return own.isEmpty()
+                ? Files.createTempDirectory(Files.createDirectories(roots.get(0)), "quorate-")
+                : own.get(0).resolve("quorate");
+    }
+
+    @Override
+    public void shutdown() {
+        stopped = true;
+    }
+}

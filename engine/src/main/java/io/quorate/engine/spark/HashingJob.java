@@ -1,0 +1,44 @@
+package io.quorate.engine.spark;
+
+import io.quorate.engine.model.HashingResult;
+import io.quorate.engine.model.HashingStep;
+import io.quorate.engine.plan.HashingPlan;
+import io.quorate.protocol.wire.SurveyFiles;
+import io.quorate.protocol.wire.Surveyed;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.apache.spark.api.java.JavaSparkContext;
+
+/** Hashes a dataset as a series of Spark jobs: listing, hashing, indexing the large files, and storing the manifest. */
+final class HashingJob {
+    /** 128 GiB of input, whose chunks' digests take 75 MB of the driver's heap until their files are indexed. */
+    private static final int MOST_STEPS_AT_ONCE = 1024;
+
+    private HashingJob() {}
+
+    /** Returns when it has answered. */
+    static void run(
+            JavaSparkContext spark, SurveyFiles request, Supplier<List<String>> locations, Consumer<Surveyed> answer) {
+        HashingPlan plan = new HashingPlan(request, answer);
+        while (!plan.isAnswered()) {
+            List<HashingStep> steps = plan.take(MOST_STEPS_AT_ONCE);
+            List<String> executors = locations.get();
+            try {
+                List<HashingResult> reports = new PlacedRdd<HashingStep, HashingResult>(
+                                spark.parallelize(steps, steps.size()),
+                                step -> executors,
+                                (index, context, step) -> List.of(ExecutorAgent.services()
+                                                .taskRunner()
+                                                .hash(step.get().next()))
+                                        .iterator())
+                        .toJavaRDD()
+                        .collect();
+                reports.forEach(plan::ended);
+            } catch (Exception e) {
+                String description = "Spark could not hash the files: " + SparkDriver.firstLineOf(e);
+                plan.ended(new HashingResult.Failed(description));
+            }
+        }
+    }
+}

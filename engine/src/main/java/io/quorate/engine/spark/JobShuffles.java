@@ -1,0 +1,93 @@
+package io.quorate.engine.spark;
+
+import com.google.common.collect.Iterators;
+import io.quorate.engine.model.OutputSnapshot;
+import io.quorate.engine.plan.Stage;
+import java.io.Serializable;
+import java.util.BitSet;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.IntFunction;
+import org.apache.spark.HashPartitioner;
+import org.apache.spark.api.java.JavaRDD;
+import org.apache.spark.api.java.JavaSparkContext;
+import org.apache.spark.rdd.PartitionPruningRDD;
+import org.apache.spark.rdd.RDD;
+import org.apache.spark.rdd.ShuffledRDD;
+import scala.Function1;
+import scala.Tuple2;
+
+/**
+ * Turns the stages of one job into RDDs, and keeps the shuffles that they write. Thread-safe.
+ *
+ * <pre>
+ * maps:    one empty partition for each batch ─────────────► BatchRun ─► shuffle
+ * reduces: the input's shuffles, zipped ─► only the wanted ─► BatchRun ─► shuffle, unless the round is the last
+ * </pre>
+ */
+final class JobShuffles {
+    private final JavaSparkContext spark;
+
+    /** By the number of the stage that writes it. */
+    private final Map<Integer, JavaRDD<Tuple2<Integer, ShuffleBlock>>> shuffles = new HashMap<>();
+
+    JobShuffles(JavaSparkContext spark) {
+        this.spark = spark;
+    }
+
+    /** Returns the action that runs the stage, and waits for its end. */
+    synchronized Runnable define(Stage stage, IntFunction<List<String>> locationsByBatch) {
+        int job = stage.job().serial();
+        int number = stage.number();
+        OutputSnapshot wanted = stage.input().wanted();
+        RDD<Tuple2<Integer, ShuffleBlock>> tasks = new PlacedRdd<>(
+                inputOf(stage),
+                locationsByBatch,
+                (batch, context, shuffled) -> BatchRun.start(job, number, batch, wanted, context, shuffled));
+        if (!stage.writesShuffle()) {
+            return tasks::count;
+        }
+        // Spark runs a shuffle's stage only for a job that reads the shuffle. So one more partition, which stays
+        // empty, gives a job something to read.
+        int partitions = stage.job().layout().size(stage.round() + 1);
+        JavaRDD<Tuple2<Integer, ShuffleBlock>> shuffle = new ShuffledRDD<Integer, ShuffleBlock, ShuffleBlock>(
+                        tasks,
+                        new HashPartitioner(partitions + 1),
+                        PlacedRdd.anyType(),
+                        PlacedRdd.anyType(),
+                        PlacedRdd.anyType())
+                .setSerializer(new BlockSerializer())
+                .toJavaRDD();
+        shuffles.put(number, shuffle);
+        return () -> shuffle.collectPartitions(new int[] {partitions});
+    }
+
+    private JavaRDD<Tuple2<Integer, ShuffleBlock>> inputOf(Stage stage) {
+        if (stage.round() == 0) {
+            return spark.parallelize(Collections.emptyList(), stage.batches().size());
+        }
+        BitSet partitions = new BitSet();
+        stage.batches().forEach(batch -> partitions.set(stage.job().layout().indexOf(batch.get(0))));
+        var isWanted = (Function1<Object, Object> & Serializable) partition -> partitions.get((Integer) partition);
+        return PartitionPruningRDD.create(zip(stage.input().shuffles()).rdd(), isWanted)
+                .toJavaRDD();
+    }
+
+    /** As a balanced tree, since Spark walks and serialises RDDs by recursion. */
+    private JavaRDD<Tuple2<Integer, ShuffleBlock>> zip(List<Integer> stages) {
+        int half = stages.size() / 2;
+        return half == 0
+                ? shuffles.get(stages.get(0))
+                : zip(stages.subList(0, half))
+                        .zipPartitions(
+                                zip(stages.subList(half, stages.size())),
+                                (first, second) -> Iterators.concat(first, second));
+    }
+
+    /** Has every executor delete the job's shuffle files. */
+    synchronized void delete() {
+        shuffles.values().forEach(shuffle -> shuffle.rdd().cleanShuffleDependencies(false));
+    }
+}

@@ -1,0 +1,35 @@
+package io.quorate.engine.spark;
+
+import io.quorate.engine.model.Assignment;
+import io.quorate.engine.plan.JobStages;
+import io.quorate.engine.plan.TaskReport;
+import io.quorate.engine.task.MachineSettings;
+import java.io.Serializable;
+import java.util.List;
+
+/** What executors say to the driver besides their heartbeats, through Spark's channel for plugins. A job is named by its serial. */
+final class Messages {
+    private Messages() {}
+
+    /** Answered with {@link Welcome}, or with {@link Refused} until Spark has told the driver of the executor. */
+    record Hello(String executor) implements Serializable {}
+
+    record Welcome(String host, int cores, int warmUpJobs, MachineSettings settings) implements Serializable {}
+
+    /** Answered with an {@link Assignment}, or with {@link Refused}. */
+    record RunStarted(int job, int stage, int batch, long run, String executor) implements Serializable {}
+
+    /** Answered with {@link JobStages.Next}. */
+    record TaskEnded(int job, long run, TaskReport report) implements Serializable {}
+
+    /** @param last the report of the run's last task, if it has not been sent */
+    record RunEnded(int job, long run, boolean succeeded, List<TaskReport> last) implements Serializable {}
+
+    /** Spark could not fetch what this run wrote. */
+    record FetchFailed(long run) implements Serializable {}
+
+    /** Answered with whether the planner still waits for Spark to add an executor. */
+    record IsExecutorAwaited() implements Serializable {}
+
+    record Refused() implements Serializable {}
+}

@@ -1,0 +1,59 @@
+package io.quorate.engine.spark;
+
+import io.quorate.engine.model.OutputSnapshot;
+import io.quorate.engine.task.PieceSink;
+import io.quorate.kernel.Piece;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Picks a reduce's input from what Spark's shuffle delivers, and checks that it is exactly what the reduce will say
+ * that it consumed. Spark may deliver outputs that have been replaced, or a recomputed output in place of a wanted one.
+ * The kernel checks the bytes of each piece and their order in a segment; this class checks that no segment is absent.
+ */
+final class ShuffleInput {
+    private static final class Source {
+        final List<Integer> wantedTasks;
+        int blocks;
+        boolean whole;
+
+        Source(List<Integer> wantedTasks) {
+            this.wantedTasks = wantedTasks;
+        }
+    }
+
+    private final BlockFormat.Reader reader;
+    private final Map<Long, Source> byRun = new LinkedHashMap<>();
+
+    ShuffleInput(OutputSnapshot wanted, int partition) {
+        this.reader = new BlockFormat.Reader(partition);
+        wanted.sources().forEach(source -> byRun.put(source.run(), new Source(source.tasks())));
+    }
+
+    /** Passes on those of the block's pieces that belong to the input. */
+    void read(InputStream block, PieceSink sink) throws IOException {
+        Source source = reader.open(block) ? byRun.get(reader.run()) : null;
+        if (source == null) {
+            return;
+        }
+        source.blocks++;
+        for (Piece piece = reader.next(); piece != null; piece = reader.next()) {
+            if (Collections.binarySearch(source.wantedTasks, piece.task()) >= 0) {
+                sink.accept(piece);
+            }
+        }
+        source.whole = reader.wasWhole();
+    }
+
+    /** After the last block: the wanted runs whose block did not arrive exactly once, and whole. */
+    List<Long> incompleteRuns() {
+        return byRun.entrySet().stream()
+                .filter(run -> run.getValue().blocks != 1 || !run.getValue().whole)
+                .map(Map.Entry::getKey)
+                .toList();
+    }
+}

@@ -1,0 +1,322 @@
+package io.quorate.engine.spark;
+
+import com.google.common.base.Suppliers;
+import com.google.common.util.concurrent.ThreadFactoryBuilder;
+import io.quorate.engine.EngineProperties;
+import io.quorate.engine.model.Assignment;
+import io.quorate.engine.model.JobHandle;
+import io.quorate.engine.model.MachineInfo;
+import io.quorate.engine.plan.Heartbeat;
+import io.quorate.engine.plan.JobStages;
+import io.quorate.engine.plan.Planner;
+import io.quorate.engine.plan.Stage;
+import io.quorate.protocol.wire.SurveyFiles;
+import io.quorate.protocol.wire.Surveyed;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.IntFunction;
+import java.util.function.Supplier;
+import org.apache.spark.SparkContext;
+import org.apache.spark.api.java.JavaSparkContext;
+import org.apache.spark.api.plugin.DriverPlugin;
+import org.apache.spark.api.plugin.PluginContext;
+import org.apache.spark.scheduler.SparkListener;
+import org.apache.spark.scheduler.SparkListenerExecutorAdded;
+import org.apache.spark.scheduler.SparkListenerExecutorRemoved;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Submits stages and surveys as Spark jobs, and tells the planner what Spark and the executors say. */
+public final class SparkDriver {
+    private static final Logger LOG = LoggerFactory.getLogger(SparkDriver.class);
+
+    /** Spark never forgets a pool, so jobs take turns at these. Two jobs in one pool are served oldest first. */
+    private static final int POOLS = 32;
+
+    /** Time for cancelled tasks to stop, so that none writes a file after the job's files were deleted. */
+    private static final long DELETE_AFTER_SECONDS = 1;
+
+    /** Spark asks where each batch of a stage should run, and one answer serves them all. */
+    private static final long PLACEMENT_MILLIS = 100;
+
+    /** Gives one thread at a time the planner, and then does what the planner has decided. */
+    public interface Owner {
+        /** Empty if Spark is stopping, when nothing that it says counts. */
+        <T> Optional<T> decide(Function<Planner, T> decision);
+
+        void runStarted(Assignment assignment);
+
+        void runEnded(long run);
+
+        /** May wait for the store. */
+        Optional<Long> inputBytes(JobHandle job, List<Integer> maps);
+    }
+
+    private final EngineProperties settings;
+    private final Owner owner;
+    private final DynamicAllocation allocation;
+    private final AtomicBoolean awaitingExecutor = new AtomicBoolean();
+    private final JavaSparkContext spark;
+    private final ExecutorFolders folders = new ExecutorFolders();
+    private final RunningJobs running = new RunningJobs();
+    private final Map<Integer, JobShuffles> jobs = new ConcurrentHashMap<>();
+
+    /** Spark's actions block, so each unfinished stage has a thread. */
+    private final ExecutorService threads = Executors.newCachedThreadPool(
+            new ThreadFactoryBuilder().setNameFormat("stage-%d").setDaemon(true).build());
+
+    public SparkDriver(EngineProperties settings, Path scratch, Owner owner) throws IOException {
+        this.settings = settings;
+        this.owner = owner;
+        this.allocation = new DynamicAllocation(settings);
+        EnginePlugin.setDriver(new Endpoint());
+        this.spark = new JavaSparkContext(SparkSettings.of(settings, scratch));
+        if (!settings.isEmbedded()) {
+            folders.claimUnclaimed(List.of(scratch));
+        }
+    }
+
+    public boolean isStopped() {
+        return spark.sc().isStopped();
+    }
+
+    /** Has Spark add an executor to those with so many cores, unless that is under way. Returns at once. */
+    public void requestExecutor(int cores) {
+        if (awaitingExecutor.compareAndSet(false, true)) {
+            threads.execute(() -> {
+                try {
+                    label("executors", "Waiting for an executor", "executors");
+                    DynamicAllocation.awaitExecutor(spark, cores);
+                } catch (Exception e) {
+                    LOG.warn("Spark has given up a request for an executor: {}", firstLineOf(e));
+                } finally {
+                    awaitingExecutor.set(false);
+                }
+            });
+        }
+    }
+
+    /** Returns at once. The hosts that have a batch's input are listed under its first task. */
+    public void submit(Stage stage, Map<Integer, List<String>> hostsByTask) {
+        JobHandle job = stage.job();
+        JobShuffles shuffles = jobs.computeIfAbsent(job.serial(), serial -> new JobShuffles(spark));
+        running.add(stage);
+        threads.execute(() -> {
+            Optional<String> error = Optional.empty();
+            try {
+                IntFunction<List<String>> locations = locationsOf(stage, hostsByTask);
+                String name = nameOf(stage) + inputSizeOf(stage);
+                label(job.id(), name, stage.request().again() ? "again" : "job-" + job.serial() % POOLS);
+                spark.sc().addJobTag(tagOf(job));
+                Runnable action = shuffles.define(stage, locations);
+                if (stage.writesShuffle()) {
+                    // The shuffle's stage has its name by now. This one is for the empty stage that ends the Spark job.
+                    spark.setCallSite(job.id() + ": end of stage");
+                }
+                running.awaitInputOf(stage);
+                action.run();
+            } catch (Exception | Error e) {
+                error = Optional.of(firstLineOf(e));
+                if (jobs.containsKey(job.serial())) {
+                    LOG.warn("Spark has given up the stage '{}'", nameOf(stage), e);
+                }
+            }
+            running.remove(stage);
+            Optional<String> failure = error;
+            tellJob(job.serial(), stages -> stages.stageEnded(stage.number(), failure));
+        });
+    }
+
+    /** Spark puts whole stack traces into its messages, and logs them itself. */
+    static String firstLineOf(Throwable error) {
+        return error.toString().lines().findFirst().orElse("");
+    }
+
+    private static String nameOf(Stage stage) {
+        int tasks = stage.batches().stream().mapToInt(List::size).sum();
+        return "%s: %d of %d %s%s"
+                .formatted(
+                        stage.job().id(),
+                        tasks,
+                        stage.job().layout().size(stage.round()),
+                        stage.round() == 0 ? "maps" : "reduces of round " + stage.round(),
+                        stage.request().again() ? ", again" : "");
+    }
+
+    /** Spark has no public call that fills its column "Input", so the size goes into the name, if anyone can see it. */
+    private String inputSizeOf(Stage stage) {
+        if (stage.round() > 0 || !SparkSettings.showsStages(spark.getConf())) {
+            return "";
+        }
+        List<Integer> maps = stage.batches().stream().flatMap(List::stream).toList();
+        return owner.inputBytes(stage.job(), maps)
+                .map(bytes -> ", on %,.1f MiB".formatted(bytes / (double) (1 << 20)))
+                .orElse("");
+    }
+
+    /** Names, in Spark's pages and event log, whatever this thread submits next. */
+    private void label(String group, String name, String pool) {
+        spark.setJobGroup(group, name, true);
+        spark.setCallSite(name);
+        spark.setLocalProperty("spark.scheduler.pool", pool);
+        spark.sc().clearJobTags();
+    }
+
+    /** A job's ID would not do, since a job can be closed and opened again. */
+    private static String tagOf(JobHandle job) {
+        return "quorate-" + job.serial();
+    }
+
+    /** By batch. Spark asks again when it makes lost outputs anew, and other machines may be fit for them by then. */
+    private IntFunction<List<String>> locationsOf(Stage stage, Map<Integer, List<String>> hostsByTask) {
+        Supplier<List<String>> executors = Suppliers.memoizeWithExpiration(
+                () -> locationsOf(
+                        owner.decide(planner -> planner.find(stage.job().serial())
+                                        .map(job -> job.machinesFor(stage))
+                                        .orElse(List.of()))
+                                .orElse(List.of())),
+                Duration.ofMillis(PLACEMENT_MILLIS));
+        return batch -> executors.get().isEmpty()
+                ? hostsByTask.getOrDefault(stage.batches().get(batch).get(0), List.of())
+                : executors.get();
+    }
+
+    /** In Spark's notation for a preferred location that is one executor. */
+    private static List<String> locationsOf(List<MachineInfo> machines) {
+        return machines.stream()
+                .map(machine -> "executor_" + machine.host() + "_" + machine.executor())
+                .toList();
+    }
+
+    /** Stops the job's tasks, and deletes its shuffle files. */
+    public void close(JobHandle job) {
+        JobShuffles shuffles = jobs.remove(job.serial());
+        if (shuffles != null) {
+            spark.sc().cancelJobsWithTag(tagOf(job));
+            CompletableFuture.delayedExecutor(DELETE_AFTER_SECONDS, TimeUnit.SECONDS, threads)
+                    .execute(() -> {
+                        shuffles.delete();
+                        freeBroadcasts();
+                    });
+        }
+    }
+
+    /**
+     * Spark frees what it broadcast for a stage only when the driver collects its garbage, and starts a dozen threads
+     * for each. A cluster's driver seldom has to collect, and would then start 200 at once.
+     */
+    private void freeBroadcasts() {
+        if (!settings.isEmbedded() && jobs.isEmpty()) {
+            System.gc();
+        }
+    }
+
+    public void survey(SurveyFiles request, Consumer<Surveyed> answer) {
+        threads.execute(() -> {
+            label("dataset " + request.getRoot(), "Hashing the files under " + request.getRoot(), "hashing");
+            HashingJob.run(
+                    spark,
+                    request,
+                    () -> locationsOf(owner.decide(Planner::restriction).orElse(List.of())),
+                    answer);
+        });
+    }
+
+    private void tell(Consumer<Planner> news) {
+        owner.decide(planner -> {
+            news.accept(planner);
+            return true;
+        });
+    }
+
+    private void tellJob(int serial, Consumer<JobStages> news) {
+        tell(planner -> planner.find(serial).ifPresent(news));
+    }
+
+    /** Hears from Spark of executors that come and go, and from their agents of all else. */
+    private final class Endpoint extends SparkListener implements DriverPlugin {
+        private final Map<String, Messages.Welcome> executors = new ConcurrentHashMap<>();
+
+        @Override
+        public Map<String, String> init(SparkContext starting, PluginContext unused) {
+            starting.addSparkListener(this);
+            return Map.of();
+        }
+
+        @Override
+        public void onExecutorAdded(SparkListenerExecutorAdded added) {
+            String host = added.executorInfo().executorHost();
+            int cores = added.executorInfo().totalCores();
+            int warmUpJobs = allocation.keepsExecutors() ? settings.warmUpJobs() : 0;
+            executors.put(
+                    added.executorId(), new Messages.Welcome(host, cores, warmUpJobs, settings.machineSettings()));
+        }
+
+        @Override
+        public void onExecutorRemoved(SparkListenerExecutorRemoved removed) {
+            LOG.info("Executor {} is gone: {}", removed.executorId(), removed.reason());
+            executors.remove(removed.executorId());
+            if (allocation.isRelease(removed)) {
+                tell(planner -> planner.executorReleased(removed.executorId()));
+            } else {
+                tell(planner -> planner.executorRemoved(removed.executorId()));
+            }
+        }
+
+        @Override
+        public Object receive(Object message) {
+            if (message instanceof Messages.RunEnded ended) {
+                tell(planner -> {
+                    owner.runEnded(ended.run());
+                    planner.find(ended.job()).ifPresent(job -> {
+                        ended.last().forEach(report -> job.taskEnded(ended.run(), report));
+                        job.runEnded(ended.run(), ended.succeeded());
+                    });
+                });
+            } else if (message instanceof Messages.FetchFailed failure) {
+                tell(planner -> planner.fetchFailed(failure.run()));
+            } else {
+                return owner.decide(planner -> answer(planner, message)).orElseGet(Messages.Refused::new);
+            }
+            // Those two may be one-way, and Spark warns of any answer to such a message.
+            return null;
+        }
+
+        private Object answer(Planner planner, Object message) {
+            if (message instanceof Messages.TaskEnded ended) {
+                return planner.find(ended.job())
+                        .map(job -> job.taskEnded(ended.run(), ended.report()))
+                        .orElse(JobStages.Next.FAIL);
+            }
+            if (message instanceof Messages.RunStarted run) {
+                Optional<Assignment> assignment = planner.find(run.job())
+                        .flatMap(job -> job.start(run.stage(), run.batch(), run.run(), run.executor()));
+                assignment.ifPresent(owner::runStarted);
+                return assignment.isPresent() ? assignment.get() : new Messages.Refused();
+            }
+            if (message instanceof Messages.IsExecutorAwaited) {
+                return planner.awaitsExecutor();
+            }
+            if (message instanceof Heartbeat beat) {
+                // An executor that Spark has given up may wake once more.
+                return executors.containsKey(beat.machine().executor())
+                        ? planner.heartbeat(beat)
+                        : new Messages.Refused();
+            }
+            Object welcome = executors.get(((Messages.Hello) message).executor());
+            return welcome != null ? welcome : new Messages.Refused();
+        }
+    }
+}

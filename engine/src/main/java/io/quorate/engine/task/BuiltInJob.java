@@ -1,0 +1,160 @@
+package io.quorate.engine.task;
+
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
+import com.google.protobuf.ByteString;
+import io.quorate.api.Job;
+import io.quorate.engine.model.AttemptOutcome;
+import io.quorate.engine.model.JobHandle;
+import io.quorate.engine.model.MachineInfo;
+import io.quorate.engine.model.SegmentTable;
+import io.quorate.engine.model.TaskBatch;
+import io.quorate.kernel.Piece;
+import io.quorate.protocol.wire.Attempt;
+import io.quorate.protocol.wire.Manifest;
+import io.quorate.protocol.wire.Specification;
+import io.quorate.protocol.wire.TaskResult;
+import io.quorate.store.ChunkSums;
+import io.quorate.store.Store;
+import io.quorate.store.StoreKey;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Collections;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.BooleanSupplier;
+import java.util.zip.ZipEntry;
+import java.util.zip.ZipOutputStream;
+
+/**
+ * Runs a job of the engine's own on one machine, through the classes that real tasks use. Its code, input and output are
+ * in a store of its own in the scratch folder, and its segments stay in memory. Fault injection does not see its tasks.
+ * Not thread-safe.
+ */
+final class BuiltInJob {
+    /** Real jobs' serials start at one. */
+    private static final int SERIAL = 0;
+
+    private static final String ROOT = "built-in";
+    private static final String FILE = "lines";
+
+    interface InputWriter {
+        void write(Path file) throws IOException;
+    }
+
+    private final Store store;
+    private final LocalJobs jobs;
+    private final Path input;
+    private final long inputBytes;
+    private final Specification common;
+
+    /**
+     * @param code a class without nested classes that uses only the job API and the JDK, since its jar holds one file
+     */
+    BuiltInJob(Path folder, Class<? extends Job> code, InputWriter lines) throws IOException {
+        store = Store.open(folder.resolve("store").toString(), Map.of(), StoreKey.random());
+        jobs = new LocalJobs(store, folder);
+        input = Files.createDirectories(folder.resolve("store").resolve(ROOT)).resolve(FILE);
+        lines.write(input);
+        inputBytes = Files.size(input);
+        ChunkSums sums = store.inputs().hash(ROOT, FILE, 0, inputBytes);
+        Manifest manifest = Manifest.newBuilder()
+                .addFiles(store.inputs().index(FILE, inputBytes, List.of(sums)))
+                .build();
+        common = Specification.newBuilder()
+                .setDataset(ROOT)
+                .setManifestDigest(store.blobs().put(manifest.toByteString()))
+                .setCodeDigest(store.blobs().put(jar(code)))
+                .setClassName(code.getName())
+                .build();
+    }
+
+    boolean hasInput() {
+        return Files.exists(input);
+    }
+
+    /** The caller adds the partitions and any parameters. */
+    Specification.Builder specification(int maps) {
+        return common.toBuilder().setSplitBytes(inputBytes / maps + 1).setMaps(maps);
+    }
+
+    /** Returns the result of the last task, or nothing if the job gave way before it. */
+    Optional<TaskResult> run(Specification specification, MachineInfo machine, BooleanSupplier mustGiveWay)
+            throws IOException {
+        JobHandle job = new JobHandle(SERIAL, ROOT, specification, ROOT);
+        InMemory streams = new InMemory();
+        try {
+            // The scan is what keeps a loader for the next run.
+            jobs.of(job).mayShareJvm();
+            for (int round = 0; round <= job.layout().lastRound(); round++) {
+                ListMultimap<Integer, Piece> upstream = streams.written;
+                streams.written = ArrayListMultimap.create();
+                for (int task = job.layout().first(round); task < job.layout().end(round); task++) {
+                    if (mustGiveWay.getAsBoolean()) {
+                        return Optional.empty();
+                    }
+                    streams.unread = upstream.get(job.layout().indexOf(task)).iterator();
+                    TaskBatch taskBatch = new TaskBatch(job, round, List.of(task), false, false);
+                    try (KernelTaskExecutor taskExecutor =
+                            new KernelTaskExecutor(store, jobs, false, Optional.empty())) {
+                        new TaskLoop(taskBatch, machine, taskExecutor, new Progress(), streams).run();
+                    }
+                }
+            }
+            return streams.lastResult;
+        } finally {
+            jobs.forget(serial -> true);
+            store.outputs().deleteAll(job.id());
+        }
+    }
+
+    /** Takes the place of Spark's shuffle. */
+    private static final class InMemory implements TaskStreams {
+        /** By partition, the pieces of the current round. */
+        ListMultimap<Integer, Piece> written = ArrayListMultimap.create();
+
+        Iterator<Piece> unread = Collections.emptyIterator();
+        Optional<TaskResult> lastResult = Optional.empty();
+
+        @Override
+        public Piece read() {
+            return unread.hasNext() ? unread.next() : null;
+        }
+
+        @Override
+        public void write(Piece piece) {
+            written.put(
+                    piece.partition(), new Piece(piece.task(), piece.partition(), piece.toArray(), 0, piece.length()));
+        }
+
+        @Override
+        public boolean computed(Attempt attempt, SegmentTable segments) {
+            lastResult = Optional.of(attempt.getResult());
+            return true;
+        }
+
+        @Override
+        public boolean failed(AttemptOutcome outcome) throws IOException {
+            throw new IOException(
+                    outcome instanceof AttemptOutcome.Failed failed
+                            ? failed.attempt().getTrouble().getDescription()
+                                    + failed.attempt().getDetail()
+                            : "a task ended with " + outcome);
+        }
+    }
+
+    private static ByteString jar(Class<? extends Job> code) throws IOException {
+        String name = code.getName().replace('.', '/') + ".class";
+        ByteString.Output bytes = ByteString.newOutput();
+        try (ZipOutputStream zip = new ZipOutputStream(bytes);
+                InputStream classFile = code.getResourceAsStream("/" + name)) {
+            zip.putNextEntry(new ZipEntry(name));
+            classFile.transferTo(zip);
+        }
+        return bytes.toByteString();
+    }
+}

@@ -1,0 +1,281 @@
+package io.quorate.engine.task;
+
+import com.google.common.base.Splitter;
+import io.quorate.engine.model.AttemptOutcome;
+import io.quorate.kernel.Piece;
+import io.quorate.kernel.PieceSource;
+import io.quorate.protocol.wire.Attempt;
+import io.quorate.protocol.wire.FailureKind;
+import java.io.Closeable;
+import java.io.File;
+import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.lang.management.ManagementFactory;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One child JVM, which runs tasks of one job, one at a time. Whatever they do to the JVM reaches no other job, and its
+ * death can be blamed on exactly one task. See {@link ChildMain} for the other end.
+ */
+final class ChildTaskExecutor implements TaskExecutor, Closeable {
+    private static final Logger LOG = LoggerFactory.getLogger(ChildTaskExecutor.class);
+
+    // Moves the pipes to descriptors 3 and 4. What a job, its native code or its processes print goes to the log.
+    private static final String REDIRECT = "exec \"$@\" 3<&0 4>&1 </dev/null >&2";
+    // The JVM creates this file when its heap is full, and then exits, so that no job can catch the error and go on.
+    private static final String OUT_OF_MEMORY = "out-of-memory";
+    // Every process that a task starts inherits this variable, and so can be found after its parent has ended.
+    private static final String OWNER_VARIABLE = "QUORATE_CHILD";
+    // Twenty times the JVM's thresholds. Every child compiles for itself, so only code that stays hot is worth it.
+    private static final List<String> LATE_COMPILATION = List.of(
+            "-XX:Tier4InvocationThreshold=100000",
+            "-XX:Tier4MinInvocationThreshold=12000",
+            "-XX:Tier4CompileThreshold=300000",
+            "-XX:Tier4BackEdgeThreshold=800000");
+    private static final Pattern RESIDENT_KIB = Pattern.compile("RssAnon:\\s*(\\d+)");
+    // What SIGHUP, SIGINT, SIGKILL and SIGTERM leave. Operators send these; jobs hardly ever do.
+    private static final Set<Integer> EXIT_CODES_OF_SIGNALS = Set.of(129, 130, 137, 143);
+    // A JVM that has closed its output is gone within this, crash report included.
+    private static final long EXIT_SECONDS = 20;
+
+    private final MachineSettings settings;
+    private final LocalJobs jobs;
+    private final Path scratch;
+    private final int serial;
+    private final long heapBytes;
+    private volatile Process child;
+    private volatile boolean killed;
+    private volatile boolean onFirstTask = true;
+    private volatile long idleBytes;
+    private ChildPipe pipe;
+
+    ChildTaskExecutor(MachineSettings settings, LocalJobs jobs, Path scratch, int serial, long heapBytes) {
+        this.settings = settings;
+        this.jobs = jobs;
+        this.scratch = scratch.toAbsolutePath();
+        this.serial = serial;
+        this.heapBytes = heapBytes;
+    }
+
+    /** Whether a child goes on after such a failure. It loads the job's classes anew first. */
+    static boolean survives(FailureKind kind) {
+        return kind == FailureKind.FAILURE_KIND_EXCEPTION || kind == FailureKind.FAILURE_KIND_EXIT_CODE;
+    }
+
+    int serial() {
+        return serial;
+    }
+
+    long heapBytes() {
+        return heapBytes;
+    }
+
+    /** The memory that the process held at the end of its last task. */
+    long idleBytes() {
+        return idleBytes;
+    }
+
+    /** Whether the task that runs, or that ran last, found the JVM fresh. */
+    boolean isOnFirstTask() {
+        return onFirstTask;
+    }
+
+    boolean isAlive() {
+        return !killed && child != null && child.isAlive();
+    }
+
+    @Override
+    public AttemptOutcome compute(TaskSpec spec, PieceSource input, PieceSink output, Progress progress)
+            throws IOException {
+        boolean reusable = false;
+        try {
+            progress.waitForSite();
+            if (spec.round() == 0) {
+                // So that a death can be reported with the name of the file.
+                jobs.of(spec.job()).input();
+            }
+            onFirstTask = child == null;
+            if (onFirstTask) {
+                start();
+            }
+            progress.returnToJob();
+            progress.tick();
+            AttemptOutcome outcome = exchange(spec, input, output, progress);
+            idleBytes = residentBytes();
+            reusable = outcome instanceof AttemptOutcome.Computed
+                    || (outcome instanceof AttemptOutcome.Failed none
+                            && survives(none.attempt().getResult().getFailure()));
+            return outcome;
+        } finally {
+            if (!reusable) {
+                close();
+            }
+        }
+    }
+
+    private AttemptOutcome exchange(TaskSpec spec, PieceSource input, PieceSink output, Progress progress)
+            throws IOException {
+        try {
+            pipe.send(spec);
+            for (Piece piece = input.next(); piece != null; piece = input.next()) {
+                progress.tick();
+                pipe.send(piece);
+            }
+            pipe.send(ChildPipe.Signal.END_OF_INPUT);
+            return receive(output, progress);
+        } catch (ChildPipe.BrokenException broken) {
+            progress.tick();
+            return died(spec);
+        }
+    }
+
+    private AttemptOutcome receive(PieceSink output, Progress progress) throws IOException {
+        while (true) {
+            Object message = pipe.receive();
+            progress.tick();
+            if (message instanceof Piece piece) {
+                output.accept(piece);
+            } else if (message instanceof AttemptOutcome outcome) {
+                return outcome;
+            }
+        }
+    }
+
+    private void start() throws IOException {
+        Path work = Files.createDirectories(scratch.resolve(ChildMain.WORKING_FOLDER));
+        Path temporary = Files.createDirectories(scratch.resolve(ChildMain.TEMPORARY_FOLDER));
+        List<String> command = new ArrayList<>(List.of("/bin/sh", "-c", REDIRECT, "sh"));
+        command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+        ManagementFactory.getRuntimeMXBean().getInputArguments().stream()
+                .filter(option -> option.matches("(?s)(-D|-Xss|--add-opens=).*"))
+                .forEach(command::add);
+        command.addAll(MachineSettings.PINNED_JVM_OPTIONS);
+        command.addAll(List.of("-Duser.dir=" + work, "-Duser.home=" + work, "-Djava.io.tmpdir=" + temporary));
+        command.addAll(List.of("-Xms64m", "-Xmx" + heapBytes / 1024 + "k", "-XX:+UseSerialGC"));
+        command.addAll(List.of("-XX:-UsePerfData", "-XX:-CreateCoredumpOnCrash", "-XX:+ExitOnOutOfMemoryError"));
+        // Log4j's full implementation takes half of a child's start, and a child only ever logs a warning.
+        command.add("-Dlog4j2.loggerContextFactory=org.apache.logging.log4j.simple.SimpleLoggerContextFactory");
+        command.add("-Dlog4j2.simplelogLevel=WARN");
+        command.addAll(LATE_COMPILATION);
+        command.add("-XX:OnOutOfMemoryError=: > ../" + OUT_OF_MEMORY);
+        command.add("-XX:ErrorFile=" + scratch.resolve("crash.log"));
+        command.addAll(List.of("-cp", absoluteClassPath(), ChildMain.class.getName(), scratch.toString()));
+        command.add(jobs.downloads().toAbsolutePath().toString());
+        ProcessBuilder builder = new ProcessBuilder(command).directory(work.toFile());
+        builder.environment().put("TMPDIR", temporary.toString());
+        builder.environment().put(OWNER_VARIABLE, scratch.toString());
+        child = builder.redirectError(ProcessBuilder.Redirect.INHERIT).start();
+        pipe = new ChildPipe(child.getInputStream(), child.getOutputStream());
+        pipe.send(settings);
+        // A child that cannot even start says nothing about the job, so this failure is only trouble.
+        if (pipe.receive() != ChildPipe.Signal.READY) {
+            throw new IOException("a child JVM did not start as expected; see the machine's log");
+        }
+    }
+
+    private static String absoluteClassPath() {
+        return Splitter.on(File.pathSeparator)
+                .splitToStream(System.getProperty("java.class.path"))
+                .map(entry -> new File(entry).getAbsolutePath())
+                .collect(Collectors.joining(File.pathSeparator));
+    }
+
+    private long residentBytes() {
+        try {
+            Matcher line = RESIDENT_KIB.matcher(Files.readString(Path.of("/proc/" + child.pid() + "/status")));
+            return line.find() ? Long.parseLong(line.group(1)) * 1024 : heapBytes;
+        } catch (IOException unknown) {
+            return heapBytes;
+        }
+    }
+
+    private AttemptOutcome died(TaskSpec spec) throws IOException {
+        try {
+            if (!child.waitFor(EXIT_SECONDS, TimeUnit.SECONDS)) {
+                throw new IOException("the task's JVM wrote something else than its result to its pipe");
+            }
+        } catch (InterruptedException e) {
+            throw new InterruptedIOException("interrupted while waiting for a child JVM");
+        }
+        if (Files.exists(scratch.resolve(OUT_OF_MEMORY))) {
+            String detail =
+                    "java.lang.OutOfMemoryError, with a heap of " + (heapBytes >> 20) + " MiB for this task alone";
+            return new AttemptOutcome.Failed(
+                    spec.failure(FailureKind.FAILURE_KIND_OUT_OF_MEMORY, jobs.describeInput(spec), detail));
+        }
+        Attempt attempt = spec.failure(
+                FailureKind.FAILURE_KIND_DEAD_JVM,
+                jobs.describeInput(spec),
+                "The JVM that ran nothing but this task exited with " + child.exitValue() + ".");
+        return EXIT_CODES_OF_SIGNALS.contains(child.exitValue())
+                ? new AttemptOutcome.Killed(attempt)
+                : new AttemptOutcome.Failed(attempt);
+    }
+
+    /** May be called from any thread. Up to a heartbeat late. */
+    boolean isWaitingForSite() {
+        return child != null && Files.exists(scratch.resolve(ChildMain.WAITING_FOR_SITE));
+    }
+
+    /** May be called from any thread. */
+    String explainHang() {
+        try {
+            return Files.readString(scratch.resolve(ChildMain.HANG_EXPLANATION));
+        } catch (IOException hasNone) {
+            return "";
+        }
+    }
+
+    /** May be called from any thread. */
+    void kill() {
+        killed = true;
+        Process running = child;
+        if (running != null) {
+            running.descendants().forEach(ProcessHandle::destroyForcibly);
+            running.destroyForcibly();
+        }
+    }
+
+    /** Ends whatever the tasks of the child with this folder have started and left running. */
+    static void killProcessesOfTasks(Path scratch) {
+        String mark = OWNER_VARIABLE + "=" + scratch + "\0";
+        ProcessHandle.allProcesses()
+                .filter(process -> !process.equals(ProcessHandle.current())
+                        && environmentOf(process).contains(mark))
+                .forEach(ProcessHandle::destroyForcibly);
+    }
+
+    private static String environmentOf(ProcessHandle process) {
+        try {
+            return new String(
+                    Files.readAllBytes(Path.of("/proc/" + process.pid() + "/environ")), StandardCharsets.UTF_8);
+        } catch (IOException endedOrAnotherUsers) {
+            return "";
+        }
+    }
+
+    @Override
+    public void close() {
+        kill();
+        if (child != null) {
+            child.onExit().join();
+            killProcessesOfTasks(scratch);
+        }
+        try {
+            LocalJobs.deleteFolder(scratch);
+        } catch (IOException e) {
+            LOG.warn("{} stays until the executor's folder is deleted", scratch, e);
+        }
+    }
+}

@@ -1,0 +1,65 @@
+package io.quorate.engine.task;
+
+import io.quorate.engine.model.HashingResult;
+import io.quorate.engine.model.HashingStep;
+import io.quorate.engine.model.HashingStep.Range;
+import io.quorate.protocol.wire.ManifestFile;
+import io.quorate.store.ChunkSums;
+import io.quorate.store.Store;
+import io.quorate.store.StoredFile;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** Performs the steps of hashing a dataset. */
+final class DatasetHasher {
+    private final Store store;
+
+    DatasetHasher(Store store) {
+        this.store = store;
+    }
+
+    HashingResult perform(HashingStep step) {
+        try {
+            if (step instanceof HashingStep.ListFiles list) {
+                long epochMillis = System.currentTimeMillis();
+                List<StoredFile> files = store.inputs().listDelivered(list.root());
+                return new HashingResult.Listed(
+                        files,
+                        epochMillis,
+                        list.onlyNewFiles() ? store.hashMemory().recall(list.root(), files) : Map.of());
+            }
+            if (step instanceof HashingStep.Hash hash) {
+                return hash(hash);
+            }
+            if (step instanceof HashingStep.Index index) {
+                ManifestFile file = store.inputs().index(index.path(), index.lengthBytes(), index.ranges());
+                return new HashingResult.Hashed(List.of(file), Map.of());
+            }
+            HashingStep.StoreManifest last = (HashingStep.StoreManifest) step;
+            store.hashMemory().remember(last.root(), last.manifest(), last.stamps());
+            return new HashingResult.ManifestStored(
+                    store.blobs().put(last.manifest().toByteString()));
+        } catch (IllegalArgumentException e) {
+            return new HashingResult.Failed(String.valueOf(e.getMessage()));
+        } catch (IOException | RuntimeException e) {
+            return new HashingResult.Failed(e.toString());
+        }
+    }
+
+    private HashingResult hash(HashingStep.Hash step) throws IOException {
+        List<ManifestFile> files = new ArrayList<>();
+        Map<Range, ChunkSums> ranges = new HashMap<>();
+        for (Range range : step.ranges()) {
+            ChunkSums sums = store.inputs().hash(step.root(), range.path(), range.offsetBytes(), range.lengthBytes());
+            if (range.isWholeFile()) {
+                files.add(store.inputs().index(range.path(), range.fileBytes(), List.of(sums)));
+            } else {
+                ranges.put(range, sums);
+            }
+        }
+        return new HashingResult.Hashed(files, ranges);
+    }
+}

@@ -1,0 +1,80 @@
+package io.quorate.engine.task;
+
+import io.quorate.kernel.Watcher;
+import java.util.Optional;
+import java.util.concurrent.CancellationException;
+import java.util.function.Supplier;
+
+/** Shared by the thread that runs a batch, which writes it, and the thread that watches. */
+final class Progress implements Watcher {
+    private volatile boolean moved;
+    private volatile boolean waitingForSite;
+    private volatile int task;
+    private volatile boolean cancelled;
+    private volatile Optional<Supplier<String>> explanation = Optional.empty();
+
+    void start(int nextTask) {
+        task = nextTask;
+        explanation = Optional.empty();
+        waitingForSite = false;
+        tick();
+    }
+
+    @Override
+    public void run() {
+        tick();
+    }
+
+    @Override
+    public void explainHangWith(Supplier<String> newExplanation) {
+        explanation = Optional.of(newExplanation);
+    }
+
+    /** What the task itself has to say about standing still. */
+    Optional<String> explainHang() {
+        return explanation.map(Supplier::get);
+    }
+
+    /** Throws once the work is cancelled. */
+    void tick() {
+        if (cancelled) {
+            throw new CancellationException("the task is no longer wanted");
+        }
+        // The kernel calls this every few records, and a volatile read is far cheaper than a write.
+        if (!moved) {
+            moved = true;
+        }
+    }
+
+    /** A task that is stuck between this and {@link #returnToJob} is held up by the site, not by the job. */
+    void waitForSite() {
+        // An interrupt that the job left would close the site's files. One that cancels is still heard, by the tick.
+        Thread.interrupted();
+        tick();
+        waitingForSite = true;
+    }
+
+    void returnToJob() {
+        waitingForSite = false;
+    }
+
+    boolean isWaitingForSite() {
+        return waitingForSite;
+    }
+
+    int task() {
+        return task;
+    }
+
+    boolean hasMovedSinceLastAsked() {
+        boolean answer = moved;
+        if (answer) {
+            moved = false;
+        }
+        return answer;
+    }
+
+    void cancel() {
+        cancelled = true;
+    }
+}

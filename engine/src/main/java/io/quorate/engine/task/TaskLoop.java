@@ -1,0 +1,78 @@
+package io.quorate.engine.task;
+
+import io.quorate.engine.model.AttemptOutcome;
+import io.quorate.engine.model.MachineInfo;
+import io.quorate.engine.model.TaskBatch;
+import io.quorate.kernel.Piece;
+import java.io.IOException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Runs a batch's tasks one after another on {@link TaskStreams}, and reports each as it ends. */
+record TaskLoop(
+        TaskBatch taskBatch, MachineInfo machine, TaskExecutor taskExecutor, Progress progress, TaskStreams streams) {
+    private static final Logger LOG = LoggerFactory.getLogger(TaskLoop.class);
+
+    // The JVM and Spark, before any task.
+    private static final long RESERVED_HEAP_BYTES = 192L << 20;
+    private static final long LEAST_SHARE_BYTES = 32L << 20;
+    // Sorting more at once gains nothing.
+    private static final long MOST_SHARE_BYTES = 2L << 30;
+
+    static long shareBytes(MachineInfo machine) {
+        long share = (Runtime.getRuntime().maxMemory() - RESERVED_HEAP_BYTES) / machine.cores();
+        return Math.max(LEAST_SHARE_BYTES, Math.min(MOST_SHARE_BYTES, share));
+    }
+
+    /** The kernel gets half of a core's share of the heap. The rest is for the job's code and for the shuffle. */
+    TaskSpec specFor(int task) {
+        boolean first = task == taskBatch.tasks().get(0);
+        return new TaskSpec(
+                taskBatch.job(), task, machine.name(), taskBatch.afresh() && first, shareBytes(machine) / 2);
+    }
+
+    void run() throws IOException {
+        for (int task : taskBatch.tasks()) {
+            AttemptOutcome outcome = compute(task);
+            progress.waitForSite();
+            boolean goesOn = outcome instanceof AttemptOutcome.Computed computed
+                    ? streams.computed(computed.attempt(), computed.segments())
+                    : streams.failed(outcome);
+            if (!goesOn) {
+                return;
+            }
+        }
+    }
+
+    private AttemptOutcome compute(int task) {
+        progress.start(task);
+        TaskSpec spec = specFor(task);
+        try {
+            return taskExecutor.compute(spec, this::read, this::write, progress);
+        } catch (IOException e) {
+            return new AttemptOutcome.Failed(spec.trouble(e.toString()));
+        } catch (RuntimeException | LinkageError e) {
+            progress.tick();
+            LOG.warn(
+                    "Task {} of job {} met an error of the engine's",
+                    task,
+                    spec.job().id(),
+                    e);
+            return new AttemptOutcome.Failed(spec.trouble(e.toString()));
+        }
+    }
+
+    /** Waiting for Spark is no hang of the job's. */
+    private Piece read() throws IOException {
+        progress.waitForSite();
+        Piece piece = streams.read();
+        progress.returnToJob();
+        return piece;
+    }
+
+    private void write(Piece piece) throws IOException {
+        progress.waitForSite();
+        streams.write(piece);
+        progress.returnToJob();
+    }
+}

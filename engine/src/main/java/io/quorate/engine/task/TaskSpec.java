@@ -1,0 +1,55 @@
+package io.quorate.engine.task;
+
+import com.google.protobuf.ByteString;
+import io.quorate.engine.model.JobHandle;
+import io.quorate.protocol.evidence.Limits;
+import io.quorate.protocol.model.Hasher;
+import io.quorate.protocol.wire.Attempt;
+import io.quorate.protocol.wire.FailureKind;
+import io.quorate.protocol.wire.TaskResult;
+import io.quorate.protocol.wire.Trouble;
+import java.io.Serializable;
+
+/** One attempt to be made, and the words for the ways in which it can end. */
+record TaskSpec(JobHandle job, int task, String machine, boolean afresh, long memoryBytes) implements Serializable {
+    int round() {
+        return job.layout().roundOf(task);
+    }
+
+    int partition() {
+        return job.layout().indexOf(task);
+    }
+
+    boolean isInLastRound() {
+        return round() == job.layout().lastRound();
+    }
+
+    TaskSpec withMemoryAtMost(long bytes) {
+        return new TaskSpec(job, task, machine, afresh, Math.min(memoryBytes, bytes));
+    }
+
+    Attempt.Builder attempt() {
+        return Attempt.newBuilder().setJobId(job.id()).setTask(task).setMachine(machine);
+    }
+
+    Attempt trouble(Trouble.Builder trouble) {
+        return attempt().setTrouble(trouble).build();
+    }
+
+    Attempt trouble(String description) {
+        return trouble(Trouble.newBuilder().setDescription(description));
+    }
+
+    Attempt failure(FailureKind kind, ByteString digest, String input, String detail) {
+        return attempt()
+                .setResult(TaskResult.newBuilder().setFailure(kind).setDigest(digest))
+                .setInput(Limits.clipFailureText(input))
+                .setDetail(Limits.clipFailureText(detail))
+                .build();
+    }
+
+    /** A hang, a dead JVM or lack of memory looks different every time, so only its kind is hashed. */
+    Attempt failure(FailureKind kind, String input, String detail) {
+        return failure(kind, new Hasher("quorate failure").add(kind.getNumber()).finish(), input, detail);
+    }
+}

@@ -1,0 +1,22 @@
+package io.quorate.engine.task;
+
+import io.quorate.engine.model.AttemptOutcome;
+import io.quorate.engine.model.SegmentTable;
+import io.quorate.kernel.Piece;
+import io.quorate.protocol.wire.Attempt;
+import java.io.IOException;
+
+/** The input and output of a batch's tasks. All calls come from the tasks' own thread. */
+public interface TaskStreams {
+    /** Null after the last. */
+    Piece read() throws IOException;
+
+    /** The piece's bytes are only borrowed. */
+    void write(Piece piece) throws IOException;
+
+    /** Reports a task, and returns whether to run the next. */
+    boolean computed(Attempt attempt, SegmentTable segments) throws IOException;
+
+    /** Reports a task that has no output, and returns whether to run the next. */
+    boolean failed(AttemptOutcome outcome) throws IOException;
+}

@@ -1,0 +1,281 @@
+package io.quorate.engine.plan;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Maps;
+import com.google.common.primitives.Ints;
+import io.quorate.engine.model.AttemptOutcome;
+import io.quorate.engine.model.DriverStatus;
+import io.quorate.engine.model.MachineInfo;
+import io.quorate.engine.model.TaskBatch;
+import io.quorate.protocol.wire.Attempt;
+import io.quorate.protocol.wire.EngineEvent;
+import io.quorate.protocol.wire.FailureKind;
+import io.quorate.protocol.wire.RunTasks;
+import io.quorate.protocol.wire.TaskResult;
+import io.quorate.protocol.wire.Trouble;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** What engine.proto promises the coordinator, checked against the planner and a {@link FakeSpark}. */
+class ContractTest {
+    private static final int TICKS_PER_SECOND = (int) (1_000 / DriverStatus.HEARTBEAT_MILLIS);
+
+    private final FakeSpark spark = new FakeSpark();
+
+    private void endNextInTrouble() {
+        FakeSpark.SparkTask run = spark.startNext();
+        run.end(new AttemptOutcome.Failed(
+                run.attempt().setTrouble(Trouble.getDefaultInstance()).build()));
+    }
+
+    private List<String> blamed() {
+        return spark.events.stream()
+                .filter(EngineEvent::hasMended)
+                .map(event -> event.getMended().getMachineAtFault())
+                .toList();
+    }
+
+    @Test
+    void offersTasksInOrderAndThoseAskedForAgainInAStageOfTheirOwn() {
+        spark.join("a1", 1);
+        spark.open(10, 1);
+        spark.ask(false, 3, 2, 1);
+        spark.ask(true, 9);
+
+        assertThat(spark.stages)
+                .extracting(stage -> stage.batches() + " " + stage.request().again())
+                .containsExactly("[[1], [2], [3]] false", "[[9]] true");
+    }
+
+    @Test
+    void addsNothingForATaskThatIsWaitingOrRunning() {
+        spark.join("a1", 1);
+        spark.open(2, 1);
+        spark.ask(false, 0, 1);
+        spark.startNext();
+        spark.ask(true, 0);
+        spark.ask(false, 0, 1);
+        spark.finishAll();
+
+        assertThat(spark.attempts()).extracting(Attempt::getTask).containsExactly(0, 1);
+    }
+
+    @Test
+    void neitherStartsAReduceWithoutEveryMapNorAMapThatNobodyAskedFor() {
+        spark.join("a1", 4);
+        spark.open(2, 1);
+        spark.run(0, 2);
+        spark.tick(10 * TICKS_PER_SECOND);
+        spark.finishAll();
+        assertThat(spark.computed()).containsExactly(0);
+
+        spark.run(1);
+        assertThat(spark.computed()).containsExactly(0, 1, 2);
+    }
+
+    @Test
+    void holdsNewReducesBackWhileAMapIsBeingReplaced() {
+        spark.join("a1", 4);
+        spark.open(1, 2);
+        spark.run(0);
+        spark.ask(false, 1);
+        spark.startNext();
+        spark.ask(true, 0);
+        spark.ask(false, 2);
+
+        assertThat(spark.stages).flatMap(Stage::batches).containsExactly(List.of(0), List.of(1), List.of(0));
+        spark.finishAll();
+        assertThat(spark.computed()).containsExactly(0, 1, 0, 2);
+    }
+
+    @Test
+    void repeatsAReduceWhoseInputWasSpoiledAndMendedSinceItRan() {
+        spark.join("a1", 1);
+        spark.open(1, 2);
+        spark.run(0, 1, 2);
+        spark.spoiling.put(0, 1);
+        spark.rerun(0);
+        spark.rerun(0);
+        spark.events.clear();
+
+        spark.run(1, 2);
+
+        assertThat(spark.attempts()).hasSize(2).allMatch(Attempt::getRepeated);
+    }
+
+    @Test
+    void keepsTheOldOutputWhenAnAttemptToReplaceItEndsInTrouble() {
+        spark.join("a1", 1);
+        spark.open(1, 1);
+        spark.run(0);
+        spark.ask(true, 0);
+        endNextInTrouble();
+
+        spark.run(1);
+
+        assertThat(spark.computed()).containsExactly(0, 1);
+    }
+
+    @Test
+    void replacesLostOutputsOnlyWhenAReduceNeedsThemAndPausesAfterTrouble() {
+        spark.join("a1", 1);
+        spark.open(1, 1, 1);
+        spark.run(0, 1);
+        spark.join("a2", 1);
+        spark.kill("a1");
+        spark.events.clear();
+        spark.finishAll();
+        assertThat(spark.attempts()).isEmpty();
+
+        spark.ask(false, 2);
+        endNextInTrouble();
+        spark.finishAll();
+        assertThat(spark.computed()).isEmpty();
+
+        spark.tick(5 * TICKS_PER_SECOND);
+        spark.finishAll();
+        assertThat(spark.computed()).containsExactly(0, 1, 2);
+    }
+
+    @Test
+    void isolatesOnlyWhatWasRunningOnADeadMachineAndReportsNoFailure() {
+        spark.join("a1", 1);
+        spark.open(2, 1);
+        spark.ask(false, 0, 1);
+        spark.startNext();
+        spark.kill("a1");
+        spark.started.clear();
+        spark.join("a2", 2);
+        spark.finishAll();
+
+        assertThat(spark.started)
+                .extracting(each -> each.tasks() + " " + each.isolated())
+                .containsExactly("[0] true", "[1] false");
+        assertThat(spark.attempts()).extracting(Attempt::getTask).isEqualTo(spark.computed());
+    }
+
+    @Test
+    void reportsATaskThatFailsLateOnceAndIsolatesTheRestOfItsJob() {
+        spark.join("a1", 1);
+        spark.open(2, 1);
+        spark.ask(false, 0, 1);
+        FakeSpark.SparkTask run = spark.startNext();
+        spark.tick(60 * TICKS_PER_SECOND);
+        Attempt hang = run.attempt()
+                .setResult(TaskResult.newBuilder().setFailure(FailureKind.FAILURE_KIND_HANG))
+                .build();
+        run.end(new AttemptOutcome.Failed(hang));
+        spark.finishAll();
+
+        assertThat(spark.attempts()).hasSize(2).startsWith(hang);
+        assertThat(spark.started).extracting(TaskBatch::isolated).containsExactly(false, true);
+    }
+
+    @Test
+    void givesUpOnAClusterThatDoesNotReplaceItsLastMachine() {
+        spark.tick(30 * TICKS_PER_SECOND);
+        assertThat(spark.planner.isDeserted()).isFalse();
+        spark.join("a1", 1);
+        spark.tick(1);
+        spark.kill("a1");
+        spark.finishAll();
+        spark.tick(30 * TICKS_PER_SECOND);
+        assertThat(spark.planner.isDeserted()).isTrue();
+    }
+
+    @Test
+    void avoidsAMachineOnlyWhileAnotherIsAlive() {
+        spark.join("a1", 1);
+        spark.join("a2", 1);
+        spark.open(2, 1);
+        spark.ask(RunTasks.newBuilder().addAvoidMachines("a1"), 0, 1);
+        assertThat(spark.stages)
+                .flatMap(Stage::machines)
+                .extracting(MachineInfo::name)
+                .containsOnly("a2");
+
+        spark.kill("a2");
+        spark.finishAll();
+        assertThat(spark.attempts()).extracting(Attempt::getMachine).containsExactly("a1", "a1");
+    }
+
+    @Test
+    void remakesABlockThatReachesNoReaderElsewhereAndBlamesNobody() {
+        spark.join("a1", 1);
+        spark.open(1, 1);
+        spark.run(0);
+        spark.join("a2", 1);
+        spark.ask(false, 1);
+        spark.startNext().failToFetchFirstBlock();
+        spark.finishAll();
+
+        assertThat(blamed()).containsExactly("");
+        assertThat(spark.computed()).containsExactly(0, 0, 1);
+        assertThat(spark.attempts().get(1).getMachine()).isEqualTo("a2");
+    }
+
+    @Test
+    void answersAReduceWhoseInputIsDamagedEveryTime() {
+        spark.join("a1", 1);
+        spark.open(1, 1);
+        spark.run(0);
+        spark.ask(false, 1);
+        for (int failure = 0; failure < ReadFailures.MOST_IN_A_ROW; failure++) {
+            spark.startNext().end(new AttemptOutcome.DamagedSegment(0, ""));
+            spark.make(spark.startNext()::advance);
+        }
+        spark.startNext().end(new AttemptOutcome.DamagedSegment(0, ""));
+        spark.finishAll();
+
+        assertThat(blamed()).containsOnly("a1");
+        assertThat(Iterables.getLast(spark.attempts())).matches(last -> last.getTask() == 1 && last.hasTrouble());
+    }
+
+    @Test
+    void ignoresWorkFromAnEarlierOpeningOfAJob() {
+        spark.open(1, 1);
+        int earlier = spark.planner.close(FakeSpark.JOB::equals).get(0).serial();
+        spark.open(1, 1);
+        DriverStatus driverStatus =
+                spark.heartbeat(new MachineInfo("0", "a1", "a1", 1)).driverStatus();
+
+        assertThat(spark.planner.find(earlier)).isEmpty();
+        assertThat(driverStatus.isClosed(earlier)).isTrue();
+        assertThat(driverStatus.isClosed(earlier + 1)).isFalse();
+        assertThat(driverStatus.isClosed(earlier + 2)).isFalse();
+    }
+
+    @Test
+    void givesAReduceFewBlocksAfterNineHundredOfNinetyThousandSmallMapsAreReplaced() {
+        spark.join("a1", 8);
+        spark.open(90_000, 1);
+        spark.run(IntStream.range(0, 90_000).toArray());
+        spark.ask(true, IntStream.range(0, 900).map(each -> 100 * each).toArray());
+        spark.finishAll();
+
+        spark.ask(false, 90_000);
+
+        assertThat(Iterables.getLast(spark.stages).input().wanted().sources()).hasSizeLessThan(600);
+    }
+
+    @Test
+    void waitsToLearnWhereSplitsLieAndKeepsEachBatchOnOneHost() {
+        spark.join("a1", 1);
+        spark.open(64, 1);
+        JobStages job = spark.planner.find(FakeSpark.JOB).orElseThrow();
+        List<Integer> maps = IntStream.range(0, 64).boxed().toList();
+        job.batching().startLocating(maps);
+        spark.ask(false, Ints.toArray(maps));
+        assertThat(spark.stages).isEmpty();
+
+        job.batching().located(Maps.toMap(maps, map -> List.of("host" + map % 2, "spare" + map % 3)));
+        spark.step();
+
+        Stage stage = spark.stages.get(0);
+        assertThat(stage.batches()).startsWith(List.of(0, 2, 4, 6, 8, 10, 12, 14), List.of(1, 3, 5, 7, 9, 11, 13, 15));
+        assertThat(job.hostsOf(stage)).containsEntry(0, List.of("host0")).containsEntry(1, List.of("host1"));
+    }
+}

@@ -1,0 +1,470 @@
+package io.quorate.engine.plan;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.primitives.Ints;
+import com.google.protobuf.ByteString;
+import io.quorate.engine.model.Assignment;
+import io.quorate.engine.model.AttemptOutcome;
+import io.quorate.engine.model.MachineInfo;
+import io.quorate.engine.model.OutputSnapshot;
+import io.quorate.engine.model.ProbeResult;
+import io.quorate.engine.model.SegmentTable;
+import io.quorate.engine.model.TaskBatch;
+import io.quorate.engine.plan.JobStages.Next;
+import io.quorate.kernel.Digest;
+import io.quorate.protocol.model.Digests;
+import io.quorate.protocol.model.Hasher;
+import io.quorate.protocol.model.TaskLayout;
+import io.quorate.protocol.wire.Attempt;
+import io.quorate.protocol.wire.EngineEvent;
+import io.quorate.protocol.wire.OpenJob;
+import io.quorate.protocol.wire.RunTasks;
+import io.quorate.protocol.wire.Specification;
+import io.quorate.protocol.wire.TaskResult;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.stream.IntStream;
+
+/**
+ * A planner with one job, and a Spark that computes on paper. An output is the set of its partitions that are wrong: one
+ * that was spoiled on purpose, or all of them if the task read a wrong segment.
+ *
+ * <p>Like the real Spark, it retries a batch that fails, recomputes lost outputs unasked, and keeps whichever output of a
+ * batch was finished last. Whatever may happen next is one of {@link #moves}, so a test chooses the order of events.
+ */
+final class FakeSpark {
+    static final String JOB = "job";
+    /** The detail of an attempt that was spoiled on purpose. */
+    static final String SPOILED = "spoiled";
+
+    private static final int MOST_MOVES = 100_000;
+
+    private record BatchId(int stage, int batch) {}
+
+    /** One attempt by Spark at a batch. Its steps are those of {@code BatchRun}. */
+    final class SparkTask {
+        final long id = ++lastRun;
+        final Stage stage;
+        final int batch;
+        final MachineInfo machine;
+        /** Null until it has asked the driver. */
+        TaskBatch taskBatch;
+
+        private final Deque<Integer> tasks = new ArrayDeque<>();
+        private final Map<Integer, BitSet> written = new HashMap<>();
+        /** Spark has given it up, and may start another attempt though this one goes on. */
+        boolean givenUp;
+
+        private SparkTask(Stage stage, int batch, MachineInfo machine) {
+            this.stage = stage;
+            this.batch = batch;
+            this.machine = machine;
+        }
+
+        void advance() {
+            if (taskBatch == null) {
+                start();
+            } else if (stage.round() == 0) {
+                compute(false, ByteString.EMPTY);
+            } else {
+                reduce();
+            }
+        }
+
+        private void start() {
+            Optional<Assignment> assignment = job.start(stage.number(), batch, id, machine.executor());
+            if (assignment.isEmpty()) {
+                fail();
+                return;
+            }
+            taskBatch = assignment.get().taskBatch();
+            started.add(taskBatch);
+            tasks.addAll(taskBatch.tasks());
+            if (tasks.isEmpty()) {
+                succeed(List.of());
+            } else if (stage.round() > 0) {
+                assertThat(stage.input().wanted().lineage())
+                        .as("a reduce starts on the outputs that were reported last")
+                        .isEqualTo(lineageOfLatest(stage.round() - 1));
+            }
+        }
+
+        private void reduce() {
+            Map<Long, SparkTask> delivered = new HashMap<>();
+            for (BatchId each : inputOf(stage)) {
+                SparkTask writer = stored.get(each);
+                if (writer == null || !machines.containsValue(writer.machine)) {
+                    failToFetch(each);
+                    return;
+                }
+                delivered.put(writer.id, writer);
+            }
+            List<Long> absent = new ArrayList<>();
+            Map<Integer, BitSet> read = new TreeMap<>();
+            for (OutputSnapshot.Source source : stage.input().wanted().sources()) {
+                SparkTask writer = delivered.get(source.run());
+                if (writer == null) {
+                    absent.add(source.run());
+                } else {
+                    source.tasks().forEach(task -> read.put(task, writer.written.get(task)));
+                }
+            }
+            if (!absent.isEmpty()) {
+                report(new TaskReport.InputMissing(absent));
+                return;
+            }
+            compute(
+                    read.values().stream().anyMatch(wrong -> wrong.get(layout.indexOf(task()))),
+                    Digests.lineage(read.keySet().stream()
+                            .map(task -> digestOf(task, read.get(task)))
+                            .toList()));
+        }
+
+        private void compute(boolean readWrong, ByteString reallyRead) {
+            int task = task();
+            int partitions = stage.writesShuffle() ? layout.size(stage.round() + 1) : 1;
+            BitSet wrong = new BitSet();
+            wrong.set(0, partitions, readWrong);
+            boolean spoiled = spoiling.containsKey(task);
+            if (spoiled) {
+                wrong.set(spoiling.remove(task) % partitions);
+            }
+            written.put(task, wrong);
+            NavigableMap<Integer, Digest> segments = new TreeMap<>();
+            for (int partition = 0; partition < partitions; partition++) {
+                Hasher segment = new Hasher("segment").add(task).add(partition).add(wrong.get(partition) ? 1 : 0);
+                segments.put(partition, Digest.of(segment.finish().toByteArray(), 0));
+            }
+            Attempt attempt = attempt()
+                    .setDetail(spoiled ? SPOILED : "")
+                    .setInput("run " + id)
+                    .setResult(TaskResult.newBuilder().setDigest(digestOf(task, wrong)))
+                    .build();
+            lineagesRead.put(attempt.getInput(), reallyRead);
+            TaskReport report =
+                    new TaskReport.Computed(attempt, SegmentSums.of(layout, stage.round(), new SegmentTable(segments)));
+            if (tasks.size() == 1) {
+                succeed(List.of(report));
+            } else {
+                report(report);
+            }
+        }
+
+        /** The task that is running. */
+        int task() {
+            return tasks.element();
+        }
+
+        Attempt.Builder attempt() {
+            return Attempt.newBuilder().setJobId(JOB).setTask(task()).setMachine(machine.name());
+        }
+
+        /** Ends the running task like this. */
+        void end(AttemptOutcome outcome) {
+            report(new TaskReport.NoOutput(outcome));
+            step();
+        }
+
+        private void report(TaskReport report) {
+            tasks.remove();
+            Next next = job.taskEnded(id, report);
+            if (next == Next.FAIL) {
+                fail();
+            } else if (next == Next.FINISH) {
+                succeed(List.of());
+            }
+        }
+
+        /** The planner and Spark's scheduler hear of it by separate ways. */
+        private void succeed(List<TaskReport> last) {
+            running.remove(this);
+            ending.add(this);
+            messages.add(() -> {
+                last.forEach(report -> job.taskEnded(id, report));
+                job.runEnded(id, true);
+            });
+        }
+
+        void fail() {
+            running.remove(this);
+            messages.add(() -> job.runEnded(id, false));
+        }
+
+        /** Spark forgets that output, and makes it again before it retries this batch. */
+        void failToFetch(BatchId block) {
+            fail();
+            SparkTask writer = stored.remove(block);
+            if (writer != null) {
+                messages.add(() -> planner.fetchFailed(writer.id));
+            }
+        }
+
+        void failToFetchFirstBlock() {
+            failToFetch(inputOf(stage).get(0));
+        }
+
+        private void store() {
+            ending.remove(this);
+            if (machines.containsValue(machine)) {
+                stored.put(new BatchId(stage.number(), batch), this);
+            }
+        }
+    }
+
+    final Planner planner = new Planner();
+    final List<Stage> stages = new ArrayList<>();
+    final List<SparkTask> running = new ArrayList<>();
+    /** What each run was told to compute. */
+    final List<TaskBatch> started = new ArrayList<>();
+
+    final List<EngineEvent> events = new ArrayList<>();
+    /** By task, the partition that its next attempt gets wrong. */
+    final Map<Integer, Integer> spoiling = new HashMap<>();
+    /** By task, the successful attempt that was reported last. */
+    final Map<Integer, Attempt> latest = new HashMap<>();
+
+    private final Map<String, MachineInfo> machines = new TreeMap<>();
+    private final Set<Integer> unfinished = new TreeSet<>();
+    private final Map<BatchId, SparkTask> stored = new HashMap<>();
+    /** These have succeeded, and Spark's scheduler does not know yet. */
+    private final List<SparkTask> ending = new ArrayList<>();
+    /** On their way to the planner. */
+    private final List<Runnable> messages = new ArrayList<>();
+
+    private final Map<String, ByteString> lineagesRead = new HashMap<>();
+    private JobStages job;
+    private TaskLayout layout;
+    private int serial;
+    private int executors;
+    private long lastRun;
+
+    static ByteString digestOf(int task, BitSet wrong) {
+        return new Hasher("fake").add(task).add(wrong.toString()).finish();
+    }
+
+    void join(String name, int cores) {
+        machines.put(name, new MachineInfo("%04d".formatted(executors++), name, name, cores));
+        heartbeat(machines.get(name));
+        step();
+    }
+
+    Heartbeat.Reply heartbeat(MachineInfo machine) {
+        ProbeResult passed = new ProbeResult(ProbeResult.Finding.PASSED, "");
+        return planner.heartbeat(new Heartbeat(machine, true, false, List.of(passed)));
+    }
+
+    void kill(String name) {
+        running.removeIf(each -> each.machine.name().equals(name));
+        giveUp(name);
+    }
+
+    /** As Spark does with an executor that is silent. Its tasks may still speak to the driver. */
+    void giveUp(String name) {
+        MachineInfo lost = machines.remove(name);
+        running.stream().filter(each -> each.machine.equals(lost)).forEach(each -> each.givenUp = true);
+        stored.values().removeIf(each -> each.machine.equals(lost) && each.stage.writesShuffle());
+        messages.add(() -> planner.executorRemoved(lost.executor()));
+    }
+
+    /** As Spark does when a batch has failed too often. */
+    void abort(Stage stage) {
+        if (unfinished.remove(stage.number())) {
+            Set<Integer> needed = neededStages();
+            running.stream()
+                    .filter(each -> !needed.contains(each.stage.number()))
+                    .forEach(each -> each.givenUp = true);
+            messages.add(() -> job.stageEnded(stage.number(), Optional.of("a batch failed four times")));
+        }
+    }
+
+    void tick(int times) {
+        for (int time = 0; time < times; time++) {
+            machines.values().forEach(this::heartbeat);
+            planner.tick();
+            step();
+        }
+    }
+
+    TaskLayout open(int maps, int... partitions) {
+        Specification specification = Specification.newBuilder()
+                .setMaps(maps)
+                .addAllPartitions(Ints.asList(partitions))
+                .build();
+        planner.open(
+                OpenJob.newBuilder()
+                        .setJobId(JOB)
+                        .setSpecification(specification)
+                        .build(),
+                List.of());
+        job = planner.find(++serial).orElseThrow();
+        layout = new TaskLayout(specification);
+        return layout;
+    }
+
+    void ask(boolean again, int... tasks) {
+        ask(RunTasks.newBuilder().setAgain(again), tasks);
+    }
+
+    void ask(RunTasks.Builder how, int... tasks) {
+        planner.run(how.setJobId(JOB).addAllTasks(Ints.asList(tasks)).build());
+        step();
+    }
+
+    void run(int... tasks) {
+        ask(false, tasks);
+        finishAll();
+    }
+
+    void rerun(int task) {
+        ask(true, task);
+        finishAll();
+    }
+
+    void step() {
+        PlannerEffects effects = planner.step();
+        stages.addAll(effects.stages());
+        effects.stages().forEach(stage -> unfinished.add(stage.number()));
+        events.addAll(effects.events());
+        for (EngineEvent event : effects.events()) {
+            Attempt attempt = event.getAttempt();
+            if (!attempt.getResult().getDigest().isEmpty()) {
+                latest.put(attempt.getTask(), attempt);
+                if (!attempt.getRepeated()) {
+                    assertThat(attempt.getConsumed())
+                            .as("what task %s says that it consumed", attempt.getTask())
+                            .isEqualTo(lineagesRead.get(attempt.getInput()));
+                }
+            }
+        }
+    }
+
+    /** All that may happen next without a fault. The first is what a Spark without any delay would do. */
+    List<Runnable> moves() {
+        List<Runnable> moves = new ArrayList<>();
+        for (Runnable message : messages) {
+            moves.add(() -> {
+                messages.remove(message);
+                message.run();
+            });
+        }
+        ending.forEach(task -> moves.add(task::store));
+        for (int number : unfinished) {
+            if (isComplete(number)) {
+                moves.add(() -> {
+                    unfinished.remove(number);
+                    messages.add(() -> job.stageEnded(number, Optional.empty()));
+                });
+            }
+        }
+        running.forEach(task -> moves.add(task::advance));
+        for (int number : neededStages()) {
+            Stage stage = stages.get(number);
+            if (stage.input().shuffles().stream().allMatch(this::isComplete)) {
+                for (BatchId batch : batchesOf(number)) {
+                    if (!stored.containsKey(batch) && !isUnderWay(batch)) {
+                        freeMachines(stage)
+                                .forEach(machine ->
+                                        moves.add(() -> running.add(new SparkTask(stage, batch.batch(), machine))));
+                    }
+                }
+            }
+        }
+        return moves;
+    }
+
+    void make(Runnable move) {
+        move.run();
+        step();
+    }
+
+    /** Goes on until a task is running, and returns its run. */
+    SparkTask startNext() {
+        while (running.stream().allMatch(task -> task.taskBatch == null)) {
+            make(moves().get(0));
+        }
+        return running.get(0);
+    }
+
+    void finishAll() {
+        int count = 0;
+        for (List<Runnable> moves = moves(); !moves.isEmpty(); moves = moves()) {
+            assertThat(count++).as("moves without an end").isLessThan(MOST_MOVES);
+            make(moves.get(0));
+        }
+    }
+
+    private List<MachineInfo> freeMachines(Stage stage) {
+        boolean restricted = stage.machines().stream().anyMatch(machines::containsValue);
+        return machines.values().stream()
+                .filter(machine -> !restricted || stage.machines().contains(machine))
+                .filter(machine -> running.stream()
+                                .filter(task -> task.machine.equals(machine))
+                                .count()
+                        < machine.cores())
+                .toList();
+    }
+
+    private boolean isUnderWay(BatchId batch) {
+        return List.of(running, ending).stream()
+                .flatMap(List::stream)
+                .anyMatch(task -> !task.givenUp && batch.equals(new BatchId(task.stage.number(), task.batch)));
+    }
+
+    /** The unfinished stages, and those whose lost outputs they wait for. */
+    private Set<Integer> neededStages() {
+        Set<Integer> needed = new TreeSet<>(unfinished);
+        for (int number = stages.size() - 1; number >= 0; number--) {
+            if (needed.contains(number) && !isComplete(number)) {
+                needed.addAll(stages.get(number).input().shuffles());
+            }
+        }
+        return needed;
+    }
+
+    private boolean isComplete(int stage) {
+        return stored.keySet().containsAll(batchesOf(stage));
+    }
+
+    private List<BatchId> batchesOf(int stage) {
+        return IntStream.range(0, stages.get(stage).batches().size())
+                .mapToObj(batch -> new BatchId(stage, batch))
+                .toList();
+    }
+
+    private List<BatchId> inputOf(Stage stage) {
+        return stage.input().shuffles().stream()
+                .flatMap(each -> batchesOf(each).stream())
+                .toList();
+    }
+
+    private ByteString lineageOfLatest(int round) {
+        return Digests.lineage(IntStream.range(layout.first(round), layout.end(round))
+                .mapToObj(task -> latest.get(task).getResult().getDigest())
+                .toList());
+    }
+
+    List<Attempt> attempts() {
+        return events.stream()
+                .filter(EngineEvent::hasAttempt)
+                .map(EngineEvent::getAttempt)
+                .toList();
+    }
+
+    List<Integer> computed() {
+        return attempts().stream()
+                .filter(attempt -> attempt.hasResult() && !attempt.getRepeated())
+                .map(Attempt::getTask)
+                .toList();
+    }
+}

@@ -1,0 +1,229 @@
+package io.quorate.engine.plan;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.quorate.engine.model.Assignment;
+import io.quorate.engine.model.DriverStatus;
+import io.quorate.engine.model.MachineInfo;
+import io.quorate.engine.model.ProbeResult;
+import io.quorate.protocol.core.Timing;
+import io.quorate.protocol.wire.Attempt;
+import io.quorate.protocol.wire.EngineEvent;
+import io.quorate.protocol.wire.OpenJob;
+import io.quorate.protocol.wire.RunTasks;
+import io.quorate.protocol.wire.Specification;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.PriorityQueue;
+import java.util.Random;
+import java.util.TreeSet;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/**
+ * Two sites whose splits lie on different machines run their maps in different orders. The figures are those of a run
+ * on 249 machines of one core, in which that started a standby. Time is pretended, and so is Spark's choice of a batch.
+ */
+class MapOrderTest {
+    private static final int MACHINES = 249;
+    private static final int MAPS = 91_400;
+    private static final int MAPS_PER_FILE = 24;
+    private static final double LEAST_MAP_MILLIS = 27;
+    private static final double MOST_MAP_MILLIS = 42;
+    private static final double REMOTE_SLOWDOWN = 3;
+
+    @ParameterizedTest
+    @CsvSource({"1, 41", "2, 41", "3, 41", "1, 15"})
+    void equalSitesVoteOnEachMapWellWithinAnAllowanceOfEachOther(long seed, int mapsThatFitMemory) {
+        Site one = new Site(new Random(seed), mapsThatFitMemory, MOST_MAP_MILLIS).run();
+        Site other = new Site(new Random(-seed), mapsThatFitMemory, MOST_MAP_MILLIS).run();
+
+        long driftMillis = IntStream.range(0, MAPS)
+                .mapToLong(map -> Math.abs(one.votedAtMillis[map] - other.votedAtMillis[map]))
+                .max()
+                .orElseThrow();
+        assertThat(driftMillis).isLessThan(Timing.DEFAULT.allowanceMillis() * 3 / 4);
+        assertThat(one.remoteMaps).as("maps that are read from another machine").isLessThan(MAPS / 10);
+    }
+
+    /** A standby gives any one map three allowances, as long as the number of agreed maps lags by less than one. */
+    @Test
+    void sitesWhoseMachinesDifferFourfoldKeepPaceByTheNumberOfAgreedMaps() {
+        List<long[]> sites = IntStream.rangeClosed(1, Boolean.getBoolean("quorate.thorough") ? 20 : 2)
+                .mapToObj(seed -> new Site(new Random(seed * 7919L), 41, 4 * LEAST_MAP_MILLIS).run().votedAtMillis)
+                .toList();
+        for (int index = 1; index < sites.size(); index++) {
+            long[] one = sites.get(index);
+            for (long[] other : sites.subList(0, index)) {
+                long[] firstVotes = new long[MAPS];
+                long[] agreements = new long[MAPS];
+                Arrays.setAll(firstVotes, map -> Math.min(one[map], other[map]));
+                Arrays.setAll(agreements, map -> Math.max(one[map], other[map]));
+                assertThat(longestWait(firstVotes, agreements)).isLessThan(Timing.DEFAULT.allowanceMillis() * 2);
+                Arrays.sort(firstVotes);
+                Arrays.sort(agreements);
+                assertThat(longestWait(firstVotes, agreements)).isLessThan(Timing.DEFAULT.allowanceMillis() * 3 / 4);
+            }
+        }
+    }
+
+    private static long longestWait(long[] fromMillis, long[] untilMillis) {
+        return IntStream.range(0, MAPS)
+                .mapToLong(map -> untilMillis[map] - fromMillis[map])
+                .max()
+                .orElseThrow();
+    }
+
+    private static final class Site {
+        private record Ending(long atMillis, long run, Runnable report) {}
+
+        final long[] votedAtMillis = new long[MAPS];
+        int remoteMaps;
+
+        private final Planner planner = new Planner();
+        private final List<MachineInfo> machines = new ArrayList<>();
+        private final List<MachineInfo> idle = new ArrayList<>();
+        private final Map<Integer, List<String>> hosts = new HashMap<>();
+        private final Map<String, Double> mapMillis = new HashMap<>();
+        private final Deque<Pending> stages = new ArrayDeque<>();
+        private final PriorityQueue<Ending> endings =
+                new PriorityQueue<>(Comparator.comparingLong(Ending::atMillis).thenComparingLong(Ending::run));
+        private final Random random;
+        private final int mapsThatFitMemory;
+        private JobStages job;
+        private long lastRun;
+        private long nowMillis;
+
+        /** The batches of a stage that Spark has not started. */
+        private final class Pending {
+            final Stage stage;
+            final TreeSet<Integer> all = new TreeSet<>();
+            final Map<String, TreeSet<Integer>> byHost = new HashMap<>();
+
+            Pending(Stage stage) {
+                this.stage = stage;
+                Map<Integer, List<String>> preferred = job.hostsOf(stage);
+                for (int batch = 0; batch < stage.batches().size(); batch++) {
+                    all.add(batch);
+                    for (String host : preferred.get(stage.batches().get(batch).get(0))) {
+                        byHost.computeIfAbsent(host, key -> new TreeSet<>()).add(batch);
+                    }
+                }
+            }
+
+            /** With no wait for locality, a core takes the first batch that prefers its host, or else the first. */
+            int take(MachineInfo machine) {
+                int batch = byHost.getOrDefault(machine.host(), all).stream()
+                        .filter(all::contains)
+                        .findFirst()
+                        .orElse(all.first());
+                all.remove(batch);
+                return batch;
+            }
+        }
+
+        Site(Random random, int mapsThatFitMemory, double mostMapMillis) {
+            this.mapsThatFitMemory = mapsThatFitMemory;
+            this.random = random;
+            for (int index = 0; index < MACHINES; index++) {
+                String name = "m" + index;
+                machines.add(new MachineInfo(name, name, name, 1));
+                mapMillis.put(name, random.nextDouble(LEAST_MAP_MILLIS, mostMapMillis));
+            }
+            List<String> holders = List.of();
+            for (int map = 0; map < MAPS; map++) {
+                if (map % MAPS_PER_FILE == 0) {
+                    holders = List.of("m" + map / MAPS_PER_FILE % MACHINES, "m" + random.nextInt(MACHINES));
+                }
+                hosts.put(map, holders);
+            }
+        }
+
+        Site run() {
+            ProbeResult passed = new ProbeResult(ProbeResult.Finding.PASSED, "");
+            machines.forEach(machine -> planner.heartbeat(new Heartbeat(machine, true, false, List.of(passed))));
+            idle.addAll(machines);
+            Specification specification = Specification.newBuilder()
+                    .setMaps(MAPS)
+                    .addPartitions(4_000)
+                    .build();
+            planner.open(
+                    OpenJob.newBuilder()
+                            .setJobId("job")
+                            .setSpecification(specification)
+                            .build(),
+                    List.of());
+            planner.run(RunTasks.newBuilder()
+                    .setJobId("job")
+                    .addAllTasks(hosts.keySet())
+                    .build());
+            job = planner.find(1).orElseThrow();
+            job.batching().startLocating(List.copyOf(hosts.keySet()));
+            job.batching().located(hosts);
+            long tickAtMillis = DriverStatus.HEARTBEAT_MILLIS;
+            for (int votes = step(); votes < MAPS; votes += step()) {
+                if (!endings.isEmpty() && endings.element().atMillis() < tickAtMillis) {
+                    Ending ending = endings.remove();
+                    nowMillis = ending.atMillis();
+                    ending.report().run();
+                } else {
+                    nowMillis = tickAtMillis;
+                    tickAtMillis += DriverStatus.HEARTBEAT_MILLIS;
+                    job.tick();
+                }
+            }
+            return this;
+        }
+
+        private int step() {
+            PlannerEffects effects = planner.step();
+            effects.stages().forEach(stage -> stages.add(new Pending(stage)));
+            while (!idle.isEmpty() && !stages.isEmpty()) {
+                start(idle.remove(0));
+            }
+            List<EngineEvent> votes =
+                    effects.events().stream().filter(EngineEvent::hasAttempt).toList();
+            votes.forEach(vote -> votedAtMillis[vote.getAttempt().getTask()] = nowMillis);
+            return votes.size();
+        }
+
+        private void start(MachineInfo machine) {
+            Pending pending = stages.element();
+            Assignment run = job.start(pending.stage.number(), pending.take(machine), ++lastRun, machine.executor())
+                    .orElseThrow();
+            if (pending.all.isEmpty()) {
+                stages.remove();
+            }
+            // Some input is in the page cache, and some cores are shared.
+            goOn(run, 0, random.nextDouble(0.6, 1.4), !run.taskBatch().tasks().isEmpty());
+        }
+
+        private void goOn(Assignment run, int index, double luck, boolean isWanted) {
+            if (!isWanted || index == mapsThatFitMemory) {
+                job.runEnded(run.id(), true);
+                idle.add(run.machine());
+                return;
+            }
+            int map = run.taskBatch().tasks().get(index);
+            String name = run.machine().name();
+            boolean local = hosts.get(map).contains(name);
+            remoteMaps += local ? 0 : 1;
+            long millis = Math.round(luck * mapMillis.get(name) * (local ? 1 : REMOTE_SLOWDOWN));
+            TaskReport report = new TaskReport.Computed(
+                    Attempt.newBuilder().setTask(map).build(),
+                    new SegmentSums(run.taskBatch().job().layout(), 0));
+            endings.add(new Ending(
+                    nowMillis + millis,
+                    run.id(),
+                    () -> goOn(run, index + 1, luck, job.taskEnded(run.id(), report) == JobStages.Next.RUN_NEXT_TASK)));
+        }
+    }
+}

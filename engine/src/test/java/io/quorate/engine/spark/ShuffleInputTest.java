@@ -1,0 +1,81 @@
+package io.quorate.engine.spark;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.primitives.Bytes;
+import com.google.protobuf.ByteString;
+import io.quorate.engine.model.OutputSnapshot;
+import io.quorate.kernel.Piece;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** A reduce gets exactly the pieces of the wanted attempts, or learns that it did not. */
+class ShuffleInputTest {
+    private static final long RUN = 7;
+    private static final int PARTITION = 3;
+    private static final OutputSnapshot WANTED =
+            new OutputSnapshot(0, ByteString.EMPTY, List.of(new OutputSnapshot.Source(RUN, List.of(0, 2))));
+
+    private final List<Integer> accepted = new ArrayList<>();
+
+    /** The pieces are empty, since their bytes are the kernel's to check. Task 1 has been replaced. */
+    private static byte[] block(long run, int partition) throws IOException {
+        ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+        BlockFormat.Writer out = new BlockFormat.Writer(bytes, run, partition);
+        for (int task = 0; task < 3; task++) {
+            out.write(new Piece(task, partition, new byte[0], 0, 0));
+        }
+        out.end();
+        return bytes.toByteArray();
+    }
+
+    /** Returns the incomplete runs. */
+    private List<Long> read(byte[]... blocks) throws IOException {
+        ShuffleInput input = new ShuffleInput(WANTED, PARTITION);
+        for (byte[] block : blocks) {
+            input.read(new ByteArrayInputStream(block), piece -> accepted.add(piece.task()));
+        }
+        return input.incompleteRuns();
+    }
+
+    @Test
+    void takesOnlyTheWantedTasksOfTheWantedRuns() throws IOException {
+        assertThat(read(block(RUN + 1, PARTITION), block(RUN, PARTITION))).isEmpty();
+        assertThat(accepted).containsExactly(0, 2);
+    }
+
+    @Test
+    void noticesABlockThatIsAbsentRepeatedRecomputedOrMeantForAnotherPartition() throws IOException {
+        assertThat(read()).containsExactly(RUN);
+        assertThat(read(block(RUN, PARTITION), block(RUN, PARTITION))).containsExactly(RUN);
+        assertThat(read(block(RUN + 1, PARTITION))).containsExactly(RUN);
+        assertThat(read(block(RUN, PARTITION + 1))).containsExactly(RUN);
+    }
+
+    @Test
+    void noticesEveryCutAndEveryFlippedBit() throws IOException {
+        byte[] sound = block(RUN, PARTITION);
+        for (int position = 0; position < sound.length; position++) {
+            assertThat(read(Arrays.copyOf(sound, position))).containsExactly(RUN);
+            assertThat(read(Arrays.copyOfRange(sound, position + 1, sound.length)))
+                    .containsExactly(RUN);
+            for (int bit = 0; bit < Byte.SIZE; bit++) {
+                byte[] flipped = sound.clone();
+                flipped[position] ^= (byte) (1 << bit);
+                assertThat(read(flipped)).containsExactly(RUN);
+            }
+        }
+    }
+
+    @Test
+    void noticesAPieceThatIsMissingFromTheMiddleOfABlock() throws IOException {
+        byte[] sound = block(RUN, PARTITION);
+        byte[] withoutFirstPiece = Bytes.concat(Arrays.copyOf(sound, 12), Arrays.copyOfRange(sound, 24, sound.length));
+        assertThat(read(withoutFirstPiece)).containsExactly(RUN);
+    }
+}

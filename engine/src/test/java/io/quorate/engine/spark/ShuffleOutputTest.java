@@ -1,0 +1,136 @@
+package io.quorate.engine.spark;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.protobuf.ByteString;
+import io.quorate.kernel.Piece;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.FutureTask;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+/** Every piece that a run makes reaches its partition's block unchanged and in order, in bounded memory. */
+@Timeout(120)
+class ShuffleOutputTest {
+    private static final long RUN = 7;
+    private static final int PARTITIONS = 5;
+    private static final int LAST_TASK = 3;
+
+    private record Copy(int partition, int task, ByteString bytes) {
+        Copy(Piece piece) {
+            this(piece.partition(), piece.task(), ByteString.copyFrom(piece.bytes(), piece.offset(), piece.length()));
+        }
+    }
+
+    @AfterEach
+    void close() {
+        ShuffleOutput.close(RUN);
+    }
+
+    @Test
+    void everyPieceArrivesWhereverTheLimitFalls() throws Exception {
+        for (int seed = 0; seed < 100; seed++) {
+            Random random = new Random(seed);
+            PiecePipe pipe = new PiecePipe();
+            ShuffleOutput output = ShuffleOutput.open(RUN, LAST_TASK, random.nextInt(1 << (seed % 25)), pipe);
+            FutureTask<List<Copy>> tasks = new FutureTask<>(() -> runTasks(random, output, pipe));
+            new Thread(tasks).start();
+            List<Copy> read = new ArrayList<>();
+            for (int partition = 0; partition < PARTITIONS; partition++) {
+                read.addAll(writeAndRead(output, partition));
+            }
+            assertThat(read).as("seed %s", seed).isEqualTo(tasks.get());
+        }
+    }
+
+    @Test
+    void aRunEndsWithTheTaskThatExceedsTheLimit() throws IOException {
+        ShuffleOutput output = ShuffleOutput.open(RUN, LAST_TASK, 1_000, new PiecePipe());
+        output.add(new Piece(0, 0, new byte[600], 0, 600));
+        assertThat(output.endsWith(0)).isFalse();
+        output.add(new Piece(1, 0, new byte[600], 0, 600));
+        assertThat(output.endsWith(1)).isTrue();
+    }
+
+    @Test
+    void aStoppedTaskThatWritesOnDoesNotCostTheRunItsEarlierTasks() throws IOException {
+        PiecePipe pipe = new PiecePipe();
+        ShuffleOutput output = ShuffleOutput.open(RUN, LAST_TASK, 1_000, pipe);
+        Piece earlier = new Piece(0, 1, new byte[10], 0, 10);
+        output.add(earlier);
+        pipe.end();
+        assertThat(writeAndRead(output, 0)).isEmpty();
+
+        output.add(new Piece(LAST_TASK, 0, new byte[10], 0, 10));
+        pipe.flush();
+
+        assertThat(writeAndRead(output, 1)).containsExactly(new Copy(earlier));
+    }
+
+    @Test
+    void aBlockOfARunThatBrokeOffGetsNoEnd() {
+        PiecePipe pipe = new PiecePipe();
+        ShuffleOutput output = ShuffleOutput.open(RUN, LAST_TASK, 0, pipe);
+        pipe.breakOff();
+        assertThatThrownBy(() -> output.writeBlock(0, OutputStream.nullOutputStream()))
+                .isInstanceOf(IOException.class);
+    }
+
+    /** No later block would notice, and every site would lose the same piece. */
+    @Test
+    void aPieceThatComesAfterItsBlockFailsEvenTheLastBlock() throws IOException {
+        PiecePipe pipe = new PiecePipe();
+        ShuffleOutput output = ShuffleOutput.open(RUN, LAST_TASK, 0, pipe);
+        output.add(new Piece(LAST_TASK, PARTITIONS - 1, new byte[1], 0, 1));
+        output.add(new Piece(LAST_TASK, 0, new byte[1], 0, 1));
+        pipe.flush();
+        pipe.end();
+        assertThatThrownBy(() -> output.writeBlock(PARTITIONS - 1, OutputStream.nullOutputStream()))
+                .hasMessageContaining("out of turn");
+    }
+
+    /** Returns the pieces as the blocks should hold them. Some are larger than any buffer on their way. */
+    private static List<Copy> runTasks(Random random, ShuffleOutput output, PiecePipe pipe) throws IOException {
+        List<Copy> made = new ArrayList<>();
+        for (int task = 0; task == 0 || !output.endsWith(task - 1); task++) {
+            for (int partition = 0; partition < PARTITIONS; partition++) {
+                for (int pieces = random.nextInt(6); pieces > 0; pieces--) {
+                    byte[] bytes = new byte[1 + random.nextInt(1 << random.nextInt(21))];
+                    random.nextBytes(bytes);
+                    Piece piece = new Piece(task, partition, bytes, 1, bytes.length - 1);
+                    made.add(new Copy(piece));
+                    output.add(piece);
+                    // The bytes were only borrowed.
+                    Arrays.fill(bytes, (byte) 0);
+                }
+            }
+        }
+        pipe.flush();
+        pipe.end();
+        made.sort(Comparator.comparing(Copy::partition));
+        return made;
+    }
+
+    private static List<Copy> writeAndRead(ShuffleOutput output, int partition) throws IOException {
+        ByteArrayOutputStream block = new ByteArrayOutputStream();
+        output.writeBlock(partition, block);
+        BlockFormat.Reader reader = new BlockFormat.Reader(partition);
+        assertThat(reader.open(new ByteArrayInputStream(block.toByteArray()))).isTrue();
+        List<Copy> pieces = new ArrayList<>();
+        for (Piece piece = reader.next(); piece != null; piece = reader.next()) {
+            pieces.add(new Copy(piece));
+        }
+        assertThat(reader.wasWhole()).isTrue();
+        return pieces;
+    }
+}

@@ -1,0 +1,43 @@
+package io.quorate.engine.task;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.quorate.engine.model.MachineInfo;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A warm-up holds a core that Spark counts as free, so it must give that up when asked. */
+@Timeout(120)
+class JitWarmUpTest {
+    private static final MachineInfo MACHINE = new MachineInfo("0", "a1", "host", 1);
+
+    @TempDir
+    Path scratch;
+
+    @Test
+    void givesWayAfterItsCurrentTaskAndGoesOnAfterwards() {
+        JitWarmUp warmUp = new JitWarmUp(scratch.resolve("own"));
+        // It asks before each task.
+        AtomicInteger asked = new AtomicInteger();
+
+        assertThat(warmUp.run(0, false, MACHINE, () -> asked.incrementAndGet() > 1))
+                .isTrue();
+        assertThat(asked).hasValue(2);
+        assertThat(warmUp.run(1, true, MACHINE, () -> false)).isTrue();
+        assertThat(scratch).isEmptyDirectory();
+    }
+
+    @Test
+    void endsAtTheFirstJobThatGoesWrongAndLeavesNothingBehind() throws Exception {
+        JitWarmUp warmUp = new JitWarmUp(scratch.resolve("own"));
+        warmUp.run(0, false, MACHINE, () -> true);
+        Files.delete(scratch.resolve("own/store/built-in/lines"));
+
+        assertThat(warmUp.run(1, false, MACHINE, () -> false)).isFalse();
+        assertThat(scratch).isEmptyDirectory();
+    }
+}
