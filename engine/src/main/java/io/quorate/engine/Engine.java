@@ -73,6 +73,9 @@ final class Engine implements ControlServer.Listener, SparkDriver.Owner {
         if (planner.awaitsExecutor()) {
             spark.requestExecutor(planner.cores());
         }
+        if (planner.hasOnlySoundMachines()) {
+            spark.warmUp(planner.cores());
+        }
     }
 
     @Override

@@ -4,6 +4,7 @@ import static com.google.common.math.IntMath.divide;
 import static java.math.RoundingMode.CEILING;
 
 import com.google.common.primitives.Ints;
+import io.quorate.protocol.wire.Specification;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -18,6 +19,9 @@ public final class Batching {
     /** Bounds what one damaged block or lost executor makes the engine do again. */
     private static final int MOST_MAPS = 1024;
 
+    /** Blocks that come from so much input are large enough. Longer batches would only hold more output in memory. */
+    private static final long INPUT_BYTES_FOR_EACH_BLOCK = 512 * 1024;
+
     /** Sites run their maps in orders that differ by one batch's time. That must stay well under a peer's allowance. */
     private static final int LEAST_BATCHES_FOR_EACH_CORE = 8;
 
@@ -27,7 +31,12 @@ public final class Batching {
     private final Map<Integer, List<String>> hostsByMap = new HashMap<>();
     private final BitSet lookedUp = new BitSet();
     private int unansweredLookups;
-    private int mostMaps = MOST_MAPS;
+    private int mostMaps;
+
+    Batching(Specification job) {
+        long wantedBytes = INPUT_BYTES_FOR_EACH_BLOCK * job.getPartitions(0);
+        mostMaps = (int) Math.min(MOST_MAPS, 1 + wantedBytes / Math.max(1, job.getSplitBytes()));
+    }
 
     /**
      * Returns those of the maps whose hosts have not been looked up yet. If there are any, no map is given a stage until

@@ -60,7 +60,7 @@ public final class JobStages {
 
     private final Map<BatchId, Long> latestRuns = new HashMap<>();
     private final Map<Long, RunState> runs = new TreeMap<>();
-    private final Batching batching = new Batching();
+    private final Batching batching;
     private final IsolatedRetries isolatedRetries = new IsolatedRetries();
     private final ReadFailures readFailures;
     private final Placement placement;
@@ -77,6 +77,7 @@ public final class JobStages {
         this.layout = job.layout();
         this.executors = executors;
         this.effects = effects;
+        this.batching = new Batching(job.specification());
         this.placement = new Placement(executors);
         Set<String> overtaken = new HashSet<>();
         this.readFailures = new ReadFailures(job, effects);

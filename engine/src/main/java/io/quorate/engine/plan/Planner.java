@@ -168,6 +168,11 @@ public final class Planner {
         return executors.cores();
     }
 
+    /** Whether there are machines, and none has failed its probes. */
+    public boolean hasOnlySoundMachines() {
+        return announcedMachines.getNamesCount() > 0 && announcedProblems.isEmpty();
+    }
+
     /** Tells a coordinator that has just connected how the machines are. */
     public void connected() {
         announcedProblems = Map.of();

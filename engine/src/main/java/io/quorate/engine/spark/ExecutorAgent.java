@@ -22,7 +22,6 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Stream;
 import org.apache.spark.ExceptionFailure;
@@ -72,7 +71,6 @@ final class ExecutorAgent implements ExecutorPlugin {
     private static final CompletableFuture<Services> SERVICES = new CompletableFuture<>();
 
     private final ExecutorFolders folders = new ExecutorFolders();
-    private final AtomicInteger sparkTasks = new AtomicInteger();
     private final Queue<ProbeResult> probes = new ConcurrentLinkedQueue<>();
     private final ExecutorService threads = Executors.newCachedThreadPool(
             new ThreadFactoryBuilder().setNameFormat("agent-%d").setDaemon(true).build());
@@ -169,10 +167,10 @@ final class ExecutorAgent implements ExecutorPlugin {
     private void warmUp(TaskRunner taskRunner, MachineInfo machine, int jobs) {
         try {
             for (int job = 0; job < jobs; job++) {
-                while (sparkTasks.get() > 0) {
+                while (taskRunner.isBusy()) {
                     Thread.sleep(DriverStatus.HEARTBEAT_MILLIS);
                 }
-                if (!taskRunner.warmUp(job, job == jobs - 1, machine, () -> sparkTasks.get() > 0)) {
+                if (!taskRunner.warmUp(job, job == jobs - 1, machine, taskRunner::isBusy)) {
                     return;
                 }
             }
@@ -183,18 +181,11 @@ final class ExecutorAgent implements ExecutorPlugin {
 
     @Override
     public void onTaskStart() {
-        sparkTasks.incrementAndGet();
         shuffleFolders.restore();
     }
 
     @Override
-    public void onTaskSucceeded() {
-        sparkTasks.decrementAndGet();
-    }
-
-    @Override
     public void onTaskFailed(TaskFailedReason reason) {
-        sparkTasks.decrementAndGet();
         if (reason instanceof FetchFailed failure) {
             // Spark names a shuffle file after the attempt that wrote it.
             services().tell(new Messages.FetchFailed(failure.mapId()));

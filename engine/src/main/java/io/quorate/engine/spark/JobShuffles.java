@@ -52,16 +52,20 @@ final class JobShuffles {
         // Spark runs a shuffle's stage only for a job that reads the shuffle. So one more partition, which stays
         // empty, gives a job something to read.
         int partitions = stage.job().layout().size(stage.round() + 1);
-        JavaRDD<Tuple2<Integer, ShuffleBlock>> shuffle = new ShuffledRDD<Integer, ShuffleBlock, ShuffleBlock>(
-                        tasks,
-                        new HashPartitioner(partitions + 1),
+        JavaRDD<Tuple2<Integer, ShuffleBlock>> shuffle = shuffle(tasks, partitions + 1);
+        shuffles.put(number, shuffle);
+        return () -> shuffle.collectPartitions(new int[] {partitions});
+    }
+
+    static JavaRDD<Tuple2<Integer, ShuffleBlock>> shuffle(RDD<Tuple2<Integer, ShuffleBlock>> blocks, int partitions) {
+        return new ShuffledRDD<Integer, ShuffleBlock, ShuffleBlock>(
+                        blocks,
+                        new HashPartitioner(partitions),
                         PlacedRdd.anyType(),
                         PlacedRdd.anyType(),
                         PlacedRdd.anyType())
                 .setSerializer(new BlockSerializer())
                 .toJavaRDD();
-        shuffles.put(number, shuffle);
-        return () -> shuffle.collectPartitions(new int[] {partitions});
     }
 
     private JavaRDD<Tuple2<Integer, ShuffleBlock>> inputOf(Stage stage) {

@@ -24,6 +24,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntFunction;
@@ -51,6 +52,9 @@ public final class SparkDriver {
     /** Spark asks where each batch of a stage should run, and one answer serves them all. */
     private static final long PLACEMENT_MILLIS = 100;
 
+    /** Of {@link ShuffleWarmUp}, after an executor has joined. */
+    private static final int SHUFFLE_WARM_UPS = 48;
+
     /** Gives one thread at a time the planner, and then does what the planner has decided. */
     public interface Owner {
         /** Empty if Spark is stopping, when nothing that it says counts. */
@@ -68,6 +72,9 @@ public final class SparkDriver {
     private final Owner owner;
     private final DynamicAllocation allocation;
     private final AtomicBoolean awaitingExecutor = new AtomicBoolean();
+    private final AtomicInteger warmUpsLeft = new AtomicInteger();
+    private final AtomicBoolean warmingUp = new AtomicBoolean();
+    private final AtomicInteger datasetsBeingHashed = new AtomicInteger();
     private final JavaSparkContext spark;
     private final ExecutorFolders folders = new ExecutorFolders();
     private final RunningJobs running = new RunningJobs();
@@ -106,6 +113,32 @@ public final class SparkDriver {
                 }
             });
         }
+    }
+
+    /** Runs the warm-up jobs that new executors need, for as long as there is no real work. Returns at once. */
+    public void warmUp(int cores) {
+        if (mayWarmUp() && warmingUp.compareAndSet(false, true)) {
+            threads.execute(() -> {
+                try {
+                    label("warm-up", "Warming up", "warm-up");
+                    while (mayWarmUp()) {
+                        warmUpsLeft.decrementAndGet();
+                        ShuffleWarmUp.run(spark, cores);
+                    }
+                    freeBroadcasts();
+                    LOG.info("The shuffle has warmed up, with {} jobs left", warmUpsLeft);
+                } catch (Exception e) {
+                    warmUpsLeft.set(0);
+                    LOG.warn("The shuffle's warm-up ends early, so the first job will be slower: {}", firstLineOf(e));
+                } finally {
+                    warmingUp.set(false);
+                }
+            });
+        }
+    }
+
+    private boolean mayWarmUp() {
+        return warmUpsLeft.get() > 0 && jobs.isEmpty() && datasetsBeingHashed.get() == 0;
     }
 
     /** Returns at once. The hosts that have a batch's input are listed under its first task. */
@@ -224,6 +257,7 @@ public final class SparkDriver {
     }
 
     public void survey(SurveyFiles request, Consumer<Surveyed> answer) {
+        datasetsBeingHashed.incrementAndGet();
         threads.execute(() -> {
             label("dataset " + request.getRoot(), "Hashing the files under " + request.getRoot(), "hashing");
             HashingJob.run(
@@ -231,6 +265,7 @@ public final class SparkDriver {
                     request,
                     () -> locationsOf(owner.decide(Planner::restriction).orElse(List.of())),
                     answer);
+            datasetsBeingHashed.decrementAndGet();
         });
     }
 
@@ -260,6 +295,7 @@ public final class SparkDriver {
             String host = added.executorInfo().executorHost();
             int cores = added.executorInfo().totalCores();
             int warmUpJobs = allocation.keepsExecutors() ? settings.warmUpJobs() : 0;
+            warmUpsLeft.set(Math.min(warmUpJobs, SHUFFLE_WARM_UPS));
             executors.put(
                     added.executorId(), new Messages.Welcome(host, cores, warmUpJobs, settings.machineSettings()));
         }

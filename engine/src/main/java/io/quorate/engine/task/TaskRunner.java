@@ -89,7 +89,17 @@ public final class TaskRunner {
     }
 
     public HashingResult hash(HashingStep step) {
-        return hasher.perform(step);
+        running.incrementAndGet();
+        try {
+            return hasher.perform(step);
+        } finally {
+            running.decrementAndGet();
+        }
+    }
+
+    /** Whether a job's task is running, or a dataset is being hashed. */
+    public boolean isBusy() {
+        return running.get() > 0;
     }
 
     public ProbeResult probe(MachineInfo machine) {
@@ -135,7 +145,7 @@ public final class TaskRunner {
         long runaways = abandoned.values().stream()
                 .filter(heartbeats -> heartbeats >= GRACE_HEARTBEATS)
                 .count();
-        return runaways > 2L * cores || (runaways > 0 && jobsWithOutput.isEmpty() && running.get() == 0);
+        return runaways > 2L * cores || (runaways > 0 && jobsWithOutput.isEmpty() && !isBusy());
     }
 
     /** Whether any task has made progress since this was last asked. */

@@ -1,0 +1,88 @@
+package io.quorate.engine.spark;
+
+import com.google.common.primitives.Ints;
+import io.quorate.engine.plan.TaskReport;
+import io.quorate.kernel.Piece;
+import java.io.IOException;
+import java.util.Collections;
+import java.util.Iterator;
+import java.util.List;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import org.apache.spark.TaskContext;
+import org.apache.spark.api.java.JavaRDD;
+import org.apache.spark.api.java.JavaSparkContext;
+import org.apache.spark.util.TaskCompletionListener;
+import scala.Tuple2;
+
+/**
+ * A Spark job that shuffles a few made-up bytes. It gets Spark's scheduler, messages and shuffle loaded and compiled, in the
+ * driver and in the executors, so that a standby's first real job does not wait for that.
+ */
+final class ShuffleWarmUp {
+    private static final int LEAST_TASKS = 32;
+
+    /** Spark spreads tasks over the executors, so this reaches every machine of a large site. */
+    private static final int MOST_TASKS = 256;
+
+    /** A map's pieces must fit into a pipe that nobody reads yet. */
+    private static final int PIECE_BYTES = 1024;
+
+    /** Real jobs' serials start at one, so the driver answers these messages and does nothing. */
+    private static final int NO_JOB = 0;
+
+    private ShuffleWarmUp() {}
+
+    /** Returns when the job has ended. */
+    static void run(JavaSparkContext spark, int cores) {
+        int tasks = Ints.constrainToRange(cores, LEAST_TASKS, MOST_TASKS);
+        JavaRDD<Tuple2<Integer, ShuffleBlock>> shuffle = JobShuffles.shuffle(
+                new PlacedRdd<>(
+                        spark.parallelize(Collections.emptyList(), tasks),
+                        map -> List.of(),
+                        (map, context, nothing) -> write(context.taskAttemptId(), context, tasks)),
+                tasks);
+        try {
+            new PlacedRdd<>(shuffle, partition -> List.of(), ShuffleWarmUp::read).count();
+        } finally {
+            shuffle.rdd().cleanShuffleDependencies(true);
+        }
+    }
+
+    private static Iterator<Tuple2<Integer, ShuffleBlock>> write(long run, TaskContext context, int partitions)
+            throws IOException {
+        talkToDriver(run);
+        context.addTaskCompletionListener((TaskCompletionListener) ended -> ShuffleOutput.close(run));
+        PiecePipe pipe = new PiecePipe();
+        ShuffleOutput output = ShuffleOutput.open(run, 0, 0, pipe);
+        for (int partition = 0; partition < partitions; partition++) {
+            output.add(new Piece(0, partition, new byte[PIECE_BYTES], 0, PIECE_BYTES));
+        }
+        pipe.flush();
+        pipe.end();
+        ShuffleBlock block = new ShuffleBlock.Outgoing(run);
+        return IntStream.range(0, partitions)
+                .mapToObj(partition -> new Tuple2<>(partition, block))
+                .iterator();
+    }
+
+    private static Iterator<Void> read(
+            int partition, TaskContext context, Supplier<Iterator<Tuple2<Integer, ShuffleBlock>>> shuffled)
+            throws IOException {
+        talkToDriver(context.taskAttemptId());
+        BlockFormat.Reader reader = new BlockFormat.Reader(partition);
+        for (var blocks = shuffled.get(); blocks.hasNext(); ) {
+            if (reader.open(((ShuffleBlock.Incoming) blocks.next()._2()).bytes())) {
+                reader.next();
+            }
+        }
+        return Collections.emptyIterator();
+    }
+
+    private static void talkToDriver(long run) throws IOException {
+        ExecutorAgent.Services services = ExecutorAgent.services();
+        services.ask(
+                new Messages.RunStarted(NO_JOB, 0, 0, run, services.machine().executor()));
+        services.ask(new Messages.TaskEnded(NO_JOB, run, new TaskReport.InputMissing(List.of(run))));
+    }
+}
