@@ -13,6 +13,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 
 /**
  * An ordinary night with one fault. Sites a and b are active, and each run strikes the other one than the last did.
@@ -22,6 +23,7 @@ final class Faults {
     /** Later ones are marked by what the victim does, since runs differ by more than the time that is left. */
     private static final List<Integer> MOMENTS = List.of(10, 50, 80);
 
+    private static final int MOST_TRIES = 3;
     private static final long POLL_MILLIS = 10;
 
     private static final String CORRUPTION = "corrupt";
@@ -146,19 +148,31 @@ final class Faults {
         }
     }
 
-    /** A run whose fault came after its end, or changed no byte, would flatter its series. It is noted apart. */
+    /** A run whose fault came after its end, or changed no byte, would flatter its series. It is noted apart, and made again. */
     private void strike(String series, UnaryOperator<JobRequest> options, Callable<Mishap> preparation)
             throws Exception {
         if (bench.setting().skips(series)) {
             return;
         }
-        long flipsBefore = sites.countInjections(victim, CORRUPTION);
-        Sample sample = sites.run(night, options, preparation.call());
-        boolean mustFlip = series.contains("garbage") || series.contains("corrupt");
-        boolean struck =
-                sample.mishapCameInTime() && (!mustFlip || sites.countInjections(victim, CORRUPTION) > flipsBefore);
-        bench.noteInFull(struck ? series : "too-late/" + series, sample);
-        sites.mend();
+        for (int tries = 0; tries < MOST_TRIES; tries++) {
+            long flipsBefore = sites.countInjections(victim, CORRUPTION);
+            Sample sample = sites.run(night, options, preparation.call());
+            boolean mustFlip = series.contains("garbage") || series.contains("corrupt");
+            // A victim that proposes the outcome just before it is cut off has delivered its statement after all.
+            boolean mustTakeOver = series.startsWith("dark/");
+            boolean struck = sample.mishapCameInTime()
+                    && (!mustFlip || sites.countInjections(victim, CORRUPTION) > flipsBefore)
+                    && (!mustTakeOver || standbyRan(sample));
+            bench.noteInFull(struck ? series : "too-late/" + series, sample);
+            sites.mend();
+            if (struck) {
+                return;
+            }
+        }
+    }
+
+    private static boolean standbyRan(Sample sample) {
+        return Stream.of("c", "d").anyMatch(site -> sample.status().attempts().getOrDefault(site, 0L) > 0);
     }
 
     /** The fault is in force before the job is submitted. */
