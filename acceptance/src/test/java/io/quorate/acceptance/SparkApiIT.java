@@ -106,7 +106,7 @@ class SparkApiIT {
     void noClassThatUsesSparkUsesReflection() {
         List<JavaClass> users = engine.stream()
                 .filter(type -> typesUsedBy(type).anyMatch(used -> used.startsWith(SPARK))
-                        || type.getPackageName().startsWith("io.quorate.engine.plan"))
+                        || type.getPackageName().matches("io\\.quorate\\.engine\\.(plan|spark)"))
                 .toList();
 
         assertThat(users.stream().flatMap(SparkApiIT::typesUsedBy))

@@ -35,7 +35,8 @@ final class RunningJobs {
         for (int earlier : stage.input().shuffles()) {
             CountDownLatch end = ends.get(new Key(stage.job().serial(), earlier));
             if (end != null) {
-                Uninterruptibles.awaitUninterruptibly(end, deadlineNanos - System.nanoTime(), TimeUnit.NANOSECONDS);
+                boolean unused = Uninterruptibles.awaitUninterruptibly(
+                        end, deadlineNanos - System.nanoTime(), TimeUnit.NANOSECONDS);
             }
         }
     }
