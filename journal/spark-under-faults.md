@@ -30,6 +30,9 @@ first 200, and its threads, open files and scratch files did not grow.
 | A large `spark.task.maxFailures` | Not tried. The failing core takes the same task back at once, for as long as the others are busy |
 | **Avoiding the machine in the planner** | Chosen. It uses the withdrawal that a quarantine uses. If every machine fails, the tasks meet trouble as before |
 
+At first every failed run counted, also a reduce that could not fetch from a broken neighbour, and a run that had no task left. Then both machines of a
+test counted as failing, so neither was avoided, and the stage met trouble. Those two kinds of run no longer count.
+
 ## Threads
 
 `SecurityIT` allows the engine 120 more threads while strangers connect, and saw 133 and 169. The control port spent 64 on them. The rest were Spark's,

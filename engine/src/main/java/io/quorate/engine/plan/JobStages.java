@@ -403,6 +403,11 @@ public final class JobStages {
         }
     }
 
+    /** As a failed run, but it does not count against its machine, since the fault usually lies with the input's holder. */
+    public void runFailedToFetch(long runId) {
+        runs.remove(runId);
+    }
+
     /**
      * The error says why Spark gave the stage up, if it did. That is the tasks' trouble only if a new stage would be
      * no different.

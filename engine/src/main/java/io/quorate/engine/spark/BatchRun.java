@@ -55,6 +55,7 @@ final class BatchRun extends AbstractIterator<Tuple2<Integer, ShuffleBlock>> imp
 
     private int nextPartition;
     private boolean succeeded;
+    private boolean fetchFailed;
 
     /** Once this is set, the job's thread reports nothing more. Guarded by {@link #reporting}. */
     private volatile boolean stopped;
@@ -88,6 +89,7 @@ final class BatchRun extends AbstractIterator<Tuple2<Integer, ShuffleBlock>> imp
         }
         TaskBatch taskBatch = assignment.taskBatch();
         if (taskBatch.tasks().isEmpty()) {
+            self.succeeded = true;
             return Collections.emptyIterator();
         }
         self.launch(assignment, taskBatch);
@@ -149,6 +151,7 @@ final class BatchRun extends AbstractIterator<Tuple2<Integer, ShuffleBlock>> imp
             // failed fetch would make Spark give up its only executor for good.
             boolean isLocalMode = services.machine().executor().equals("driver");
             if (context.isInterrupted() || (!isLocalMode && context.attemptNumber() < RETRIES_BY_SPARK)) {
+                fetchFailed = true;
                 throw e;
             }
             LOG.warn("A reduce cannot read its input: {}", e.toString());
@@ -186,12 +189,12 @@ final class BatchRun extends AbstractIterator<Tuple2<Integer, ShuffleBlock>> imp
         ShuffleOutput.close(run);
         boolean stored = succeeded && !context.isFailed();
         if (!stored || lastReport.isEmpty()) {
-            services.tell(new Messages.RunEnded(job, run, stored, List.of()));
+            services.tell(new Messages.RunEnded(job, run, stored, fetchFailed, List.of()));
             return;
         }
         try {
             // A one-way message could be overtaken by the end of the stage, and the task would then run twice.
-            services.ask(new Messages.RunEnded(job, run, true, List.of(lastReport.orElseThrow())));
+            services.ask(new Messages.RunEnded(job, run, true, false, List.of(lastReport.orElseThrow())));
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

@@ -22,8 +22,12 @@ final class Messages {
     /** Answered with {@link JobStages.Next}. */
     record TaskEnded(int job, long run, TaskReport report) implements Serializable {}
 
-    /** @param last the report of the run's last task, if it has not been sent */
-    record RunEnded(int job, long run, boolean succeeded, List<TaskReport> last) implements Serializable {}
+    /**
+     * @param fetchFailed whether the run failed because Spark could not deliver its input
+     * @param last the report of the run's last task, if it has not been sent
+     */
+    record RunEnded(int job, long run, boolean succeeded, boolean fetchFailed, List<TaskReport> last)
+            implements Serializable {}
 
     /** Spark could not fetch what this run wrote. */
     record FetchFailed(long run) implements Serializable {}

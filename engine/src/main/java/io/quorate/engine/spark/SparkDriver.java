@@ -318,7 +318,11 @@ public final class SparkDriver {
                     owner.runEnded(ended.run());
                     planner.find(ended.job()).ifPresent(job -> {
                         ended.last().forEach(report -> job.taskEnded(ended.run(), report));
-                        job.runEnded(ended.run(), ended.succeeded());
+                        if (ended.fetchFailed()) {
+                            job.runFailedToFetch(ended.run());
+                        } else {
+                            job.runEnded(ended.run(), ended.succeeded());
+                        }
                     });
                 });
             } else if (message instanceof Messages.FetchFailed failure) {

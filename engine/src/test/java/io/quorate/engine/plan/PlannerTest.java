@@ -273,6 +273,17 @@ class PlannerTest {
     }
 
     @Test
+    void aMachineThatCannotFetchItsInputTwiceIsNotAvoided() {
+        Stage reduces = runOnA1(stages.get(0));
+        for (int attempt = 0; attempt < 2; attempt++) {
+            start(reduces, 0, "a2");
+            job.runFailedToFetch(lastRun);
+        }
+
+        assertThat(start(reduces, 0, "a2").tasks()).isNotEmpty();
+    }
+
+    @Test
     void damageThatOnlyOneReaderSeesBlamesNobody() {
         start(runOnA1(stages.get(0)), 0, "a2");
         job.taskEnded(lastRun, new TaskReport.NoOutput(new AttemptOutcome.DamagedSegment(0, "damaged")));
