@@ -59,6 +59,25 @@ class EmbeddedFaultsTest {
         job.assertRightAndNeverFailed();
     }
 
+    /** A failed fetch would make Spark give up its only executor, and delete no more files there. */
+    @Test
+    void runsAJobAndDeletesItsFilesAfterAShuffleFileOfTheWarmUpWasRemoved(@TempDir Path folder) throws Exception {
+        rig.close();
+        rig = new Rig(folder, List.of("-Xmx512m", "-XX:TieredStopAtLevel=1"), "cores=1", "rehearsal.scenes=3").start();
+        Path log = folder.resolve("engine.log");
+        Rig.eventually(() -> {
+            rig.files(".data").forEach(file -> file.toFile().delete());
+            return Files.readString(log).contains("The shuffle");
+        });
+        TestJob job = new TestJob(rig, "after", 2, TestJob.ordinaryFiles(2));
+
+        job.run(job.all());
+
+        job.assertRightAndNeverFailed();
+        job.close();
+        Rig.eventually(() -> rig.files(".data").isEmpty());
+    }
+
     /** Without its scheduler's thread, Spark would take jobs and never run them, while pings and probes still passed. */
     @Test
     void endsWhenAThreadThatIsNoTasksRunsOutOfMemory() throws Exception {

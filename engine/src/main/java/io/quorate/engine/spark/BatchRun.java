@@ -149,8 +149,7 @@ final class BatchRun extends AbstractIterator<Tuple2<Integer, ShuffleBlock>> imp
             // Spark recomputes what it cannot fetch, and retries after any other error. When its retries have not
             // helped, the driver has all that is missing made again. In local mode that happens at once, because a
             // failed fetch would make Spark give up its only executor for good.
-            boolean isLocalMode = services.machine().executor().equals("driver");
-            if (context.isInterrupted() || (!isLocalMode && context.attemptNumber() < RETRIES_BY_SPARK)) {
+            if (context.isInterrupted() || (!services.isLocalMode() && context.attemptNumber() < RETRIES_BY_SPARK)) {
                 fetchFailed = true;
                 throw e;
             }

@@ -50,6 +50,10 @@ final class ExecutorAgent implements ExecutorPlugin {
             ExecutorService threads,
             AtomicBoolean taskFailed,
             AtomicReference<List<Long>> stoppedRuns) {
+        boolean isLocalMode() {
+            return machine.executor().equals("driver");
+        }
+
         Object ask(Object message) throws IOException {
             try {
                 return driver.ask(message);

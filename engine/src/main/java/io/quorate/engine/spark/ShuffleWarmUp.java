@@ -71,9 +71,16 @@ final class ShuffleWarmUp {
             throws IOException {
         talkToDriver(context.taskAttemptId());
         BlockFormat.Reader reader = new BlockFormat.Reader(partition);
-        for (var blocks = shuffled.get(); blocks.hasNext(); ) {
-            if (reader.open(((ShuffleBlock.Incoming) blocks.next()._2()).bytes())) {
-                reader.next();
+        try {
+            for (var blocks = shuffled.get(); blocks.hasNext(); ) {
+                if (reader.open(((ShuffleBlock.Incoming) blocks.next()._2()).bytes())) {
+                    reader.next();
+                }
+            }
+        } catch (Exception e) {
+            // Nobody needs these bytes, and a failed fetch would make Spark give up its only executor for good.
+            if (!ExecutorAgent.services().isLocalMode()) {
+                throw e;
             }
         }
         return Collections.emptyIterator();
