@@ -174,6 +174,78 @@ class ContractTest {
         assertThat(spark.started).extracting(TaskBatch::isolated).containsExactly(false, true);
     }
 
+    /** Map 0 is late on a site that may speculate on three tasks. Returns its first run. */
+    private FakeSpark.SparkTask letAMapBeLateOnALargeSite() {
+        IntStream.range(0, 3 * Planner.MACHINES_PER_SPECULATION).forEach(index -> spark.join("a" + index, 1));
+        spark.open(2, 1);
+        spark.run(1);
+        spark.ask(false, 0, 2);
+        return spark.startNext();
+    }
+
+    /** Lets five seconds pass, in which every run that can starts, and none ends. Returns those that have map 0. */
+    private List<FakeSpark.SparkTask> runsOfTheLateMap() {
+        for (int tick = 0; tick < 5 * TICKS_PER_SECOND; tick++) {
+            spark.tick(1);
+            spark.startAll();
+        }
+        return List.copyOf(spark.running);
+    }
+
+    @Test
+    void goesOnWithTheSpeculativeAttemptOfALateTaskAndIgnoresTheLoser() {
+        FakeSpark.SparkTask late = letAMapBeLateOnALargeSite();
+        FakeSpark.SparkTask speculative = runsOfTheLateMap().get(1);
+
+        spark.make(speculative::advance);
+        spark.startAll();
+
+        assertThat(spark.running).contains(late);
+        assertThat(spark.computed()).containsExactly(1, 0);
+        assertThat(spark.stages).extracting(Stage::round).endsWith(1);
+        spark.finishAll();
+        assertThat(spark.computed()).containsExactly(1, 0, 2);
+        assertThat(spark.latest.get(0).getMachine()).isEqualTo(speculative.machine.name());
+    }
+
+    @Test
+    void waitsForALateTaskWhoseSpeculativeAttemptIsLost() {
+        FakeSpark.SparkTask late = letAMapBeLateOnALargeSite();
+
+        spark.kill(runsOfTheLateMap().get(1).machine.name());
+
+        assertThat(runsOfTheLateMap()).startsWith(late).hasSizeLessThan(3);
+        spark.finishAll();
+        assertThat(spark.computed()).containsExactly(1, 0, 2);
+        assertThat(spark.latest.get(0).getMachine()).isEqualTo(late.machine.name());
+    }
+
+    @Test
+    void reportsATaskThatFailsLateInsteadOfSpeculatingOnItForEver() {
+        FakeSpark.SparkTask late = letAMapBeLateOnALargeSite();
+        runsOfTheLateMap();
+        assertThat(runsOfTheLateMap()).hasSize(2);
+        Attempt hang = late.attempt()
+                .setResult(TaskResult.newBuilder().setFailure(FailureKind.FAILURE_KIND_HANG))
+                .build();
+
+        late.end(new AttemptOutcome.Failed(hang));
+        spark.tick(2);
+        spark.finishAll();
+
+        assertThat(spark.attempts()).hasSize(2).endsWith(hang);
+    }
+
+    @Test
+    void losesTwoMachinesAtMostToATaskThatKillsItsJvmLate() {
+        letAMapBeLateOnALargeSite();
+        for (int lost = 0; lost < 2; lost++) {
+            spark.kill(runsOfTheLateMap().get(0).machine.name());
+        }
+
+        assertThat(runsOfTheLateMap()).singleElement().matches(run -> run.taskBatch.isolated());
+    }
+
     @Test
     void givesUpOnAClusterThatDoesNotReplaceItsLastMachine() {
         spark.tick(30 * TICKS_PER_SECOND);

@@ -34,6 +34,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
 /**
@@ -65,6 +66,8 @@ final class FakeSpark {
         private final Map<Integer, BitSet> written = new HashMap<>();
         /** Spark has given it up, and may start another attempt though this one goes on. */
         boolean givenUp;
+        /** A heartbeat has told its executor that another run has ended its task first. */
+        private boolean heardOfStop;
 
         private SparkTask(Stage stage, int batch, MachineInfo machine) {
             this.stage = stage;
@@ -75,6 +78,8 @@ final class FakeSpark {
         void advance() {
             if (taskBatch == null) {
                 start();
+            } else if (heardOfStop) {
+                succeed(List.of());
             } else if (stage.round() == 0) {
                 compute(false, ByteString.EMPTY);
             } else {
@@ -222,7 +227,7 @@ final class FakeSpark {
         }
     }
 
-    final Planner planner = new Planner();
+    final Planner planner;
     final List<Stage> stages = new ArrayList<>();
     final List<SparkTask> running = new ArrayList<>();
     /** What each run was told to compute. */
@@ -248,6 +253,14 @@ final class FakeSpark {
     private int serial;
     private int executors;
     private long lastRun;
+
+    FakeSpark() {
+        this(new Planner());
+    }
+
+    FakeSpark(Planner planner) {
+        this.planner = planner;
+    }
 
     static ByteString digestOf(int task, BitSet wrong) {
         return new Hasher("fake").add(task).add(wrong.toString()).finish();
@@ -277,6 +290,19 @@ final class FakeSpark {
         messages.add(() -> planner.executorRemoved(lost.executor()));
     }
 
+    boolean hasExecutor(String name) {
+        return machines.containsKey(name);
+    }
+
+    /** As dynamic allocation does with an idle executor. Its outputs go with it. */
+    void releaseIfIdle(String name) {
+        if (running.stream().noneMatch(each -> each.machine.name().equals(name))) {
+            MachineInfo released = machines.remove(name);
+            stored.values().removeIf(each -> each.machine.equals(released) && each.stage.writesShuffle());
+            messages.add(() -> planner.executorReleased(released.executor()));
+        }
+    }
+
     /** As Spark does when a batch has failed too often. */
     void abort(Stage stage) {
         if (unfinished.remove(stage.number())) {
@@ -290,7 +316,10 @@ final class FakeSpark {
 
     void tick(int times) {
         for (int time = 0; time < times; time++) {
-            machines.values().forEach(this::heartbeat);
+            for (MachineInfo machine : machines.values()) {
+                List<Long> stopped = heartbeat(machine).stoppedRuns();
+                running.forEach(task -> task.heardOfStop |= stopped.contains(task.id));
+            }
             planner.tick();
             step();
         }
@@ -351,6 +380,10 @@ final class FakeSpark {
 
     /** All that may happen next without a fault. The first is what a Spark without any delay would do. */
     List<Runnable> moves() {
+        return moves(task -> true);
+    }
+
+    private List<Runnable> moves(Predicate<SparkTask> mayAdvance) {
         List<Runnable> moves = new ArrayList<>();
         for (Runnable message : messages) {
             moves.add(() -> {
@@ -367,7 +400,7 @@ final class FakeSpark {
                 });
             }
         }
-        running.forEach(task -> moves.add(task::advance));
+        running.stream().filter(mayAdvance).forEach(task -> moves.add(task::advance));
         for (int number : neededStages()) {
             Stage stage = stages.get(number);
             if (stage.input().shuffles().stream().allMatch(this::isComplete)) {
@@ -396,9 +429,18 @@ final class FakeSpark {
         return running.get(0);
     }
 
+    /** Goes on as far as it can without any running task ending. */
+    void startAll() {
+        makeAll(task -> task.taskBatch == null);
+    }
+
     void finishAll() {
+        makeAll(task -> true);
+    }
+
+    private void makeAll(Predicate<SparkTask> mayAdvance) {
         int count = 0;
-        for (List<Runnable> moves = moves(); !moves.isEmpty(); moves = moves()) {
+        for (List<Runnable> moves = moves(mayAdvance); !moves.isEmpty(); moves = moves(mayAdvance)) {
             assertThat(count++).as("moves without an end").isLessThan(MOST_MOVES);
             make(moves.get(0));
         }

@@ -9,10 +9,12 @@ import io.quorate.protocol.model.TaskLayout;
 import io.quorate.protocol.wire.Attempt;
 import io.quorate.protocol.wire.RunTasks;
 import io.quorate.protocol.wire.Trouble;
+import java.time.Duration;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Random;
 import java.util.stream.IntStream;
 import net.jqwik.api.ForAll;
@@ -35,23 +37,33 @@ class PlannerPropertiesTest {
      */
     @Property(tries = 500, shrinking = ShrinkingMode.OFF)
     void aCoordinatorThatRedoesWhatDiffersIsDoneInOnePassARound(@ForAll long seed) {
-        new History(seed, 12, "a1", "a2", "a3").check();
+        new History(new FakeSpark(), seed, 12, "a1", "a2", "a3").check();
     }
 
     @Property(tries = 500, shrinking = ShrinkingMode.OFF)
     void soItIsWhereMapsShareABatch(@ForAll long seed) {
-        new History(seed, 40, "a1").check();
+        new History(new FakeSpark(), seed, 40, "a1").check();
+    }
+
+    /** Time passes often here, so that tasks are late, and the site is allowed many speculative attempts. */
+    @Property(tries = 500, shrinking = ShrinkingMode.OFF)
+    void soItIsWhereLateTasksGetSpeculativeAttemptsAndExecutorsAreReleased(@ForAll long seed) {
+        ExecutorDemand demand = new ExecutorDemand(Duration.ofMinutes(10), Duration.ofSeconds(10));
+        FakeSpark spark = new FakeSpark(new Planner(Optional.of(demand), 1));
+        History history = new History(spark, seed, seed % 2 == 0 ? 12 : 150, "a1", "a2", "a3", "a4");
+        history.check(history::passTimeOrChangeExecutors);
     }
 
     private static final class History {
-        private final FakeSpark spark = new FakeSpark();
+        private final FakeSpark spark;
         private final Random random;
         private final List<String> machines;
         private final TaskLayout layout;
         /** By task, how many events there had been when it was last asked for. */
         private final Map<Integer, Integer> askedAt = new HashMap<>();
 
-        History(long seed, int mostMaps, String... machines) {
+        History(FakeSpark spark, long seed, int mostMaps, String... machines) {
+            this.spark = spark;
             this.random = new Random(seed);
             this.machines = List.of(machines);
             this.machines.forEach(this::join);
@@ -59,14 +71,20 @@ class PlannerPropertiesTest {
         }
 
         void check() {
+            check(() -> {});
+        }
+
+        void check(Runnable beforeEachStep) {
             ask(RunTasks.newBuilder(), IntStream.range(0, layout.tasks()).toArray());
             // Where faults are rare, the later rounds get their turn.
             int stepsPerFault = 2 + random.nextInt(20);
             for (int step = 0; step < STEPS; step++) {
+                beforeEachStep.run();
                 List<Runnable> moves = spark.moves();
                 boolean isFault = moves.isEmpty() || random.nextInt(stepsPerFault) == 0;
                 spark.make(isFault ? this::disturb : any(moves));
             }
+            machines.stream().filter(name -> !spark.hasExecutor(name)).forEach(this::join);
             spark.spoiling.clear();
             answerEveryRequest();
             for (int round = 0; round <= layout.lastRound(); round++) {
@@ -117,8 +135,23 @@ class PlannerPropertiesTest {
             spark.finishAll();
         }
 
+        void passTimeOrChangeExecutors() {
+            String machine = any(machines);
+            int fate = random.nextInt(40);
+            if (fate < 4) {
+                spark.tick(1 + random.nextInt(4));
+            } else if (fate < 8 && !spark.hasExecutor(machine)) {
+                join(machine);
+            } else if (fate == 8 && spark.hasExecutor(machine)) {
+                spark.releaseIfIdle(machine);
+            }
+        }
+
         private void disturb() {
             String machine = any(machines);
+            if (!spark.hasExecutor(machine)) {
+                join(machine);
+            }
             int task = random.nextInt(layout.tasks());
             switch (random.nextInt(20)) {
                 case 0, 1 -> spark.spoiling.put(task, random.nextInt(5));
