@@ -7,6 +7,7 @@ import io.quorate.protocol.wire.EngineCommand;
 import io.quorate.protocol.wire.EngineEvent;
 import io.quorate.protocol.wire.Machines;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.function.Predicate;
@@ -89,27 +90,34 @@ class DynamicAllocationTest {
         Rig.eventually(() -> rig.files(".data").isEmpty());
     }
 
+    /** The quarantined machine has a free core, so Spark alone would take no other executor. */
     @Test
     void takesAnotherExecutorRatherThanUseAQuarantinedMachine() throws Exception {
-        start(true);
-        TestJob job = new TestJob(rig, "quarantined", 1, TestJob.ordinaryFiles(1));
+        start(false);
+        TestJob job = new TestJob(rig, "quarantined", 1, TestJob.ordinaryFiles(2));
         // Enough maps to make Spark take both machines.
         TestJob wide = new TestJob(rig, "wide", 1, TestJob.ordinaryFiles(4));
         for (int map : wide.round(0)) {
             wide.arm(map, "HOLD");
         }
         wide.ask(wide.round(0), false);
-        rig.awaitMachines("a1", "a2");
-        wide.close();
-
-        // The master offers the same machine first each time, so one of the two turns needs a second executor.
-        for (String quarantined : List.of("a1", "a2")) {
-            awaitNoExecutor();
-            rig.send(EngineCommand.newBuilder()
-                    .setQuarantine(Machines.newBuilder().addNames(quarantined)));
-
-            assertThat(job.run(0, true).getMachine()).isNotEmpty().isNotEqualTo(quarantined);
+        for (int map : wide.round(0)) {
+            wide.awaitHeld(map);
         }
+        for (int map : wide.round(0)) {
+            Files.delete(wide.fault(map, "HOLD"));
+        }
+        wide.await(wide.round(0));
+        job.arm(0, "HOLD");
+        job.ask(List.of(0), false);
+        String quarantined = job.awaitHeld(0);
+        String other = quarantined.equals("a1") ? "a2" : "a1";
+        wide.close();
+        awaitMachines(machines -> machines.getReleasedList().equals(List.of(other)));
+
+        rig.send(EngineCommand.newBuilder().setQuarantine(Machines.newBuilder().addNames(quarantined)));
+
+        assertThat(job.run(1, false).getMachine()).isEqualTo(other);
     }
 
     @Test
