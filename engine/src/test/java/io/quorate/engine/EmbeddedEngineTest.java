@@ -38,7 +38,7 @@ class EmbeddedEngineTest {
         rig = new Rig(folder, foreign, "cores=2", "machine=a1", "rehearsal.scenes=12").start();
         rig.awaitMachines("a1");
         // Tests look for their shuffle files among all that there are.
-        Rig.eventually(() -> log().contains("The warm-up "));
+        Rig.eventually(() -> log().contains("The warm-up ") && log().contains("The shuffle has warmed up"));
     }
 
     private static String log() throws IOException {
@@ -154,18 +154,22 @@ class EmbeddedEngineTest {
                 .containsExactly("1 a1", "6 a1");
     }
 
-    /** A flip that only moves the last offset past the end of the file loses no byte, and needs no mending. */
+    /**
+     * Four offsets bound the two partitions and the empty one that no reduce reads. A flip in the fourth loses no byte and
+     * needs no mending, nor does one that only moves the third past the end of the file.
+     */
     @Test
     void mendsAFlipInAnyByteOfSparksIndexOfAShuffleFile() throws Exception {
         TestJob job = new TestJob(rig, "index", 2, TestJob.ordinaryFiles(1));
         int lastOffset = 2 * Long.BYTES;
-        for (int position = 0; position < 3 * Long.BYTES; position++) {
+        for (int position = 0; position < 4 * Long.BYTES; position++) {
             List<Path> before = rig.files(".index");
             job.run(0, true);
             List<Path> fresh = new ArrayList<>(rig.files(".index"));
             fresh.removeAll(before);
             assertThat(fresh).hasSize(1);
             ByteBuffer index = ByteBuffer.wrap(Files.readAllBytes(fresh.get(0)));
+            assertThat(index.capacity()).isEqualTo(4 * Long.BYTES);
             long endOfFile = index.getLong(lastOffset);
             index.array()[position] ^= (byte) (0x80 >> (position % 7));
             Files.write(fresh.get(0), index.array());
@@ -174,7 +178,7 @@ class EmbeddedEngineTest {
             job.ask(List.of(1, 2, 3), true);
             job.await(List.of(1, 2, 3));
 
-            if (index.getLong(lastOffset) <= endOfFile) {
+            if (position < 3 * Long.BYTES && index.getLong(lastOffset) <= endOfFile) {
                 assertThat(rig.events).as("byte %s", position).anyMatch(EngineEvent::hasMended);
             }
             job.assertRightAndNeverFailed();

@@ -21,14 +21,18 @@ class ShuffleInputTest {
     private static final OutputSnapshot WANTED =
             new OutputSnapshot(0, ByteString.EMPTY, List.of(new OutputSnapshot.Source(RUN, List.of(0, 2))));
 
+    private static final int HEADER_BYTES = 12;
+    private static final int PIECE_BYTES = 5;
+    private static final int FRAME_BYTES = HEADER_BYTES + PIECE_BYTES;
+
     private final List<Integer> accepted = new ArrayList<>();
 
-    /** The pieces are empty, since their bytes are the kernel's to check. Task 1 has been replaced. */
+    /** Task 1 has been replaced. */
     private static byte[] block(long run, int partition) throws IOException {
         ByteArrayOutputStream bytes = new ByteArrayOutputStream();
         BlockFormat.Writer out = new BlockFormat.Writer(bytes, run, partition);
         for (int task = 0; task < 3; task++) {
-            out.write(new Piece(task, partition, new byte[0], 0, 0));
+            out.write(new Piece(task, partition, new byte[PIECE_BYTES], 0, PIECE_BYTES));
         }
         out.end();
         return bytes.toByteArray();
@@ -58,13 +62,15 @@ class ShuffleInputTest {
     }
 
     @Test
-    void noticesEveryCutAndEveryFlippedBit() throws IOException {
+    void noticesEveryCutAndEveryFlipInTheFraming() throws IOException {
         byte[] sound = block(RUN, PARTITION);
         for (int position = 0; position < sound.length; position++) {
             assertThat(read(Arrays.copyOf(sound, position))).containsExactly(RUN);
             assertThat(read(Arrays.copyOfRange(sound, position + 1, sound.length)))
                     .containsExactly(RUN);
-            for (int bit = 0; bit < Byte.SIZE; bit++) {
+            // The bytes of a piece are the kernel's to check.
+            boolean isFraming = position < HEADER_BYTES || (position - HEADER_BYTES) % FRAME_BYTES < HEADER_BYTES;
+            for (int bit = 0; bit < Byte.SIZE && isFraming; bit++) {
                 byte[] flipped = sound.clone();
                 flipped[position] ^= (byte) (1 << bit);
                 assertThat(read(flipped)).containsExactly(RUN);
@@ -75,7 +81,9 @@ class ShuffleInputTest {
     @Test
     void noticesAPieceThatIsMissingFromTheMiddleOfABlock() throws IOException {
         byte[] sound = block(RUN, PARTITION);
-        byte[] withoutFirstPiece = Bytes.concat(Arrays.copyOf(sound, 12), Arrays.copyOfRange(sound, 24, sound.length));
+        byte[] withoutFirstPiece = Bytes.concat(
+                Arrays.copyOf(sound, HEADER_BYTES),
+                Arrays.copyOfRange(sound, HEADER_BYTES + FRAME_BYTES, sound.length));
         assertThat(read(withoutFirstPiece)).containsExactly(RUN);
     }
 }
