@@ -40,6 +40,10 @@ public final class JobStages {
     /** Two to three seconds. No task waits longer behind the others of its batch. */
     private static final int SLOW_RUN_TICKS = 6;
 
+    /** If more than one machine in so many has had a slow run, the batches are too large for the site. */
+    private static final int MACHINES_PER_SLOW_MACHINE = 8;
+    /** Every reduce reads each stage's shuffle, so beyond this many, smaller batches are the lesser cost. */
+    private static final int MANY_STAGES = 64;
     /** Beyond this, tasks are collected for a tick, so that a trickle of requests does not make a shuffle of each. */
     private static final int MOST_STAGES_AT_ONCE = 6;
 
@@ -60,6 +64,9 @@ public final class JobStages {
 
     private final Map<BatchId, Long> latestRuns = new HashMap<>();
     private final Map<Long, RunState> runs = new TreeMap<>();
+    /** Those that have had a slow run since batches last shrank. */
+    private final Set<String> slowMachines = new HashSet<>();
+
     private final Batching batching;
     private final IsolatedRetries isolatedRetries = new IsolatedRetries();
     private final ReadFailures readFailures;
@@ -111,7 +118,7 @@ public final class JobStages {
     void tick() {
         for (RunState run : runs.values()) {
             if (++run.ticks >= SLOW_RUN_TICKS && run.tasks.size() > 1) {
-                shrinkBatches(run.stage);
+                relieve(run);
             }
             speculations.get(run.stage.round()).tick(run);
         }
@@ -132,7 +139,21 @@ public final class JobStages {
         submitWaiting();
     }
 
+    /** While few machines are slow, only their runs give tasks up, so that the others keep their large batches. */
+    private void relieve(RunState slow) {
+        slowMachines.add(slow.machine.name());
+        if (slowMachines.size() * MACHINES_PER_SLOW_MACHINE > executors.names().size()
+                || stages.size() >= MANY_STAGES) {
+            shrinkBatches(slow.stage);
+            return;
+        }
+        while (slow.tasks.size() > 1) {
+            rounds.get(slow.stage.round()).putBackFirst(slow.tasks.removeLast());
+        }
+    }
+
     private void shrinkBatches(Stage stage) {
+        slowMachines.clear();
         batching.shrink(stage);
         withdraw(stage);
     }

@@ -107,6 +107,12 @@ final class RoundState {
         waiting.computeIfPresent(task, (key, request) -> new Stage.Request(request.again(), Set.copyOf(machines)));
     }
 
+    /** Lets an assigned task wait for another stage, which goes ahead of the others. */
+    void putBackFirst(int task) {
+        Stage.Request request = assigned.remove(task).request();
+        waiting.put(task, new Stage.Request(request.again(), request.avoided(), true));
+    }
+
     void putAllBack() {
         List.copyOf(assigned.keySet()).forEach(this::putBack);
     }

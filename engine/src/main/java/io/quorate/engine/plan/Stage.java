@@ -26,9 +26,14 @@ public record Stage(
      *
      * @param again whether an earlier output is in doubt, so that the task goes first and is computed afresh
      * @param avoided the names of the machines that it would rather not run on
+     * @param goesFirst whether it goes ahead of the job's other stages
      */
-    public record Request(boolean again, Set<String> avoided) {
+    public record Request(boolean again, Set<String> avoided, boolean goesFirst) {
         static final Request PLAIN = new Request(false, Set.of());
+
+        Request(boolean again, Set<String> avoided) {
+            this(again, avoided, again);
+        }
     }
 
     public boolean writesShuffle() {

@@ -151,7 +151,7 @@ public final class SparkDriver {
             try {
                 IntFunction<List<String>> locations = locationsOf(stage, hostsByTask);
                 String name = nameOf(stage) + inputSizeOf(stage);
-                label(job.id(), name, stage.request().again() ? "again" : "job-" + job.serial() % POOLS);
+                label(job.id(), name, stage.request().goesFirst() ? "again" : "job-" + job.serial() % POOLS);
                 spark.sc().addJobTag(tagOf(job));
                 Runnable action = shuffles.define(stage, locations);
                 if (stage.writesShuffle()) {

@@ -75,6 +75,19 @@ class MapOrderTest {
         }
     }
 
+    /** Every batch adds a block to each of the 4,000 partitions. */
+    @ParameterizedTest
+    @CsvSource({"10", "30"})
+    void oneSlowMachineNeitherHoldsAMapBackNorMakesEveryBatchSmall(int slowdown) {
+        Site even = new Site(new Random(1), 41, MOST_MAP_MILLIS).run();
+        Site uneven = new Site(new Random(1), 41, MOST_MAP_MILLIS);
+        uneven.mapMillis.put("m7", slowdown * MOST_MAP_MILLIS);
+        uneven.run();
+        assertThat(longestWait(even.votedAtMillis, uneven.votedAtMillis))
+                .isLessThan(Timing.DEFAULT.allowanceMillis() * 2);
+        assertThat(uneven.blocks).isLessThan(even.blocks * 5 / 4);
+    }
+
     private static long longestWait(long[] fromMillis, long[] untilMillis) {
         return IntStream.range(0, MAPS)
                 .mapToLong(map -> untilMillis[map] - fromMillis[map])
@@ -87,6 +100,8 @@ class MapOrderTest {
 
         final long[] votedAtMillis = new long[MAPS];
         int remoteMaps;
+        /** Of each partition. */
+        int blocks;
 
         private final Planner planner = new Planner();
         private final List<MachineInfo> machines = new ArrayList<>();
@@ -94,6 +109,9 @@ class MapOrderTest {
         private final Map<Integer, List<String>> hosts = new HashMap<>();
         private final Map<String, Double> mapMillis = new HashMap<>();
         private final Deque<Pending> stages = new ArrayDeque<>();
+        /** Their pool has fewer running tasks, so Spark serves it first. */
+        private final Deque<Pending> firstStages = new ArrayDeque<>();
+
         private final PriorityQueue<Ending> endings =
                 new PriorityQueue<>(Comparator.comparingLong(Ending::atMillis).thenComparingLong(Ending::run));
         private final Random random;
@@ -185,9 +203,11 @@ class MapOrderTest {
 
         private int step() {
             PlannerEffects effects = planner.step();
-            effects.stages().forEach(stage -> stages.add(new Pending(stage)));
-            while (!idle.isEmpty() && !stages.isEmpty()) {
-                start(idle.remove(0));
+            for (Stage stage : effects.stages()) {
+                (stage.request().goesFirst() ? firstStages : stages).add(new Pending(stage));
+            }
+            while (!idle.isEmpty() && !(firstStages.isEmpty() && stages.isEmpty())) {
+                start(idle.remove(0), firstStages.isEmpty() ? stages : firstStages);
             }
             List<EngineEvent> votes =
                     effects.events().stream().filter(EngineEvent::hasAttempt).toList();
@@ -195,13 +215,14 @@ class MapOrderTest {
             return votes.size();
         }
 
-        private void start(MachineInfo machine) {
-            Pending pending = stages.element();
+        private void start(MachineInfo machine, Deque<Pending> pool) {
+            Pending pending = pool.element();
             Assignment run = job.start(pending.stage.number(), pending.take(machine), ++lastRun, machine.executor())
                     .orElseThrow();
             if (pending.all.isEmpty()) {
-                stages.remove();
+                pool.remove();
             }
+            blocks += run.taskBatch().tasks().isEmpty() ? 0 : 1;
             // Some input is in the page cache, and some cores are shared.
             goOn(run, 0, random.nextDouble(0.6, 1.4), !run.taskBatch().tasks().isEmpty());
         }

@@ -54,6 +54,14 @@ class PlannerPropertiesTest {
         history.check(history::passTimeOrChangeExecutors);
     }
 
+    /** Only a site of eight machines or more takes a slow run for its machine's fault. */
+    @Property(tries = 50, shrinking = ShrinkingMode.OFF)
+    void soItIsWhereASlowRunGivesItsTasksUp(@ForAll long seed) {
+        String[] machines = IntStream.range(0, 8).mapToObj(index -> "a" + index).toArray(String[]::new);
+        History history = new History(new FakeSpark(), seed, 300, machines);
+        history.check(history::passTimeOrChangeExecutors);
+    }
+
     private static final class History {
         private final FakeSpark spark;
         private final Random random;
