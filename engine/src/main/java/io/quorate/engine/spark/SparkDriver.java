@@ -1,6 +1,8 @@
 package io.quorate.engine.spark;
 
-import com.google.common.base.Suppliers;
+import com.google.common.cache.CacheBuilder;
+import com.google.common.cache.CacheLoader;
+import com.google.common.cache.LoadingCache;
 import com.google.common.util.concurrent.ThreadFactoryBuilder;
 import io.quorate.engine.EngineProperties;
 import io.quorate.engine.model.Assignment;
@@ -28,7 +30,6 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntFunction;
-import java.util.function.Supplier;
 import org.apache.spark.SparkContext;
 import org.apache.spark.api.java.JavaSparkContext;
 import org.apache.spark.api.plugin.DriverPlugin;
@@ -75,6 +76,7 @@ public final class SparkDriver {
     private final AtomicInteger warmUpsLeft = new AtomicInteger();
     private final AtomicBoolean warmingUp = new AtomicBoolean();
     private final AtomicInteger datasetsBeingHashed = new AtomicInteger();
+    private final AtomicInteger submissions = new AtomicInteger();
     private final JavaSparkContext spark;
     private final ExecutorFolders folders = new ExecutorFolders();
     private final RunningJobs running = new RunningJobs();
@@ -145,6 +147,7 @@ public final class SparkDriver {
     public void submit(Stage stage, Map<Integer, List<String>> hostsByTask) {
         JobHandle job = stage.job();
         JobShuffles shuffles = jobs.computeIfAbsent(job.serial(), serial -> new JobShuffles(spark));
+        submissions.incrementAndGet();
         running.add(stage);
         threads.execute(() -> {
             Optional<String> error = Optional.empty();
@@ -214,16 +217,20 @@ public final class SparkDriver {
 
     /** By batch. Spark asks again when it makes lost outputs anew, and other machines may be fit for them by then. */
     private IntFunction<List<String>> locationsOf(Stage stage, Map<Integer, List<String>> hostsByTask) {
-        Supplier<List<String>> executors = Suppliers.memoizeWithExpiration(
-                () -> locationsOf(
+        // A new stage may follow a failure at once, and must not get the answer that led to it.
+        LoadingCache<Integer, List<String>> bySubmissions = CacheBuilder.newBuilder()
+                .expireAfterWrite(Duration.ofMillis(PLACEMENT_MILLIS))
+                .build(CacheLoader.from(() -> locationsOf(
                         owner.decide(planner -> planner.find(stage.job().serial())
                                         .map(job -> job.machinesFor(stage))
                                         .orElse(List.of()))
-                                .orElse(List.of())),
-                Duration.ofMillis(PLACEMENT_MILLIS));
-        return batch -> executors.get().isEmpty()
-                ? hostsByTask.getOrDefault(stage.batches().get(batch).get(0), List.of())
-                : executors.get();
+                                .orElse(List.of()))));
+        return batch -> {
+            List<String> executors = bySubmissions.getUnchecked(submissions.get());
+            return executors.isEmpty()
+                    ? hostsByTask.getOrDefault(stage.batches().get(batch).get(0), List.of())
+                    : executors;
+        };
     }
 
     /** In Spark's notation for a preferred location that is one executor. */
