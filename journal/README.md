@@ -103,6 +103,7 @@ on which every vote rests; [catch-up](catch-up.md), where our first rule was uns
 
 | File | The question |
 |---|---|
+| [what-a-user-pays](what-a-user-pays.md) | What does the benchmark count, and against whom? |
 | [generator](generator.md) | Where does the right answer come from, if not from the job? |
 | [simulation](simulation.md) | What did a million simulated federations find? |
 | [lab-links](lab-links.md) | How do four providers and their links fit on one host? |

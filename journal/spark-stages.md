@@ -13,13 +13,13 @@ This is the other side, built so that the two can be compared. Each difficulty o
 
 ## The design
 
-A *stage* is some tasks of one round. A *batch* is the tasks that one Spark task runs in a row: up to 256 maps, or one reduce. A *run* is one
+A *stage* is some tasks of one round. A *batch* is the tasks that one Spark task runs in a row: up to 1,024 maps, or one reduce. A *run* is one
 attempt by Spark at a batch. A round's input is a list of shuffles, and the run that is wanted of each task.
 
 | Difficulty | Answer |
 |---|---|
 | Spark recomputes silently | Every run asks the driver which of its tasks are still wanted, and reports each. A recomputed output is a new attempt |
-| A reduce must say what it consumed | Records carry their run's ID, and each run ends each partition with a count. A reduce takes only the wanted runs. If one is incomplete, no reducer code runs |
+| A reduce must say what it consumed | Every block carries its run's ID, and has an end that the reader checks. A reduce takes only the wanted runs. If one is incomplete, no reducer code runs |
 | A recomputed round would read an outvoted map | A run whose stage's input is no longer current runs nothing. Its tasks go into a new stage |
 | A stage is fixed once submitted | It can be *withdrawn*: its remaining batches run nothing, and their tasks go into a new stage. The same step serves a slow batch, a new quarantine and a replaced input |
 | "Not on that machine" | The stage names the other executors as preferred, and Spark waits a day for an executor that is named. It does not wait for a host, so input locality stays a preference |
@@ -31,17 +31,15 @@ attempt by Spark at a batch. A round's input is a list of shuffles, and the run 
 Stages that never ask the driver were not built. They cannot keep the rule that no reduce starts on a replaced output, since Spark starts
 a stage's tasks long after it is submitted. The question costs one round trip for each task.
 
-Running a task is the `machine` package, as before, so isolation, hang detection and probes are the same code under both schedulers.
-
 ## Staying on public calls
 
-- Spark's fastest shuffle writer needs a serializer that overrides a private method. So records go through its sorter of objects instead.
+- Spark's fastest shuffle writer needs a serializer that overrides a private method. So records go through its sorter of objects instead, and hold no bytes (see below).
 - `ShuffleDependency`'s constructor differs between versions, and `submitMapStage` is private. So a stage is a `ShuffledRDD` with one more, empty partition, and a job reads that.
 - `getPreferredLocations` returns another type in Scala 2.12. An interface with that signature makes the compiler emit both methods.
 - Three conventions are relied on that no signature shows: `executor_HOST_ID` as a location, a shuffle file's ID being its attempt's, and the names of Spark's scratch folders.
 - The filter that hangs up on strangers at Spark's ports reads private fields, so this scheduler does without it.
 
-## Measurements
+## The first measurements
 
 The host had 32 cores and a load average of 30 to 90, so these are rough. Settlement on 2 GB (85 maps, 33 reduces), in a lab with two cores
 a site and no warm-up, one job after another, every answer checked. CPU is that of one active site's engine and executors.
@@ -87,8 +85,25 @@ These were mended:
 - Spark recomputed a damaged file without a word to the coordinator. A failed fetch from a live executor is now reported as a mended output.
 - `PartitionPruningRDD` serialises its filter, though only the driver calls it.
 
-## When one scheduler is deleted
+## Making it faster
 
-Spark's is `StageEngine`, `stages`, and `StreamedRun` and `TaskStreams` in `machine`. Ours is `Engine`, `Milestones`, `plan` and `spark`, less five classes
-that both use: `Probation`, `SurveyPlan`, `MachineHealth`, `SparkSettings` and `ExecutorFolders`. The probe and the warm-up jobs still write our
-shuffle files, through `LocalBlocks`. Most of `shuffle` and `BundleRun` can go once they pass their pieces in memory.
+Each step followed a profile by thread of one site (six cores of a busy Xeon, two machines, 8 or 12 GiB). On 8 GiB a warm job cost our engine 25.8 core-seconds, and Spark's 30.1.
+[engines-attempts.txt](../bench/results/engines-attempts.txt) has the sittings in the standard setting.
+
+| Attempt | Why | Result |
+|---|---|---|
+| **Records that hold no bytes.** A run gives Spark one empty record for each partition. The serializer pulls the bytes from the kernel while Spark writes the file, and hands the reader the stream | Every piece was copied into a new array on both sides, measured by Spark's sorter, and written twice if it spilled | Kept: 27 core-seconds. Spark spills no output, however large |
+| Kryo, to reach Spark's sorter of bytes | It is the one public way there | Not built: it spills too, and copies more |
+| **Fewer batches** at a stage's end | Every batch adds a block to every partition | Kept: 90,000 maps by 4,000 partitions went from 188 core-seconds to 138 |
+| **One host for each batch** | In a model of 249 machines a quarter of the maps were remote, and two sites' votes lay 9.5 s apart | Kept: 1%, and 2.6 s |
+| **No longer batches than blocks need** | With large splits, holding a batch's earlier outputs only made garbage | Kept: a first job's tasks waited 0.9 s for the collector, in place of 1.8 |
+| **A warm-up that passes through Spark** | A standby that had never run a job finished at 23.0 s, against our engine's 17.0 | Kept: in one run each, together with the row above, a first job's compilers took 7.2 core-seconds in place of 14.1, and its stages 9.2 s in place of 10.7 |
+
+The warm-up of the kernel stays. We did not measure again what it saves. Under dynamic allocation neither runs.
+
+**A wrong guess:** we first dropped the warm-up through Spark, since a trial showed a gain of only 3 core-seconds in 44. Most likely the trial's tasks had interrupted the kernel's
+warm-up, which gave way to any Spark task. The benchmark's cold standby sent us back to it.
+
+## The decision
+
+DECISION
