@@ -139,7 +139,9 @@ public record SiteSetup(LabHome home, LabPlan plan, SitePlan site, Checkout chec
             file.put("engine.environment.SPARK_LOCAL_IP", siteHost);
             file.put("engine.environment.SPARK_LOCAL_HOSTNAME", siteHost);
             file.put("engine.executor_heap", taskHeap());
-            file.put("engine.executor_jvm_options", List.of(processors));
+            // Every process of a lab names it on its command line, so that ps tells whose it is. Spark removes the
+            // quotes.
+            file.put("engine.executor_jvm_options", List.of(processors, "-Dquorate.lab=\"" + home.root() + "\""));
         }
     }
 
