@@ -58,7 +58,7 @@ on which every vote rests; [catch-up](catch-up.md), where our first rule was uns
 | [dynamic-allocation](dynamic-allocation.md) | Can a site without executors be ready, and what does starting them cost? |
 | [shuffle-service](shuffle-service.md) | Who deletes the files of an executor that is gone? |
 | [speculation](speculation.md) | How does a late task get a second attempt, when Spark schedules whole batches? |
-| [spark-stages](spark-stages.md) | Can Spark's own scheduler and shuffle keep the engine's promises, through public calls alone? |
+| [spark-stages](spark-stages.md) | Can Spark's own scheduler and shuffle keep the engine's promises, through public calls alone, and at what cost? |
 | [sort-and-segments](sort-and-segments.md) | How are records sorted, merged and laid out? |
 | [kernel-speed](kernel-speed.md) | Where did a task's CPU go, step by step? |
 | [two-rounds-for-skew](two-rounds-for-skew.md) | How is a key with 30% of the data kept from one reducer? |
