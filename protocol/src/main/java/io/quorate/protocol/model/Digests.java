@@ -33,6 +33,10 @@ public final class Digests {
         specification.getFilesList().forEach(each -> hasher.add(each.getName()).add(each.getDigest()));
         hasher.add(specification.getSplitBytes()).add(specification.getMaps()).add(specification.getPartitionsCount());
         specification.getPartitionsList().forEach(hasher::add);
+        // Left out when they are unused, so that receipts from before there were stripes still verify.
+        if (specification.getStripes() != 0 || specification.getSplitsPerMap() != 0) {
+            hasher.add(specification.getStripes()).add(specification.getSplitsPerMap());
+        }
         return hasher.finish();
     }
 
@@ -43,9 +47,8 @@ public final class Digests {
                 .add(result.getSpecificationDigest())
                 .add(result.getRoundDigestsCount());
         result.getRoundDigestsList().forEach(hasher::add);
-        return hasher.add(ofParts(result.getPartsList()))
-                .add(result.getIntermediateBytes())
-                .finish();
+        hasher.add(ofParts(result.getPartsList())).add(result.getIntermediateBytes());
+        return (result.getStripe() == 0 ? hasher : hasher.add(result.getStripe())).finish();
     }
 
     /** The result digest that users see. Two jobs with the same output have the same one. */

@@ -4,7 +4,7 @@ import static com.google.common.base.Preconditions.checkElementIndex;
 
 import io.quorate.protocol.wire.Specification;
 
-/** Numbers a job's tasks from zero: the maps, which are round 0, then each reduce round's partitions. */
+/** Numbers one stripe's tasks from zero: the maps, which are round 0, then each reduce round's partitions. */
 public final class TaskLayout {
     /** The maps' share of a run's time, for estimates. It is from the settlement job's profile. */
     public static final double MAP_SHARE = 0.7;
