@@ -142,6 +142,19 @@ public final class Evidence {
                         .toList()
                         .equals(notary.federation().sites()),
                 "the order must name every site once");
+        int sites = notary.federation().size();
+        int replicas = Requests.replicasOf(job, notary.federation());
+        int sharing = proposal.getJob().getSharingSites();
+        int mostSharing = job.getSharingSites() == 0 ? sites : Math.max(replicas, job.getSharingSites());
+        int ready = proposal.getJob().getReadySites();
+        require(
+                sharing == 0 || (sharing >= replicas && sharing <= mostSharing),
+                "%s to %s sites may share the stripes",
+                replicas,
+                mostSharing);
+        require(
+                ready == 0 || (ready >= Math.max(replicas, sharing) && ready <= sites),
+                "the ready sites must include those that share the stripes");
         return job;
     }
 

@@ -81,6 +81,13 @@ public final class RequestRules {
                 federation.witnesses(),
                 federation.size());
         require(
+                job.getSharingSites() == 0
+                        || (job.getSharingSites() >= federation.witnesses()
+                                && job.getSharingSites() <= federation.size()),
+                "the sharing sites must be from %s (f+1) to %s (all sites)",
+                federation.witnesses(),
+                federation.size());
+        require(
                 job.getDeadlineMillis() >= 0 && job.getDeadlineMillis() <= Limits.MAX_DEADLINE_MILLIS,
                 "a deadline is at most a year away");
     }

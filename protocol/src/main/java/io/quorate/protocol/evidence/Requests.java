@@ -2,6 +2,8 @@ package io.quorate.protocol.evidence;
 
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.quorate.protocol.model.Federation;
+import io.quorate.protocol.model.StripeOrders;
+import io.quorate.protocol.model.Stripes;
 import io.quorate.protocol.wire.BindDataset;
 import io.quorate.protocol.wire.DatasetBinding;
 import io.quorate.protocol.wire.JobBinding;
@@ -32,6 +34,11 @@ public final class Requests {
     /** How many sites are active from the start. */
     public static int replicasOf(SubmitJob job, Federation federation) {
         return Math.max(job.getReplicas(), federation.witnesses());
+    }
+
+    public static StripeOrders ordersOf(JobBinding binding, Federation federation) {
+        SubmitJob job = submitOf(binding);
+        return new StripeOrders(binding, replicasOf(job, federation), new Stripes(job.getSpecification()).count());
     }
 
     private static Request read(Signed request) {

@@ -72,7 +72,7 @@ final class Admission {
                 return new SiteCore.Refused("dataset " + dataset + " was removed; put it again under a new name");
             }
             Proposal.Builder ordered = offered.toBuilder();
-            ordered.getJobBuilder().clearOrder().addAllOrder(order.choose(job, site -> custody.holds(site, dataset)));
+            order.fill(ordered.getJobBuilder(), job, site -> custody.holds(site, dataset));
             proposal = ordered.build();
         }
         return admit(proposal, nowMillis);
