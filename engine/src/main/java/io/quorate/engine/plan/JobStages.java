@@ -57,6 +57,7 @@ public final class JobStages {
     private final List<RoundState> rounds = new ArrayList<>();
     private final List<Speculation> speculations = new ArrayList<>();
     private final List<Stage> stages = new ArrayList<>();
+    private final List<BatchQueue> batchQueues = new ArrayList<>();
     private final Set<Integer> unfinishedStages = new HashSet<>();
 
     /** The unfinished stages that name their machines, until they are withdrawn. */
@@ -219,6 +220,7 @@ public final class JobStages {
             List<MachineInfo> machines = placement.restriction(request);
             Stage stage = new Stage(job, stages.size(), round, batches(round, tasks), input, request, machines);
             stages.add(stage);
+            batchQueues.add(new BatchQueue(stage.batches(), batching::hostsOf));
             unfinishedStages.add(stage.number());
             if (!machines.isEmpty()) {
                 restrictedStages.add(stage.number());
@@ -254,14 +256,15 @@ public final class JobStages {
      *
      * @return the tasks to run, which may be none. Empty if the run must fail, because Spark has given it up already
      */
-    public Optional<Assignment> start(int stageNumber, int batch, long runId, String executor) {
+    public Optional<Assignment> start(int stageNumber, int sparkTask, long runId, String executor) {
         Optional<MachineInfo> machine = executors.find(executor);
-        BatchId batchId = new BatchId(stageNumber, batch);
+        BatchId batchId = new BatchId(stageNumber, sparkTask);
         // Without an unfinished stage, Spark waits for no run, and would not try this one again if it failed.
         if (machine.isEmpty() || unfinishedStages.isEmpty() || latestRuns.getOrDefault(batchId, -1L) > runId) {
             return Optional.empty();
         }
         Stage stage = stages.get(stageNumber);
+        int batch = batchQueues.get(stageNumber).batchOf(sparkTask, machine.get().host());
         Optional<Long> earlier = Optional.ofNullable(latestRuns.put(batchId, runId));
         earlier.ifPresent(id -> replaceRun(id, stage));
         boolean fits =

@@ -88,6 +88,17 @@ class MapOrderTest {
         assertThat(uneven.blocks).isLessThan(even.blocks * 5 / 4);
     }
 
+    @Test
+    void mapsStayNearTheirInputWhileAMachineIsInQuarantine() {
+        Site even = new Site(new Random(1), 41, MOST_MAP_MILLIS).run();
+        Site site = new Site(new Random(1), 41, MOST_MAP_MILLIS);
+        site.quarantined = List.of("m7");
+        site.run();
+        assertThat(site.remoteMaps).isLessThan(MAPS / 10);
+        assertThat(longestWait(even.votedAtMillis, site.votedAtMillis))
+                .isLessThan(Timing.DEFAULT.allowanceMillis() * 2);
+    }
+
     private static long longestWait(long[] fromMillis, long[] untilMillis) {
         return IntStream.range(0, MAPS)
                 .mapToLong(map -> untilMillis[map] - fromMillis[map])
@@ -102,6 +113,8 @@ class MapOrderTest {
         int remoteMaps;
         /** Of each partition. */
         int blocks;
+
+        List<String> quarantined = List.of();
 
         private final Planner planner = new Planner();
         private final List<MachineInfo> machines = new ArrayList<>();
@@ -131,7 +144,9 @@ class MapOrderTest {
                 Map<Integer, List<String>> preferred = job.hostsOf(stage);
                 for (int batch = 0; batch < stage.batches().size(); batch++) {
                     all.add(batch);
-                    for (String host : preferred.get(stage.batches().get(batch).get(0))) {
+                    // A stage that names its executors cannot name hosts too.
+                    List<String> hosts = preferred.get(stage.batches().get(batch).get(0));
+                    for (String host : stage.machines().isEmpty() ? hosts : List.<String>of()) {
                         byHost.computeIfAbsent(host, key -> new TreeSet<>()).add(batch);
                     }
                 }
@@ -168,7 +183,9 @@ class MapOrderTest {
         Site run() {
             ProbeResult passed = new ProbeResult(ProbeResult.Finding.PASSED, "");
             machines.forEach(machine -> planner.heartbeat(new Heartbeat(machine, true, false, List.of(passed))));
+            planner.quarantine(quarantined);
             idle.addAll(machines);
+            idle.removeIf(machine -> quarantined.contains(machine.name()));
             Specification specification = Specification.newBuilder()
                     .setMaps(MAPS)
                     .addPartitions(4_000)
