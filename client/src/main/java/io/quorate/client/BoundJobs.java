@@ -2,6 +2,7 @@ package io.quorate.client;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.grpc.Deadline;
+import io.quorate.protocol.evidence.JobOutput;
 import io.quorate.protocol.evidence.Receipts;
 import io.quorate.protocol.evidence.Requests;
 import io.quorate.protocol.model.Digests;
@@ -213,8 +214,7 @@ final class BoundJobs {
     private static JobSummary summaryOf(SubmitJob job, Proposal outcome) {
         Optional<String> digest = Optional.of(outcome)
                 .filter(Proposal::hasCommitted)
-                .map(value -> Digests.hex(
-                        Digests.ofParts(value.getCommitted().getResult().getPartsList())));
+                .map(value -> Digests.hex(new JobOutput(value.getCommitted()).digest()));
         return new JobSummary(job, Outcome.stateOf(outcome), digest);
     }
 

@@ -1,6 +1,7 @@
 package io.quorate.client;
 
 import com.google.protobuf.Message;
+import io.quorate.protocol.evidence.JobOutput;
 import io.quorate.protocol.evidence.Receipts;
 import io.quorate.protocol.model.Digests;
 import io.quorate.protocol.model.Notary;
@@ -22,9 +23,11 @@ import java.util.TreeMap;
 /** How a job ended, according to a receipt that was verified. */
 public final class Outcome {
     private final Receipts.Proven proven;
+    private final JobOutput output;
 
     Outcome(Receipts.Proven proven) {
         this.proven = proven;
+        this.output = new JobOutput(proven.outcome().getCommitted());
     }
 
     /** Rejection takes more than f faulty sites, since q of them signed both decisions. */
@@ -50,20 +53,17 @@ public final class Outcome {
 
     /** Empty unless the job is committed. */
     public List<Part> parts() {
-        return proven.outcome().getCommitted().getResult().getPartsList();
+        return output.parts();
     }
 
     /** In hex. Two jobs with the same output have the same one. */
     public Optional<String> resultDigest() {
-        return state() == JobState.COMMITTED ? Optional.of(Digests.hex(Digests.ofParts(parts()))) : Optional.empty();
+        return state() == JobState.COMMITTED ? Optional.of(Digests.hex(output.digest())) : Optional.empty();
     }
 
     /** The sites whose statements certify the result. */
     public List<String> witnesses() {
-        return proven.outcome().getCommitted().getStatementsList().stream()
-                .map(Signed::getSigner)
-                .sorted()
-                .toList();
+        return output.witnesses();
     }
 
     public Optional<Failure> failure() {
@@ -97,16 +97,12 @@ public final class Outcome {
     }
 
     long intermediateBytes() {
-        return proven.outcome().getCommitted().getResult().getIntermediateBytes();
+        return output.intermediateBytes();
     }
 
     /** The parts that each site had stored when the job committed. */
     SortedMap<String, BitSet> storedParts() {
-        SortedMap<String, BitSet> stored = new TreeMap<>();
-        open(proven.outcome().getCommitted().getStatementsList(), ResultStatement.getDefaultInstance())
-                .forEach((site, statement) ->
-                        stored.put(site, BitSet.valueOf(statement.getStored().toByteArray())));
-        return stored;
+        return output.holders();
     }
 
     static JobState stateOf(Proposal outcome) {

@@ -132,7 +132,7 @@ final class FakeFederation implements AutoCloseable {
         return Proposal.newBuilder()
                 .setName(Names.OUTCOME + id)
                 .setCommitted(Committed.newBuilder()
-                        .setResult(result)
+                        .addResults(result)
                         .addStatements(signer("a").sign(statement))
                         .addStatements(signer("b").sign(statement)))
                 .build();

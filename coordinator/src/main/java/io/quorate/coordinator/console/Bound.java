@@ -4,12 +4,12 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Parser;
 import io.quorate.protocol.evidence.Authority;
+import io.quorate.protocol.evidence.JobOutput;
 import io.quorate.protocol.model.Digests;
 import io.quorate.protocol.model.Names;
 import io.quorate.protocol.wire.Committed;
 import io.quorate.protocol.wire.Decision;
 import io.quorate.protocol.wire.FailureStatement;
-import io.quorate.protocol.wire.JobResult;
 import io.quorate.protocol.wire.Part;
 import io.quorate.protocol.wire.Proposal;
 import io.quorate.protocol.wire.Request;
@@ -69,12 +69,12 @@ record Bound(
     }
 
     private static Result result(Committed committed, Decision decision) {
-        JobResult result = committed.getResult();
+        JobOutput output = new JobOutput(committed);
         return new Result(
-                Digests.hex(Digests.ofParts(result.getPartsList())),
-                result.getPartsCount(),
-                result.getPartsList().stream().mapToLong(Part::getLengthBytes).sum(),
-                signers(committed.getStatementsList()),
+                Digests.hex(output.digest()),
+                output.parts().size(),
+                output.parts().stream().mapToLong(Part::getLengthBytes).sum(),
+                output.witnesses(),
                 signers(decision.getPrecommitsList()));
     }
 

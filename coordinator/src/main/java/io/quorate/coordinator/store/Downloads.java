@@ -8,10 +8,11 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.grpc.Status;
 import io.grpc.stub.ServerCallStreamObserver;
+import io.quorate.protocol.evidence.JobOutput;
 import io.quorate.protocol.model.Digests;
 import io.quorate.protocol.model.Names;
 import io.quorate.protocol.wire.Decision;
-import io.quorate.protocol.wire.JobResult;
+import io.quorate.protocol.wire.Part;
 import io.quorate.protocol.wire.Proposal;
 import io.quorate.store.Blobs;
 import io.quorate.store.Outputs;
@@ -27,7 +28,7 @@ import java.util.Optional;
 final class Downloads {
     private final StoreWorker worker;
     private final SiteFiles.Host host;
-    private final Cache<String, JobResult> results =
+    private final Cache<String, List<Part>> results =
             CacheBuilder.newBuilder().maximumSize(16).build();
 
     Downloads(StoreWorker worker, SiteFiles.Host host) {
@@ -49,14 +50,11 @@ final class Downloads {
 
     private DownloadCall partCall(PartOfJob wanted, ServerCallStreamObserver<DownloadPiece> reply) throws IOException {
         String jobId = wanted.getJobId();
-        JobResult result = resultOf(jobId);
+        List<Part> parts = partsOf(jobId);
         checkArgument(
-                wanted.getIndex() >= 0 && wanted.getIndex() < result.getPartsCount(),
-                "job %s has %s parts",
-                jobId,
-                result.getPartsCount());
+                wanted.getIndex() >= 0 && wanted.getIndex() < parts.size(), "job %s has %s parts", jobId, parts.size());
         Outputs outputs = worker.store().outputs();
-        Optional<Outputs.Copy> copy = outputs.findIntact(jobId, wanted.getIndex(), result.getParts(wanted.getIndex()));
+        Optional<Outputs.Copy> copy = outputs.findIntact(jobId, wanted.getIndex(), parts.get(wanted.getIndex()));
         if (copy.isEmpty()) {
             worker.reportBadCopy(jobId);
             throw Statuses.notFound(
@@ -66,9 +64,9 @@ final class Downloads {
                 reply, outputs.open(copy.get()), StoreHooks.INSTALLED, () -> worker.reportBadCopy(jobId));
     }
 
-    private JobResult resultOf(String jobId) throws InvalidProtocolBufferException {
+    private List<Part> partsOf(String jobId) throws InvalidProtocolBufferException {
         checkArgument(Names.isValid(jobId), "a job's ID is %s", Names.RULE);
-        JobResult cached = results.getIfPresent(jobId);
+        List<Part> cached = results.getIfPresent(jobId);
         if (cached != null) {
             return cached;
         }
@@ -81,7 +79,8 @@ final class Downloads {
         if (!outcome.hasCommitted()) {
             throw Statuses.notFound("job " + jobId + " failed or was cancelled, so it has no output");
         }
-        results.put(jobId, outcome.getCommitted().getResult());
-        return outcome.getCommitted().getResult();
+        List<Part> parts = new JobOutput(outcome.getCommitted()).parts();
+        results.put(jobId, parts);
+        return parts;
     }
 }

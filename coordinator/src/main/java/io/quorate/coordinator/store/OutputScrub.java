@@ -1,5 +1,7 @@
 package io.quorate.coordinator.store;
 
+import static com.google.common.base.Preconditions.checkState;
+
 import io.quorate.protocol.wire.Scrub;
 import io.quorate.store.Outputs;
 import java.io.IOException;
@@ -21,6 +23,7 @@ final class OutputScrub {
 
     /** Returns the parts that have a good copy. */
     static BitSet run(Outputs outputs, Scrub scrub) throws IOException {
+        checkState(scrub.getFirstPart() == 0, "a scrub of one stripe would delete the parts of the others");
         if (scrub.getPartsCount() == 0) {
             outputs.deleteAll(scrub.getJobId());
             return new BitSet();
@@ -40,8 +43,9 @@ final class OutputScrub {
         SortedMap<Integer, List<Outputs.Copy>> named = new TreeMap<>();
         List<Outputs.Copy> useless = new ArrayList<>();
         for (Outputs.Copy copy : outputs.list(scrub.getJobId())) {
-            if (copy.index() < scrub.getPartsCount() && copy.claimsToBe(scrub.getParts(copy.index()))) {
-                named.computeIfAbsent(copy.index(), index -> new ArrayList<>()).add(copy);
+            int index = copy.index() - scrub.getFirstPart();
+            if (index >= 0 && index < scrub.getPartsCount() && copy.claimsToBe(scrub.getParts(index))) {
+                named.computeIfAbsent(index, unused -> new ArrayList<>()).add(copy);
             } else {
                 useless.add(copy);
             }

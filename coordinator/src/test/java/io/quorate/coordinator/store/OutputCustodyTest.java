@@ -4,6 +4,7 @@ import static io.quorate.coordinator.store.TestFederation.TIMING;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import io.quorate.protocol.evidence.JobOutput;
 import io.quorate.protocol.model.Digests;
 import io.quorate.protocol.model.Names;
 import io.quorate.protocol.wire.Announcements;
@@ -92,7 +93,7 @@ class OutputCustodyTest {
     @Test
     void theCheckBeforeAStatementFindsARottenPartAndDeletesNothing() throws IOException {
         Proposal.Builder outcome = federation.compute("job", SMALL, INTERMEDIATE_BYTES);
-        List<Part> parts = outcome.getCommitted().getResult().getPartsList();
+        List<Part> parts = new JobOutput(outcome.getCommitted()).parts();
         rot(a);
         Scrub firstTwo = Scrub.newBuilder()
                 .setJobId("job")

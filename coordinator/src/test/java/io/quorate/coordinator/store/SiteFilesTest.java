@@ -306,7 +306,7 @@ class SiteFilesTest implements SiteFiles.Host {
         assertFails(() -> download(request), Status.Code.UNAVAILABLE);
 
         Proposal.Builder outcome = Proposal.newBuilder();
-        outcome.getCommittedBuilder().getResultBuilder().addParts(part);
+        outcome.getCommittedBuilder().addResultsBuilder().addParts(part);
         decisions.put(
                 Names.OUTCOME + "job",
                 Decision.newBuilder()

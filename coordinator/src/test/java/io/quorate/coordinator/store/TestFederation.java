@@ -209,7 +209,7 @@ final class TestFederation {
                 .setStored(ByteString.copyFrom(new byte[] {0b111}))
                 .build()
                 .toByteString();
-        Committed.Builder committed = Committed.newBuilder().setResult(result);
+        Committed.Builder committed = Committed.newBuilder().addResults(result);
         List.of("a", "b")
                 .forEach(
                         site -> committed.addStatementsBuilder().setSigner(site).setPayload(statement));

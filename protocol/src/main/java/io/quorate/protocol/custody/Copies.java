@@ -1,11 +1,8 @@
 package io.quorate.protocol.custody;
 
 import com.google.protobuf.ByteString;
-import com.google.protobuf.InvalidProtocolBufferException;
-import io.quorate.protocol.wire.Committed;
+import io.quorate.protocol.evidence.JobOutput;
 import io.quorate.protocol.wire.RestingOutput;
-import io.quorate.protocol.wire.ResultStatement;
-import io.quorate.protocol.wire.Signed;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
@@ -36,24 +33,16 @@ final class Copies {
     private final Map<String, Set<String>> accusations = new HashMap<>();
     private final List<String> ranking;
 
-    Copies(Surroundings site, Job job, Committed committed, Predicate<String> isGone) {
+    Copies(Surroundings site, Job job, JobOutput output, Predicate<String> isGone) {
         this.site = site;
         this.job = job;
-        this.parts = committed.getResult().getPartsCount();
+        this.parts = output.parts().size();
         this.isGone = isGone;
         site.federation().sites().forEach(each -> signed.put(each, new BitSet()));
-        committed.getStatementsList().forEach(each -> signed.put(each.getSigner(), partsIn(storedOf(each))));
+        signed.putAll(output.holders());
         stored.putAll(signed);
         ranking = new ArrayList<>(job.order());
         ranking.sort(Comparator.comparing(each -> signed.get(each).isEmpty()));
-    }
-
-    private static ByteString storedOf(Signed statement) {
-        try {
-            return ResultStatement.parseFrom(statement.getPayload()).getStored();
-        } catch (InvalidProtocolBufferException e) {
-            throw new IllegalStateException("a decided outcome has a malformed statement", e);
-        }
     }
 
     void rest(RestingOutput.Builder resting) {

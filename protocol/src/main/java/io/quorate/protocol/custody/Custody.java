@@ -5,6 +5,7 @@ import static com.google.common.base.Preconditions.checkState;
 import com.google.protobuf.ByteString;
 import io.quorate.protocol.core.Context;
 import io.quorate.protocol.core.Recovered;
+import io.quorate.protocol.evidence.JobOutput;
 import io.quorate.protocol.model.Names;
 import io.quorate.protocol.wire.Announcement;
 import io.quorate.protocol.wire.Attempt;
@@ -324,7 +325,7 @@ public final class Custody {
         Job job = openJobs.remove(id);
         checkState(job != null, "the outcome of job %s was decided twice, or before its binding", id);
         job.dataset().ended(job);
-        job.budget().end(outcome.getCommitted().getResult().getIntermediateBytes());
+        job.budget().end(new JobOutput(outcome.getCommitted()).intermediateBytes());
         if (started) {
             job.budget().save();
         }

@@ -6,6 +6,7 @@ import com.google.common.collect.Interners;
 import com.google.common.collect.Iterables;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
+import io.quorate.protocol.evidence.JobOutput;
 import io.quorate.protocol.model.Names;
 import io.quorate.protocol.wire.Committed;
 import io.quorate.protocol.wire.RestingOutput;
@@ -261,7 +262,7 @@ final class EndedJobs {
                     site, inputs, id, site.host().decidedValue(Names.JOB + id).getJob());
             Committed committed = site.host().decidedValue(Names.OUTCOME + id).getCommitted();
             wokenBytes += job.specification().getSerializedSize() + committed.getSerializedSize();
-            job.budget().end(committed.getResult().getIntermediateBytes());
+            job.budget().end(new JobOutput(committed).intermediateBytes());
             state = new Awake(job, hasOutput ? Optional.of(outputs.build(job, committed, scrubs)) : Optional.empty());
             state.output().ifPresent(output -> output.wake(parseResting()));
             awake.put(this, state);

@@ -2,6 +2,7 @@ package io.quorate.protocol.custody;
 
 import com.google.protobuf.ByteString;
 import io.quorate.protocol.core.Recovered;
+import io.quorate.protocol.evidence.JobOutput;
 import io.quorate.protocol.wire.Committed;
 import io.quorate.protocol.wire.CustodyView;
 import io.quorate.protocol.wire.OutputCustody;
@@ -78,12 +79,13 @@ final class OutputKeeper {
     }
 
     private StoredOutput build(Job job, Committed committed, Scrubber.Schedule scrubs) {
+        JobOutput output = new JobOutput(committed);
         return new StoredOutput(
                 services,
                 recomputer,
                 job,
-                committed.getResult(),
-                new Copies(site, job, committed, gone::contains),
+                output,
+                new Copies(site, job, output, gone::contains),
                 readiness,
                 scrubs,
                 shortage -> shortOutputs.compute(job.id(), (id, last) -> shortage.orElse(null)));

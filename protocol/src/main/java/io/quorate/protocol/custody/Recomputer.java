@@ -1,11 +1,11 @@
 package io.quorate.protocol.custody;
 
 import com.google.common.collect.Iterables;
+import io.quorate.protocol.evidence.JobOutput;
 import io.quorate.protocol.model.TaskLayout;
 import io.quorate.protocol.wire.Attempt;
 import io.quorate.protocol.wire.EngineCommand;
 import io.quorate.protocol.wire.FailureKind;
-import io.quorate.protocol.wire.JobResult;
 import io.quorate.protocol.wire.OpenJob;
 import io.quorate.protocol.wire.RunTasks;
 import java.util.BitSet;
@@ -51,7 +51,7 @@ final class Recomputer {
     }
 
     /** Ends, unless it is cancelled, with the reason of its failure or with none. */
-    void recompute(Job job, JobResult result, BitSet parts, Consumer<Optional<String>> then) {
+    void recompute(Job job, JobOutput result, BitSet parts, Consumer<Optional<String>> then) {
         queue.put(job.id(), new Run(job, result, parts, then));
         starting.within(0);
     }
@@ -102,7 +102,7 @@ final class Recomputer {
 
     private final class Run {
         private final Job job;
-        private final JobResult result;
+        private final JobOutput result;
         private final TaskLayout layout;
         private final int firstPartTask;
         private final BitSet missing;
@@ -111,7 +111,7 @@ final class Recomputer {
         private long waitedMillis;
         private int setbacks;
 
-        Run(Job job, JobResult result, BitSet parts, Consumer<Optional<String>> then) {
+        Run(Job job, JobOutput result, BitSet parts, Consumer<Optional<String>> then) {
             this.job = job;
             this.result = result;
             this.layout = new TaskLayout(job.specification());
@@ -178,7 +178,9 @@ final class Recomputer {
         }
 
         private void onPart(int part, Attempt attempt) {
-            if (attempt.getResult().getPartSha256().equals(result.getParts(part).getSha256())) {
+            if (attempt.getResult()
+                    .getPartSha256()
+                    .equals(result.parts().get(part).getSha256())) {
                 missing.clear(part);
                 if (missing.isEmpty()) {
                     end(Optional.empty());
@@ -187,7 +189,8 @@ final class Recomputer {
             }
             // A receipt has one digest for a whole round, so a bad machine upstream is found by leaving each out in
             // turn.
-            boolean inputWasRight = attempt.getConsumed().equals(result.getRoundDigests(layout.lastRound() - 1));
+            boolean inputWasRight =
+                    attempt.getConsumed().equals(result.result(0).getRoundDigests(layout.lastRound() - 1));
             shunned.clear();
             shunned.add(inputWasRight ? attempt.getMachine() : Iterables.get(machines, wrongRuns++ % machines.size()));
             fail("part %s came out unlike the receipt's, on machine %s".formatted(part, attempt.getMachine()));

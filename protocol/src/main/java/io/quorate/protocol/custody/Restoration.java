@@ -1,7 +1,7 @@
 package io.quorate.protocol.custody;
 
+import io.quorate.protocol.evidence.JobOutput;
 import io.quorate.protocol.wire.Fetch;
-import io.quorate.protocol.wire.JobResult;
 import io.quorate.protocol.wire.RestingOutput;
 import io.quorate.protocol.wire.StoredItem;
 import io.quorate.protocol.wire.StoredPart;
@@ -35,7 +35,7 @@ final class Restoration {
     private final Surroundings site;
     private final Recomputer recomputer;
     private final Job job;
-    private final JobResult result;
+    private final JobOutput result;
     private final Copies copies;
     private final StoredOutput output;
     private final Agenda.Timer reviewing;
@@ -63,7 +63,7 @@ final class Restoration {
             Services services,
             Recomputer recomputer,
             Job job,
-            JobResult result,
+            JobOutput result,
             Copies copies,
             StoredOutput output,
             Agenda.Timer reviewing) {
@@ -83,13 +83,13 @@ final class Restoration {
         return StoredPart.newBuilder()
                 .setJobId(job.id())
                 .setIndex(index)
-                .setPart(result.getParts(index))
+                .setPart(result.parts().get(index))
                 .build();
     }
 
     long costOf(BitSet parts) {
         return parts.stream()
-                .mapToLong(part -> Budget.costOf(result.getParts(part).getLengthBytes()))
+                .mapToLong(part -> Budget.costOf(result.parts().get(part).getLengthBytes()))
                 .sum();
     }
 
@@ -208,7 +208,7 @@ final class Restoration {
     }
 
     private boolean takeTurn(Turns turns, Runnable work) {
-        boolean granted = turns.take(job.id(), job.heapBytes(result.getPartsCount()));
+        boolean granted = turns.take(job.id(), job.heapBytes(result.parts().size()));
         if (granted) {
             work.run();
         }
@@ -258,7 +258,7 @@ final class Restoration {
             Fetcher.Want want = new Fetcher.Want(
                     Fetch.newBuilder().setJobId(job.id()).setPart(part).build(),
                     StoredItem.newBuilder().setPart(storedPart(part)).build(),
-                    OptionalLong.of(result.getParts(part).getLengthBytes()),
+                    OptionalLong.of(result.parts().get(part).getLengthBytes()),
                     Optional.of(job),
                     copies.sources(part),
                     failedPasses);

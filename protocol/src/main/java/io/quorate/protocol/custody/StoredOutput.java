@@ -1,9 +1,9 @@
 package io.quorate.protocol.custody;
 
 import com.google.protobuf.ByteString;
+import io.quorate.protocol.evidence.JobOutput;
 import io.quorate.protocol.model.Names;
 import io.quorate.protocol.wire.Announcement;
-import io.quorate.protocol.wire.JobResult;
 import io.quorate.protocol.wire.OutputCustody;
 import io.quorate.protocol.wire.RestingOutput;
 import io.quorate.protocol.wire.Scrub;
@@ -30,7 +30,7 @@ final class StoredOutput implements Scrubber.Subject {
     private final Services services;
     private final Surroundings site;
     private final Job job;
-    private final JobResult result;
+    private final JobOutput result;
     private final Copies copies;
     private final Consumer<Optional<OutputCustody>> reportShortage;
     private final Restoration restoration;
@@ -57,7 +57,7 @@ final class StoredOutput implements Scrubber.Subject {
             Services services,
             Recomputer recomputer,
             Job job,
-            JobResult result,
+            JobOutput result,
             Copies copies,
             Readiness readiness,
             Scrubber.Schedule scrubs,
@@ -192,7 +192,7 @@ final class StoredOutput implements Scrubber.Subject {
     }
 
     long heapBytes() {
-        return job.heapBytes(result.getPartsCount());
+        return job.heapBytes(result.parts().size());
     }
 
     void suspect() {
@@ -257,7 +257,7 @@ final class StoredOutput implements Scrubber.Subject {
             // Recomputing takes the job's code, so that is kept as well, and fetched again if it is lost.
             services.blobs().require(job.blobs());
         }
-        Scrub.Builder scrub = Scrub.newBuilder().setJobId(job.id()).addAllParts(result.getPartsList());
+        Scrub.Builder scrub = Scrub.newBuilder().setJobId(job.id()).addAllParts(result.parts());
         if (!thorough && scrubbed && costOfAll > ALWAYS_READ_BYTES) {
             scrub.setTrustedParts(ByteString.copyFrom(copies.own().toByteArray()));
         }
@@ -394,7 +394,7 @@ final class StoredOutput implements Scrubber.Subject {
 
     private BitSet where(IntPredicate test) {
         BitSet parts = new BitSet();
-        IntStream.range(0, result.getPartsCount()).filter(test).forEach(parts::set);
+        IntStream.range(0, result.parts().size()).filter(test).forEach(parts::set);
         return parts;
     }
 }

@@ -11,7 +11,10 @@ public final class Limits {
     /** Ten times the largest job planned for. A site keeps some hundred bytes for each task. */
     public static final int MAX_TASKS = 1 << 20;
 
-    /** A result lists each part in at most 47 bytes, so this many take 1.5 MiB. */
+    /** Enough for one stripe for each set of f+1 sites among seven. Each adds a result, and a statement for each site. */
+    public static final int MAX_STRIPES = 64;
+
+    /** For one round of all stripes together. A result lists each part in at most 47 bytes, so this many take 1.5 MiB. */
     public static final int MAX_PARTITIONS = 32_768;
 
     /** Room for a Hadoop job's whole configuration. Larger things travel as shipped files. */

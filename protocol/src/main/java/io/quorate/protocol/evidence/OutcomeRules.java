@@ -3,10 +3,13 @@ package io.quorate.protocol.evidence;
 import static io.quorate.protocol.evidence.Flaw.present;
 import static io.quorate.protocol.evidence.Flaw.require;
 
+import com.google.common.collect.HashBasedTable;
+import com.google.common.collect.Table;
 import com.google.protobuf.ByteString;
 import io.quorate.protocol.model.Digests;
 import io.quorate.protocol.model.Names;
 import io.quorate.protocol.model.Notary;
+import io.quorate.protocol.model.Stripes;
 import io.quorate.protocol.model.TaskLayout;
 import io.quorate.protocol.wire.CancelJob;
 import io.quorate.protocol.wire.Committed;
@@ -22,6 +25,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 
 /** What it takes to end one bound job. */
@@ -38,22 +42,48 @@ record OutcomeRules(Notary notary, SubmitJob job) {
     }
 
     private void checkCommitted(Committed committed) throws Flaw {
-        TaskLayout layout = new TaskLayout(job.getSpecification());
-        JobResult result = committed.getResult();
-        checkShape(result, layout);
-        Statements.requireDistinctSigners(committed.getStatementsList());
-        ByteString resultDigest = Digests.of(result);
-        Set<ByteString> countersDigests = new HashSet<>();
-        int[] computedAt = new int[layout.reduces()];
-        int[] storedAt = new int[result.getPartsCount()];
+        Stripes stripes = new Stripes(job.getSpecification());
+        require(committed.getResultsCount() == stripes.count(), "the outcome must have one result for each stripe");
+        // Checked first, so that a liar cannot make a site verify signatures without end.
+        require(
+                committed.getStatementsCount()
+                        <= stripes.count() * notary.federation().size(),
+                "one site's signature appears twice");
+        Table<Integer, String, ResultStatement> statements = HashBasedTable.create();
         for (Signed signed : committed.getStatementsList()) {
             ResultStatement statement = present(
                     Statements.openResult(notary, signed, job.getId(), job.getSpecification()),
                     "a statement is not a site's word on this job");
             require(
+                    statements.put(statement.getStripe(), signed.getSigner(), statement) == null,
+                    "one site's signature appears twice");
+        }
+        ByteString specificationDigest = Digests.of(job.getSpecification());
+        for (int stripe = 0; stripe < stripes.count(); stripe++) {
+            JobResult result = committed.getResults(stripe);
+            require(
+                    result.getJobId().equals(job.getId())
+                            && result.getSpecificationDigest().equals(specificationDigest),
+                    "the result is not that of the bound specification");
+            require(result.getStripe() == stripe, "the result of stripe %s is not in its place", stripe);
+            checkShape(result, stripes.layout());
+            checkWitnesses(result, statements.row(stripe), stripes);
+        }
+    }
+
+    private void checkWitnesses(JobResult result, Map<String, ResultStatement> statements, Stripes stripes)
+            throws Flaw {
+        TaskLayout layout = stripes.layout();
+        ByteString resultDigest = Digests.of(result);
+        Set<ByteString> countersDigests = new HashSet<>();
+        int[] computedAt = new int[layout.reduces()];
+        int[] storedAt = new int[result.getPartsCount()];
+        for (Map.Entry<String, ResultStatement> each : statements.entrySet()) {
+            ResultStatement statement = each.getValue();
+            require(
                     statement.getJobResultDigest().equals(resultDigest),
                     "site %s vouches for another result",
-                    signed.getSigner());
+                    each.getKey());
             countersDigests.add(statement.getCountersDigest());
             BitSet.valueOf(statement.getComputed().toByteArray()).stream().forEach(reduce -> computedAt[reduce]++);
             BitSet.valueOf(statement.getStored().toByteArray()).stream().forEach(part -> storedAt[part]++);
@@ -62,25 +92,21 @@ record OutcomeRules(Notary notary, SubmitJob job) {
         int needed = notary.federation().witnesses();
         for (int reduce = 0; reduce < computedAt.length; reduce++) {
             if (computedAt[reduce] < needed) {
-                throw new Flaw(layout.describe(layout.maps() + reduce) + " was computed at " + computedAt[reduce]
-                        + " site(s), and it takes " + needed);
+                throw new Flaw(stripes.describe(stripes.jobTask(result.getStripe(), layout.maps() + reduce))
+                        + " was computed at " + computedAt[reduce] + " site(s), and it takes " + needed);
             }
         }
         for (int part = 0; part < storedAt.length; part++) {
             require(
                     storedAt[part] >= needed,
                     "part %s is stored at %s site(s), and it takes %s",
-                    part,
+                    stripes.jobPart(result.getStripe(), part),
                     storedAt[part],
                     needed);
         }
     }
 
-    private void checkShape(JobResult result, TaskLayout layout) throws Flaw {
-        require(
-                result.getJobId().equals(job.getId())
-                        && result.getSpecificationDigest().equals(Digests.of(job.getSpecification())),
-                "the result is not that of the bound specification");
+    private static void checkShape(JobResult result, TaskLayout layout) throws Flaw {
         require(
                 result.getRoundDigestsCount() == layout.lastRound() + 1
                         && result.getRoundDigestsList().stream().allMatch(digest -> digest.size() == Digests.BYTES),

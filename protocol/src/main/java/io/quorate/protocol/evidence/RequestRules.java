@@ -99,9 +99,10 @@ public final class RequestRules {
                 "dataset %s is bound to other files than the job names",
                 dataset.getName());
         long wholeSplits = dataset.getTotalBytes() / specification.getSplitBytes();
+        long splitsPerMap = Math.max(1, specification.getSplitsPerMap());
         require(
-                specification.getMaps() >= Math.max(dataset.getFiles(), wholeSplits)
-                        && specification.getMaps() <= dataset.getFiles() + wholeSplits,
+                specification.getMaps() * splitsPerMap >= Math.max(dataset.getFiles(), wholeSplits)
+                        && (specification.getMaps() - 1) * splitsPerMap < dataset.getFiles() + wholeSplits,
                 "%s maps cannot follow from the dataset's files and the split size",
                 specification.getMaps());
     }
@@ -144,19 +145,26 @@ public final class RequestRules {
                 specification.getPartitionsCount() >= 1 && specification.getPartitionsCount() <= Limits.MAX_ROUNDS,
                 "a job has 1 to %s reduce rounds",
                 Limits.MAX_ROUNDS);
-        long tasks = Integer.toUnsignedLong(specification.getMaps());
+        long stripes = Math.max(1, Integer.toUnsignedLong(specification.getStripes()));
+        require(stripes <= Limits.MAX_STRIPES, "a job has at most %s stripes", Limits.MAX_STRIPES);
+        long tasks = stripes * Integer.toUnsignedLong(specification.getMaps());
         for (int partitions : specification.getPartitionsList()) {
             require(
-                    partitions >= 1 && partitions <= Limits.MAX_PARTITIONS,
+                    partitions >= 1 && stripes * partitions <= Limits.MAX_PARTITIONS,
                     "a round has 1 to %s partitions",
                     Limits.MAX_PARTITIONS);
-            tasks += partitions;
+            tasks += stripes * partitions;
         }
         require(
                 tasks <= Limits.MAX_TASKS,
                 "a job has at most %s tasks, not %s; use larger splits",
                 Limits.MAX_TASKS,
                 tasks);
+        long splitsPerMap = Integer.toUnsignedLong(specification.getSplitsPerMap());
+        require(
+                splitsPerMap <= Limits.MAX_TASKS && (specification.getMaps() - 1) * splitsPerMap < Limits.MAX_TASKS,
+                "a job has at most %s splits; use larger ones",
+                Limits.MAX_TASKS);
     }
 
     private static boolean ascend(List<String> names) {

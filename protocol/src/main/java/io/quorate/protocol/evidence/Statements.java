@@ -5,7 +5,7 @@ import static io.quorate.protocol.evidence.Flaw.require;
 import com.google.protobuf.ByteString;
 import io.quorate.protocol.model.Digests;
 import io.quorate.protocol.model.Notary;
-import io.quorate.protocol.model.TaskLayout;
+import io.quorate.protocol.model.Stripes;
 import io.quorate.protocol.wire.FailureKind;
 import io.quorate.protocol.wire.FailureStatement;
 import io.quorate.protocol.wire.ResultStatement;
@@ -22,16 +22,17 @@ import java.util.Optional;
 public final class Statements {
     private Statements() {}
 
-    /** The statement, if it is a site's, about this job, and names no task or part that the job lacks. */
+    /** The statement, if it is a site's, about this job, and names no stripe, task or part that the job lacks. */
     public static Optional<ResultStatement> openResult(
             Notary notary, Signed signed, String jobId, Specification specification) {
-        TaskLayout layout = new TaskLayout(specification);
+        Stripes stripes = new Stripes(specification);
         return notary.openFromSite(signed, ResultStatement.getDefaultInstance())
                 .filter(statement -> statement.getJobId().equals(jobId)
                         && statement.getJobResultDigest().size() == Digests.BYTES
                         && statement.getCountersDigest().size() <= Digests.BYTES
-                        && fits(statement.getComputed(), layout.reduces())
-                        && fits(statement.getStored(), layout.size(layout.lastRound())));
+                        && Integer.toUnsignedLong(statement.getStripe()) < stripes.count()
+                        && fits(statement.getComputed(), stripes.layout().reduces())
+                        && fits(statement.getStored(), stripes.partsInEachStripe()));
     }
 
     /** The statement, if it is a site's, about a task of this job, of a known kind, and within the limits. */
@@ -40,7 +41,7 @@ public final class Statements {
         return notary.openFromSite(signed, FailureStatement.getDefaultInstance())
                 .filter(statement -> statement.getJobId().equals(jobId)
                         && statement.getSpecificationDigest().equals(Digests.of(specification))
-                        && new TaskLayout(specification).contains(statement.getTask())
+                        && new Stripes(specification).contains(statement.getTask())
                         && statement.getKind() != FailureKind.FAILURE_KIND_NONE
                         && statement.getKind() != FailureKind.UNRECOGNIZED
                         && statement.getDigest().size() <= Digests.BYTES

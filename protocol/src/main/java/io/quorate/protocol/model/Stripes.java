@@ -42,6 +42,20 @@ public final class Stripes {
         return checkElementIndex(jobTask, tasks(), "task") % layout.tasks();
     }
 
+    public boolean contains(int jobTask) {
+        return jobTask >= 0 && jobTask < tasks();
+    }
+
+    /** Names a task for people, such as "map 3 of stripe 2". A job's only stripe is not mentioned. */
+    public String describe(int jobTask) {
+        return layout.describe(taskInStripe(jobTask)) + suffix(stripeOf(jobTask));
+    }
+
+    /** What follows the name of something in this stripe: " of stripe 2", or nothing if the job has only one. */
+    public String suffix(int stripe) {
+        return count == 1 ? "" : " of stripe " + stripe;
+    }
+
     public int partsInEachStripe() {
         return layout.size(layout.lastRound());
     }

@@ -3,6 +3,7 @@ package io.quorate.protocol.voting;
 import com.google.protobuf.ByteString;
 import io.quorate.protocol.core.Context;
 import io.quorate.protocol.core.Recovered;
+import io.quorate.protocol.evidence.JobOutput;
 import io.quorate.protocol.evidence.Requests;
 import io.quorate.protocol.model.Federation;
 import io.quorate.protocol.wire.Attempt;
@@ -142,7 +143,7 @@ public final class Jobs {
         if (outcome.hasCommitted()) {
             view.setMapsAgreed(bound.layout().maps())
                     .setReducesAgreed(bound.layout().reduces())
-                    .setIntermediateBytes(outcome.getCommitted().getResult().getIntermediateBytes());
+                    .setIntermediateBytes(new JobOutput(outcome.getCommitted()).intermediateBytes());
             // Word of a takeover can be lost, but the receipt shows who computed.
             outcome.getCommitted().getStatementsList().stream()
                     .map(Signed::getSigner)

@@ -192,7 +192,7 @@ final class StatementBook {
     Optional<Proposal> outcome(Tally tally) {
         Proposal.Builder proposal = Proposal.newBuilder().setName(Names.OUTCOME + job.id());
         if (result != null && stillNeeded().isEmpty()) {
-            Committed.Builder committed = Committed.newBuilder().setResult(result);
+            Committed.Builder committed = Committed.newBuilder().addResults(result);
             onAgreedResult().forEach(statement -> committed.addStatements(statement.signed()));
             return Optional.of(proposal.setCommitted(committed).build());
         }

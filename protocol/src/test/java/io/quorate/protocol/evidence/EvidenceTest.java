@@ -153,7 +153,7 @@ class EvidenceTest {
                 .addField(99, UnknownFieldSet.Field.newBuilder().addVarint(1).build())
                 .build();
         Proposal.Builder padded = papers.committed("job").toBuilder();
-        padded.getCommittedBuilder().getResultBuilder().getPartsBuilder(0).setUnknownFields(padding);
+        padded.getCommittedBuilder().getResultsBuilder(0).getPartsBuilder(0).setUnknownFields(padding);
         assertInvalid(padded.build(), "unknown fields");
         HoldingStatement swollen =
                 HoldingStatement.newBuilder().setUnknownFields(padding).build();

@@ -143,7 +143,7 @@ final class Paperwork {
     static Proposal committed(JobResult result, Signed... statements) {
         return Proposal.newBuilder()
                 .setName(Names.OUTCOME + result.getJobId())
-                .setCommitted(Committed.newBuilder().setResult(result).addAllStatements(List.of(statements)))
+                .setCommitted(Committed.newBuilder().addResults(result).addAllStatements(List.of(statements)))
                 .build();
     }
 

@@ -190,7 +190,7 @@ final class FakeStore {
     private static StoredPart partOf(Scrub scrub, int index) {
         return StoredPart.newBuilder()
                 .setJobId(scrub.getJobId())
-                .setIndex(index)
+                .setIndex(scrub.getFirstPart() + index)
                 .setPart(scrub.getParts(index))
                 .build();
     }

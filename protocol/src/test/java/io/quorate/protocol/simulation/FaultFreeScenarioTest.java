@@ -72,7 +72,7 @@ class FaultFreeScenarioTest {
         scenario.submit(new FakeJob("night", "rival", scenario.dataset, List.of(1)));
         scenario.pass(60_000);
 
-        assertThat(scenario.outcome(job).getCommitted().getResult()).isEqualTo(job.result());
+        assertThat(scenario.outcome(job).getCommitted().getResultsList()).containsExactly(job.result());
         assertThat(scenario.world.nodes().stream()
                         .mapToInt(node -> node.engine().computed().size())
                         .sum())

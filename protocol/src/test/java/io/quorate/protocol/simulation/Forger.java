@@ -112,7 +112,7 @@ final class Forger {
                         .setIntermediateBytes(FORGED_ERROR)
                         .build();
                 outcome.setCommitted(Committed.newBuilder()
-                        .setResult(wrong)
+                        .addResults(wrong)
                         .addAllStatements(signedByLiars(claimsAll(job, wrong), witnesses)));
             }
             case 1 ->

@@ -266,7 +266,7 @@ final class Oracle {
                     requestIn(value.getJob().getRequest()).getSubmitJob().getSpecification());
             audits.put(subject, new WorkAudit(world, job));
         } else if (value.hasCommitted()) {
-            auditOf(null, subject).committed(value.getCommitted().getResult());
+            auditOf(null, subject).committed(value.getCommitted().getResults(0));
             value.getCommitted()
                     .getStatementsList()
                     .forEach(signed -> world.keys()

@@ -69,7 +69,7 @@ final class Scenario {
 
     /** Waits for the fault-free result, and returns the time from the last submission to it. */
     long awaitCommit(FakeJob job) {
-        assertThat(outcome(job).getCommitted().getResult()).isEqualTo(job.result());
+        assertThat(outcome(job).getCommitted().getResultsList()).containsExactly(job.result());
         return world.oracle().boundAtMillis(Names.OUTCOME + job.id()) - submittedAtMillis;
     }
 
