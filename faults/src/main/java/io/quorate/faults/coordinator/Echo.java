@@ -51,7 +51,7 @@ final class Echo implements Deceit {
     }
 
     private void copy(String from, VotingMessage message) {
-        VotingMessage.Builder echo = plot.about(message.getJobId());
+        VotingMessage.Builder echo = plot.about(message.getJobId()).setStripe(message.getStripe());
         message.getBatchesList().stream()
                 .flatMap(batch -> plot.open(batch, VoteBatch.getDefaultInstance()).stream())
                 .map(plot::sign)

@@ -6,14 +6,17 @@ import io.quorate.faults.control.TaskPlace;
 import io.quorate.protocol.evidence.Requests;
 import io.quorate.protocol.model.Digests;
 import io.quorate.protocol.model.Names;
+import io.quorate.protocol.model.Stripes;
 import io.quorate.protocol.model.TaskLayout;
 import io.quorate.protocol.site.SiteCore;
 import io.quorate.protocol.wire.Proposal;
 import io.quorate.protocol.wire.Specification;
 import java.util.Optional;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
-/** A job that is bound and has no outcome yet. */
-record KnownJob(String id, Specification specification) {
+/** One stripe of a job that is bound and has no outcome yet. */
+record KnownJob(String id, Specification specification, int stripe) {
 
     static Optional<KnownJob> running(String id, SiteCore core) {
         if (core.decision(Names.OUTCOME + id).isPresent()) {
@@ -22,11 +25,16 @@ record KnownJob(String id, Specification specification) {
         return core.decision(Names.JOB + id).map(decision -> {
             try {
                 Proposal binding = Proposal.parseFrom(decision.getProposal());
-                return new KnownJob(id, Requests.submitOf(binding.getJob()).getSpecification());
+                return new KnownJob(id, Requests.submitOf(binding.getJob()).getSpecification(), 0);
             } catch (InvalidProtocolBufferException e) {
                 throw new IllegalStateException("the core decided a value that it cannot have read", e);
             }
         });
+    }
+
+    Stream<KnownJob> everyStripe() {
+        return IntStream.range(0, new Stripes(specification).count())
+                .mapToObj(each -> new KnownJob(id, specification, each));
     }
 
     ByteString specificationDigest() {
@@ -34,15 +42,16 @@ record KnownJob(String id, Specification specification) {
     }
 
     ByteString key() {
-        return Digests.jobKey(id, specificationDigest());
+        return Digests.stripeKey(id, specificationDigest(), stripe);
     }
 
     int tasks() {
         return new TaskLayout(specification).tasks();
     }
 
-    TaskPlace placeOf(int task) {
+    TaskPlace placeOf(int jobTask) {
         TaskLayout layout = new TaskLayout(specification);
+        int task = new Stripes(specification).taskInStripe(jobTask);
         int round = layout.roundOf(task);
         return new TaskPlace(id, round, layout.indexOf(task), layout.size(round));
     }

@@ -27,7 +27,7 @@ record Withholding(Plot plot) implements Deceit {
             rest.clearReveals();
         }
         if ((message.hasResultStatement() || message.hasFailureStatement()) && withholds(Withheld.STATEMENTS, whose)) {
-            rest.clearResultStatement().clearFailureStatement();
+            rest.clearResultStatement().clearFailureStatement().clearCertificate();
         }
         return rest;
     }

@@ -77,10 +77,11 @@ public final class MessageLimits {
 
     /** The most elements of a list. Each is a correct sender's page size, unless a comment gives another reason. */
     private static final Map<String, Integer> COUNTS = ImmutableMap.<String, Integer>builder()
-            // More open jobs than a site's heap holds.
+            // More open stripes than a site's heap holds.
             .put("Heartbeat.jobs", 16_384)
             .put("JobProgress.insists_on", 1)
             .put("VotingMessage.batches", 128)
+            .put("VotingMessage.certificate", Federation.MAX_SITES)
             .put("VotingMessage.reveals", 4_096)
             .put("VotingMessage.disputed", 4_096)
             .put("Standing.polka", Federation.MAX_SITES)

@@ -2,7 +2,7 @@ package io.quorate.protocol.site;
 
 import io.quorate.protocol.custody.Custody;
 import io.quorate.protocol.evidence.Requests;
-import io.quorate.protocol.model.TaskLayout;
+import io.quorate.protocol.model.Stripes;
 import io.quorate.protocol.register.Register;
 import io.quorate.protocol.voting.Jobs;
 import io.quorate.protocol.voting.QueueLimits;
@@ -60,10 +60,11 @@ final class Vacancies {
     }
 
     private Optional<SiteCore.Answer> holdJob(String name, Specification specification, long nowMillis) {
-        int tasks = new TaskLayout(specification).tasks();
-        if (tasks > limits.tasks()) {
-            return Optional.of(new SiteCore.Refused("the job has " + tasks + " tasks, and the site has memory for "
-                    + limits.tasks() + "; use larger splits or fewer files, or " + LARGER_HEAP));
+        Stripes stripes = new Stripes(specification);
+        if (QueueLimits.weightOf(stripes) > limits.tasks()) {
+            return Optional.of(
+                    new SiteCore.Refused("the job has " + stripes.tasks() + " tasks, and the site has memory for "
+                            + limits.tasks() + "; use larger splits or fewer files, or " + LARGER_HEAP));
         }
         holds.entrySet()
                 .removeIf(held -> nowMillis > held.getValue().untilMillis() || register.isDecided(held.getKey()));

@@ -12,7 +12,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 
-/** This site's stream of messages about one job: gathers what there is to say, and says it in batches. */
+/** This site's stream of messages about one stripe: gathers what there is to say, and says it in batches. */
 final class Announcer {
     /** TLS, HTTP/2 and gRPC add about this much to a message. */
     private static final int FRAMING_BYTES = 48;
@@ -38,8 +38,8 @@ final class Announcer {
         this.job = job;
         this.tally = tally;
         this.log = log;
-        this.pacer = new Pacer(clock);
-        announced.setJobId(job.id()).setIncarnation(context.incarnation());
+        this.pacer = new Pacer(clock, job.stripes().count());
+        announced.setJobId(job.id()).setStripe(job.stripe()).setIncarnation(context.incarnation());
     }
 
     /** What was journaled may never have arrived. Starting the stream with a gap makes every peer ask. */
@@ -69,6 +69,11 @@ final class Announcer {
     void stateFailure(Signed statement) {
         statements.setFailureStatement(statement);
         hurry();
+    }
+
+    /** Peers that lack the stripe's certificate will ask for it. */
+    void certified() {
+        announced.setCertified(true);
     }
 
     /** Another site is waiting for what has been gathered. */
@@ -123,7 +128,7 @@ final class Announcer {
 
     void send(String peer, VotingMessage.Builder message) {
         PeerMessage envelope = PeerMessage.newBuilder()
-                .setVoting(message.setJobId(job.id()).setIncarnation(context.incarnation()))
+                .setVoting(message.setJobId(job.id()).setStripe(job.stripe()).setIncarnation(context.incarnation()))
                 .build();
         sentBytes += envelope.getSerializedSize() + FRAMING_BYTES;
         context.outbox().send(peer, envelope);

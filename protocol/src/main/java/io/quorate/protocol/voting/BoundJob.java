@@ -5,40 +5,84 @@ import com.google.protobuf.ByteString;
 import io.quorate.protocol.evidence.Requests;
 import io.quorate.protocol.model.Digests;
 import io.quorate.protocol.model.Federation;
+import io.quorate.protocol.model.StripeOrders;
+import io.quorate.protocol.model.Stripes;
 import io.quorate.protocol.model.TaskLayout;
 import io.quorate.protocol.wire.JobBinding;
 import io.quorate.protocol.wire.Specification;
 import io.quorate.protocol.wire.SubmitJob;
 import io.quorate.protocol.wire.TaskResult;
 import java.util.List;
+import java.util.stream.IntStream;
 
-/** What the register has fixed about a job. The same at every site. */
+/**
+ * What the register has fixed about one stripe of a job. The same at every site.
+ *
+ * @param key differs from stripe to stripe, so that no vote or seal is valid in another
+ */
 record BoundJob(
         String id,
         Specification specification,
         ByteString specificationDigest,
+        Stripes stripes,
+        int stripe,
         ByteString key,
-        TaskLayout layout,
-        ImmutableList<String> order,
-        int replicas,
+        StripeOrders orders,
         long deadlineMillis) {
 
-    static BoundJob of(JobBinding binding, Federation federation) {
+    /** One for each stripe, in order. */
+    static List<BoundJob> stripesOf(JobBinding binding, Federation federation) {
         SubmitJob submit = Requests.submitOf(binding);
         ByteString digest = Digests.of(submit.getSpecification());
-        return new BoundJob(
-                submit.getId(),
-                submit.getSpecification(),
-                digest,
-                Digests.jobKey(submit.getId(), digest),
-                new TaskLayout(submit.getSpecification()),
-                ImmutableList.copyOf(binding.getOrderList()),
-                Requests.replicasOf(submit, federation),
-                submit.getDeadlineMillis());
+        Stripes stripes = new Stripes(submit.getSpecification());
+        StripeOrders orders = Requests.ordersOf(binding, federation);
+        return IntStream.range(0, stripes.count())
+                .mapToObj(stripe -> new BoundJob(
+                        submit.getId(),
+                        submit.getSpecification(),
+                        digest,
+                        stripes,
+                        stripe,
+                        Digests.stripeKey(submit.getId(), digest, stripe),
+                        orders,
+                        submit.getDeadlineMillis()))
+                .toList();
+    }
+
+    TaskLayout layout() {
+        return stripes.layout();
+    }
+
+    ImmutableList<String> order() {
+        return orders.order(stripe);
+    }
+
+    /** The order in which the standbys replace this site: see {@link StripeOrders#orderReplacing}. */
+    ImmutableList<String> orderReplacing(String lost) {
+        return orders.orderReplacing(stripe, lost);
     }
 
     List<String> active() {
-        return order.subList(0, replicas);
+        return orders.active(stripe);
+    }
+
+    int replicas() {
+        return active().size();
+    }
+
+    /** The task's number in the whole job, which is what the engine, failure statements and views use. */
+    int jobTask(int task) {
+        return stripes.jobTask(stripe, task);
+    }
+
+    /** Such as "map 3 of stripe 2". */
+    String describe(int task) {
+        return stripes.describe(jobTask(task));
+    }
+
+    /** " stripe 2", or nothing if the job has only one. */
+    String inWords() {
+        return stripes.count() == 1 ? "" : " stripe " + stripe;
     }
 
     ByteString seal(String site, int task, TaskResult result) {

@@ -31,7 +31,7 @@ final class Chart {
     private final Tally tally;
     private final Lineup lineup;
     private final Findings findings;
-    private final int tasks;
+    private final BoundJob job;
     private final Map<String, Row> rows = new LinkedHashMap<>();
     private final List<Incident> changes = new ArrayList<>();
     private long votedAtMillis;
@@ -42,7 +42,7 @@ final class Chart {
         this.tally = tally;
         this.lineup = lineup;
         this.findings = findings;
-        tasks = job.layout().tasks();
+        this.job = job;
         job.order().forEach(site -> rows.put(site, new Row()));
         job.active().forEach(site -> rows.get(site).running = true);
     }
@@ -70,7 +70,10 @@ final class Chart {
                     && !site.equals(self)
                     && lineup.runningSinceMillis(site).isPresent()) {
                 row.running = true;
-                note(Incident.Kind.TAKEOVER, site, "says that it has taken over, from its own input");
+                note(
+                        Incident.Kind.TAKEOVER,
+                        site,
+                        "says that it has taken over" + job.inWords() + ", from its own input");
             }
         });
     }
@@ -79,11 +82,14 @@ final class Chart {
         if (changes.size() == MAX_CHANGES) {
             changes.remove(MAX_CHANGES / 2);
         }
-        changes.add(Incident.newBuilder()
+        Incident.Builder change = Incident.newBuilder()
                 .setAfterMillis(clock.millis())
                 .setKind(kind)
-                .setText("Site " + site + " " + predicate + ".")
-                .build());
+                .setText("Site " + site + " " + predicate + ".");
+        if (kind == Incident.Kind.TAKEOVER && job.stripes().count() > 1) {
+            change.setStripe(job.stripe());
+        }
+        changes.add(change.build());
     }
 
     JobChart draw() {
@@ -92,7 +98,7 @@ final class Chart {
                 .setQuietMillis(clock.millis() - votedAtMillis)
                 .addAllChanges(changes);
         BitSet agreed = tally.unagreed();
-        agreed.flip(0, tasks);
+        agreed.flip(0, job.layout().tasks());
         addEdges(agreed, chart::addAgreed);
         addEdges(findings.disputed(), chart::addDisputed);
         rows.forEach((site, row) -> {
@@ -108,11 +114,11 @@ final class Chart {
         return chart.build();
     }
 
-    private static void addEdges(BitSet tasks, IntConsumer edges) {
+    private void addEdges(BitSet tasks, IntConsumer edges) {
         for (int first = tasks.nextSetBit(0); first >= 0; ) {
             int end = tasks.nextClearBit(first);
-            edges.accept(first);
-            edges.accept(end);
+            edges.accept(job.jobTask(0) + first);
+            edges.accept(job.jobTask(0) + end);
             first = tasks.nextSetBit(end);
         }
     }

@@ -65,7 +65,7 @@ final class Diagnosis {
         if (tally.conflict().isPresent()) {
             return Optional.of(
                     "the job is nondeterministic: %s has two different results, each computed by %d sites. Cancel it, mend it, and submit it under a new ID"
-                            .formatted(job.layout().describe(tally.conflict().getAsInt()), federation.witnesses()));
+                            .formatted(job.describe(tally.conflict().getAsInt()), federation.witnesses()));
         }
         List<String> silent = presence.silent();
         if (federation.size() - silent.size() < federation.quorum()) {
@@ -86,8 +86,7 @@ final class Diagnosis {
             return Optional.of(
                     ("the job looks nondeterministic: %s gives a new result on every attempt at every site. Look for random"
                                     + " numbers, clocks and identity hashes in it. If it has none, every site has bad machines; it is retried meanwhile")
-                            .formatted(
-                                    job.layout().describe(nondeterministicTask().getAsInt())));
+                            .formatted(job.describe(nondeterministicTask().getAsInt())));
         }
         return backstop.millisWithoutProgress() > clock.allowanceMillisAt(0)
                 ? disagreement().or(this::missingVotes)
@@ -111,7 +110,7 @@ final class Diagnosis {
                         "no %d sites agree on %s after %s, and only sites %s have voted on it. It is retried; look at the other sites, and for random numbers or clocks in the job"
                                 .formatted(
                                         federation.witnesses(),
-                                        job.layout().describe(task),
+                                        job.describe(task),
                                         Texts.seconds(backstop.millisWithoutProgress()),
                                         Texts.list(tally.ballot(task).voters())))
                 .findFirst();
@@ -124,7 +123,7 @@ final class Diagnosis {
         List<String> tasks = unagreed.stream()
                 .filter(task ->
                         backstop.isDisputed(task) && tally.ballot(task).voters().containsAll(present))
-                .mapToObj(job.layout()::describe)
+                .mapToObj(job::describe)
                 .toList();
         if (tasks.isEmpty()) {
             return Optional.empty();

@@ -6,7 +6,7 @@ import io.quorate.protocol.wire.VotingMessage;
 import java.util.SortedMap;
 import java.util.TreeMap;
 
-/** Makes up for lost and withheld messages about one job. While nothing is missing it sends nothing. */
+/** Makes up for lost and withheld messages about one stripe. While nothing is missing it sends nothing. */
 final class Exchange {
     private final Context context;
     private final BoundJob job;
@@ -42,7 +42,7 @@ final class Exchange {
             if (presence.isSilent(peer)) {
                 stream.wasSilent();
             } else {
-                stream.check(lineup.claimOf(peer))
+                stream.check(lineup.claimOf(peer), announcer.announced().getCertified())
                         .ifPresent(resend ->
                                 announcer.send(peer, VotingMessage.newBuilder().setResend(resend)));
             }

@@ -10,7 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SortedSet;
 
-/** Turns what goes wrong in one job into blame, and into sentences for {@code quorate explain}. */
+/** Turns what goes wrong in one stripe into blame, and into sentences for {@code quorate explain}. */
 final class Findings {
     private final BoundJob job;
     private final JobClock clock;
@@ -18,7 +18,6 @@ final class Findings {
     private final History history;
     private final BitSet disputed = new BitSet();
     private final Map<String, BitSet> lost = new HashMap<>();
-    private boolean blameless;
 
     Findings(BoundJob job, JobClock clock, Trust trust, History history) {
         this.job = job;
@@ -28,7 +27,7 @@ final class Findings {
     }
 
     void ofJob(String sentence) {
-        history.note(job.id(), clock.millis(), sentence);
+        history.note(job.id(), incident(Incident.Kind.NOTE, sentence).build());
     }
 
     void takeover(String sentence) {
@@ -40,21 +39,22 @@ final class Findings {
     }
 
     void ofTask(int task, String machine, String predicate) {
-        String name = job.layout().describe(task);
+        String name = job.describe(task);
         String sentence = Character.toUpperCase(name.charAt(0)) + name.substring(1) + " " + predicate;
         history.noteOfTask(
                 job.id(),
                 incident(Incident.Kind.TASK, sentence)
-                        .setTask(task)
+                        .setTask(job.jobTask(task))
                         .setMachine(machine)
                         .build());
     }
 
     private Incident.Builder incident(Incident.Kind kind, String sentence) {
-        return Incident.newBuilder()
+        Incident.Builder incident = Incident.newBuilder()
                 .setAfterMillis(clock.millis())
                 .setKind(kind)
                 .setText(sentence);
+        return job.stripes().count() == 1 ? incident : incident.setStripe(job.stripe());
     }
 
     void countDispute(int task) {
@@ -85,7 +85,7 @@ final class Findings {
                 task,
                 "is agreed as %s by sites %s. Site %s voted otherwise, and is outvoted."
                         .formatted(Texts.digest(agreed.getDigest()), Texts.list(winners), site));
-        demerit(site, "lost the vote on " + job.layout().describe(task));
+        demerit(site, "lost the vote on " + job.describe(task));
     }
 
     /** The attempt read the agreed input and still gave another result. */
@@ -105,11 +105,9 @@ final class Findings {
     }
 
     void machineAtFault(String machine, int task, String predicate) {
-        String consequence = blameless
+        String consequence = trust.isForgiven(job.id())
                 ? ""
-                : " "
-                        + trust.quarantine(
-                                machine, job.id(), "spoiled " + job.layout().describe(task));
+                : " " + trust.quarantine(machine, job.id(), "spoiled " + job.describe(task));
         ofTask(task, machine, predicate + consequence);
     }
 
@@ -123,16 +121,15 @@ final class Findings {
     }
 
     void demerit(String site, String reason) {
-        if (!blameless) {
+        if (!trust.isForgiven(job.id())) {
             trust.demerit(site, job.id(), reason);
         }
     }
 
     void nondeterministic(int task) {
-        if (!blameless) {
-            blameless = true;
+        if (!trust.isForgiven(job.id())) {
             trust.forgive(job.id());
-            ofJob("The job looks nondeterministic: " + job.layout().describe(task)
+            ofJob("The job looks nondeterministic: " + job.describe(task)
                     + " does not repeat itself at any site. No site or machine is blamed.");
         }
     }

@@ -83,18 +83,26 @@ final class History {
     }
 
     /** The receipt has only their digest, and a restart forgets the attempts that they were added up from. */
-    void keepCounters(String jobId, List<Counter> totals) {
+    void keepCounters(String jobId, int stripe, List<Counter> totals) {
         if (!totals.isEmpty()) {
             archive.save(
-                    COUNTERS + jobId,
+                    countersKey(jobId, stripe),
                     JobView.newBuilder().addAllCounters(totals).build());
         }
     }
 
-    List<Counter> countersOf(String jobId) {
-        return archive.read(COUNTERS + jobId, JobView.parser())
-                .map(JobView::getCountersList)
-                .orElse(List.of());
+    /** Adds the kept counters to the view of one stripe, if it has none. */
+    JobView withCounters(JobView stripeView, int stripe) {
+        JobView.Builder view = stripeView.toBuilder();
+        if (view.getStripes(0).getCountersCount() == 0) {
+            archive.read(countersKey(view.getJobId(), stripe), JobView.parser())
+                    .ifPresent(kept -> view.getStripesBuilder(0).addAllCounters(kept.getCountersList()));
+        }
+        return view.build();
+    }
+
+    private static String countersKey(String jobId, int stripe) {
+        return COUNTERS + jobId + (stripe == 0 ? "" : "/" + stripe);
     }
 
     void keepChart(String jobId, JobChart chart) {

@@ -28,12 +28,13 @@ final class JobQueue {
     /** One job more than this many tasks. At about a kilobyte each, they take 64 MiB once they have all run. */
     private static final int MAX_TASKS_ON_ONE_PEERS_WORD = 1 << 16;
 
-    /** However small a job is, the statements that a peer can make on it take as much memory as this many tasks. */
-    private static final int TASKS_PER_JOB = 256;
-
     private record Charge(String peer, int tasks) {}
 
-    record Waiting(BoundJob job, String datasetRoot) {}
+    record Waiting(List<BoundJob> stripes, String datasetRoot) {
+        BoundJob job() {
+            return stripes.get(0);
+        }
+    }
 
     private final Map<String, Waiting> waiting = new LinkedHashMap<>();
     private final SortedSetMultimap<String, String> claimants = TreeMultimap.create();
@@ -100,7 +101,7 @@ final class JobQueue {
     private boolean chargeAClaimant(String jobId) {
         for (String peer : claimants.get(jobId)) {
             if (chargedTasks.count(peer) < MAX_TASKS_ON_ONE_PEERS_WORD && tasksOf(jobId) <= maxTasks) {
-                int tasks = tasksOf(jobId) + TASKS_PER_JOB;
+                int tasks = tasksOf(jobId) + QueueLimits.TASKS_PER_STRIPE;
                 charges.put(jobId, new Charge(peer, tasks));
                 chargedTasks.add(peer, tasks);
                 return true;
@@ -110,15 +111,15 @@ final class JobQueue {
     }
 
     private int tasksOf(String jobId) {
-        return waiting.get(jobId).job().layout().tasks();
+        return QueueLimits.weightOf(waiting.get(jobId).job().stripes());
     }
 
     Optional<JobView.Builder> view(String jobId) {
         return Optional.ofNullable(waiting.get(jobId))
                 .map(
-                        each -> JobView.newBuilder()
-                                .setJobId(jobId)
-                                .addAllActiveSites(each.job().active())
+                        each -> JobViews.join(each.stripes().stream()
+                                        .map(JobViews::unbegun)
+                                        .toList())
                                 .addWarnings(
                                         tasksOf(jobId) <= maxTasks
                                                 ? "the job waits in the queue until others have ended"

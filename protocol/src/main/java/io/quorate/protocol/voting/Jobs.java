@@ -18,7 +18,6 @@ import io.quorate.protocol.wire.JobView;
 import io.quorate.protocol.wire.Mended;
 import io.quorate.protocol.wire.Proposal;
 import io.quorate.protocol.wire.Scrub;
-import io.quorate.protocol.wire.Signed;
 import io.quorate.protocol.wire.Specification;
 import io.quorate.protocol.wire.VotingMessage;
 import java.util.ArrayList;
@@ -97,19 +96,22 @@ public final class Jobs {
 
     /** Queues the job. One that had begun before a restart does not wait, nor does one with a deadline if its tasks fit. */
     public void begin(JobBinding binding, String datasetRoot, long nowMillis) {
-        BoundJob bound = BoundJob.of(binding, context.federation());
+        List<BoundJob> stripes = BoundJob.stripesOf(binding, context.federation());
+        BoundJob bound = stripes.get(0);
         specificationBytes.put(bound.id(), Requests.heapBytesOf(bound.specification()));
         if (!recoveredVotes(bound.id()).isEmpty()
-                || (bound.deadlineMillis() > 0 && bound.layout().tasks() <= roomForTasks(List.copyOf(open.values())))) {
-            start(bound, datasetRoot, nowMillis);
+                || (bound.deadlineMillis() > 0
+                        && QueueLimits.weightOf(bound.stripes()) <= roomForTasks(List.copyOf(open.values())))) {
+            start(stripes, datasetRoot, nowMillis);
         } else {
-            queue.add(new JobQueue.Waiting(bound, datasetRoot));
+            queue.add(new JobQueue.Waiting(stripes, datasetRoot));
             early.sendersOn(bound.id()).forEach(peer -> queue.heardOf(bound.id(), peer));
         }
     }
 
-    private void start(BoundJob bound, String datasetRoot, long nowMillis) {
-        Job job = new Job(site, bound, datasetRoot, votes, peer -> pendingBytesBeside(bound.id(), peer), nowMillis);
+    private void start(List<BoundJob> stripes, String datasetRoot, long nowMillis) {
+        BoundJob bound = stripes.get(0);
+        Job job = new Job(site, stripes, datasetRoot, votes, peer -> pendingBytesBeside(bound.id(), peer), nowMillis);
         recoveredVotes(bound.id()).clear();
         open.put(bound.id(), job);
         early.deliver(bound.id(), (from, message) -> job.onMessage(from, message, nowMillis));
@@ -129,31 +131,17 @@ public final class Jobs {
 
     /** Once for each job, also for one that ended while this site was away. */
     public void end(JobBinding binding, Proposal outcome) {
-        BoundJob bound = BoundJob.of(binding, context.federation());
+        List<BoundJob> stripes = BoundJob.stripesOf(binding, context.federation());
+        BoundJob bound = stripes.get(0);
         Optional<Job> job = Optional.ofNullable(open.remove(bound.id()));
-        JobView.Builder view = job
-                .map(Job::view)
-                .orElseGet(() -> JobView.newBuilder()
-                        .setJobId(bound.id())
-                        .addAllActiveSites(bound.active())
-                        .build())
-                .toBuilder()
-                .setEnded(true)
-                .clearStallReason();
-        if (outcome.hasCommitted()) {
-            view.setMapsAgreed(bound.layout().maps())
-                    .setReducesAgreed(bound.layout().reduces())
-                    .setIntermediateBytes(new JobOutput(outcome.getCommitted()).intermediateBytes());
-            // Word of a takeover can be lost, but the receipt shows who computed.
-            outcome.getCommitted().getStatementsList().stream()
-                    .map(Signed::getSigner)
-                    .filter(signer -> !view.getActiveSitesList().contains(signer))
-                    .forEach(view::addActiveSites);
+        List<JobView> views = new ArrayList<>(job.map(Job::stripeViews)
+                .orElseGet(() -> stripes.stream().map(JobViews::unbegun).toList()));
+        JobOutput output = new JobOutput(outcome.getCommitted());
+        for (BoundJob stripe : stripes) {
+            JobView view = history.withCounters(views.get(stripe.stripe()), stripe.stripe());
+            views.set(stripe.stripe(), outcome.hasCommitted() ? JobViews.committed(view, stripe, output) : view);
         }
-        if (view.getCountersCount() == 0) {
-            view.addAllCounters(history.countersOf(bound.id()));
-        }
-        history.ended(view.build());
+        history.ended(JobViews.join(views).setEnded(true).build());
         job.ifPresent(ended -> history.keepChart(bound.id(), ended.chart()));
         job.ifPresent(Job::blameTheSilent);
         site.trust().jobEnded(bound.id());
@@ -200,13 +188,11 @@ public final class Jobs {
     }
 
     public void onAttempt(Attempt attempt, long nowMillis) {
-        find(attempt.getJobId())
-                .filter(job -> job.contains(attempt.getTask()))
-                .ifPresent(job -> job.onAttempt(attempt, nowMillis));
+        find(attempt.getJobId()).ifPresent(job -> job.onAttempt(attempt, nowMillis));
     }
 
     public void onMended(Mended mended) {
-        find(mended.getJobId()).filter(job -> job.contains(mended.getTask())).ifPresent(job -> job.onMended(mended));
+        find(mended.getJobId()).ifPresent(job -> job.onMended(mended));
     }
 
     public void inputRepaired(String jobId) {
@@ -239,7 +225,7 @@ public final class Jobs {
         if (!queue.ids().isEmpty()) {
             List<Job> placed = jobsWithAPlace();
             queue.takeDue(limits.running() - placed.size(), roomForTasks(placed))
-                    .forEach(due -> start(due.job(), due.datasetRoot(), nowMillis));
+                    .forEach(due -> start(due.stripes(), due.datasetRoot(), nowMillis));
         }
         open.values().forEach(job -> job.advance(nowMillis, engineAttached));
     }
@@ -258,7 +244,7 @@ public final class Jobs {
     }
 
     private static long tasksOf(Collection<Job> jobs) {
-        return jobs.stream().mapToLong(Job::tasks).sum();
+        return jobs.stream().mapToLong(Job::weight).sum();
     }
 
     private Optional<String> obstacleToEveryJob() {
@@ -284,11 +270,14 @@ public final class Jobs {
     }
 
     boolean hasUrgentProgress() {
-        return open.values().stream().anyMatch(job -> job.claims().areUrgent());
+        return open.values().stream().flatMap(job -> job.claims().stream()).anyMatch(Claims::areUrgent);
     }
 
     List<JobProgress> progress() {
-        return open.values().stream().map(job -> job.claims().announce()).toList();
+        return open.values().stream()
+                .flatMap(job -> job.claims().stream())
+                .map(Claims::announce)
+                .toList();
     }
 
     public Optional<JobView> view(String jobId, boolean withIncidents) {

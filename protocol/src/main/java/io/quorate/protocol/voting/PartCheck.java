@@ -73,6 +73,7 @@ final class PartCheck {
         host.checkParts(
                 Scrub.newBuilder()
                         .setJobId(job.id())
+                        .setFirstPart(job.stripes().jobPart(job.stripe(), 0))
                         .addAllParts(parts)
                         .setTrustedParts(ByteString.copyFrom(unread.toByteArray()))
                         .build(),

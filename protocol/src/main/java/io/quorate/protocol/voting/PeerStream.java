@@ -9,8 +9,8 @@ import java.util.BitSet;
 import java.util.Optional;
 
 /**
- * Notices that this site has missed something that one peer knows about one job. Either the peer's
- * stream has a gap, or the peer has settled tasks with votes that a third site withheld from this one.
+ * Notices that this site has missed something that one peer knows about one stripe. Either the peer's
+ * stream has a gap, or the peer has votes or statements that a third site withheld from this one.
  */
 final class PeerStream {
     /** A claim is acted on only when it is this old, since what it tells of may still be on its way. */
@@ -85,7 +85,7 @@ final class PeerStream {
     }
 
     /** What to ask the peer for now, if anything. */
-    Optional<Resend> check(JobProgress latestClaim) {
+    Optional<Resend> check(JobProgress latestClaim, boolean certified) {
         if (clock.millis() < checkAtMillis) {
             return Optional.empty();
         }
@@ -94,7 +94,8 @@ final class PeerStream {
         agedClaim = latestClaim;
         boolean gap = claim.getIncarnation() == latestClaim.getIncarnation()
                 && claim.getMessages() > (claim.getIncarnation() == incarnation ? firstMissing : 0);
-        boolean behind = claim.getSettled() > tally.settlements()
+        boolean behind = (claim.getCertified() && !certified)
+                || claim.getSettled() > tally.settlements()
                 || (claim.getSettled() == tally.settlements() && claim.getSettledFingerprint() != tally.fingerprint());
         if (!(gap || behind) || !asks.isDue(clock.millis())) {
             return Optional.empty();

@@ -2,6 +2,8 @@ package io.quorate.protocol.voting;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import io.quorate.protocol.model.Stripes;
+
 /**
  * How much work a site takes on. Sites need not agree on these.
  *
@@ -16,6 +18,9 @@ public record QueueLimits(int running, int waiting, long heapBytes) {
     /** The heap that a task takes once it has run: its votes, its agreed result and this site's attempt. */
     private static final int TASK_BYTES = 1 << 10;
 
+    /** However small a stripe is, the statements that a peer can make on it take as much memory as this many tasks. */
+    static final int TASKS_PER_STRIPE = 256;
+
     public QueueLimits {
         checkArgument(running >= 1 && waiting >= 0, "a site runs at least one job, and queues none or more");
     }
@@ -23,6 +28,11 @@ public record QueueLimits(int running, int waiting, long heapBytes) {
     /** For the heap of 1 GiB that a coordinator has unless its operator gives it more. */
     public QueueLimits(int running, int waiting) {
         this(running, waiting, 1L << 30);
+    }
+
+    /** The memory that a running job takes, counted in tasks. The limit on the number of jobs covers its first stripe. */
+    public static int weightOf(Stripes stripes) {
+        return stripes.tasks() + (stripes.count() - 1) * TASKS_PER_STRIPE;
     }
 
     public long capacity() {

@@ -29,6 +29,7 @@ final class Recovery {
 
     private record Reminder(long atMillis, int task) {}
 
+    private final BoundJob job;
     private final TaskLayout layout;
     private final Federation federation;
     private final JobClock clock;
@@ -57,6 +58,7 @@ final class Recovery {
             LocalResults results,
             EngineRequests engine,
             Findings findings) {
+        this.job = job;
         this.layout = job.layout();
         this.federation = federation;
         this.clock = clock;
@@ -181,7 +183,6 @@ final class Recovery {
                     .findFirst()
                     .ifPresent(this::probe);
         }
-        engine.flush();
     }
 
     private void decide(int task) {
@@ -269,11 +270,11 @@ final class Recovery {
         for (int task = stuck.nextSetBit(0); task >= 0; task = stuck.nextSetBit(task + 1)) {
             Optional<Attempt> trouble = results.state(task).trouble();
             if (trouble.isPresent() && !trouble.get().getTrouble().hasDamagedInput()) {
-                return Optional.of("it cannot run " + layout.describe(task) + ": "
+                return Optional.of("it cannot run " + job.describe(task) + ": "
                         + trouble.get().getTrouble().getDescription());
             }
             if (trouble.isEmpty() && tally.agreed(task).isPresent()) {
-                return Optional.of("it keeps getting " + layout.describe(task) + " wrong");
+                return Optional.of("it keeps getting " + job.describe(task) + " wrong");
             }
         }
         return Optional.empty();

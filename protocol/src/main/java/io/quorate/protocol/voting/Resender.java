@@ -56,6 +56,8 @@ final class Resender {
                     request.getWithBacking() && earlierBackingBytes < MAX_BACKING_BYTES_PER_ANSWER,
                     ownDisputes.get(task));
         }
+        // On the last page, since the peer can use it only once it knows every task to be agreed.
+        statements.certificate().ifPresent(certificate -> page.addAllCertificate(certificate.getStatementsList()));
         turnPage();
         for (int number = 0; number < pages.size(); number++) {
             pages.get(number).setPage(number).setPages(pages.size());

@@ -9,7 +9,6 @@ import io.quorate.protocol.core.Context;
 import io.quorate.protocol.evidence.Evidence;
 import io.quorate.protocol.evidence.Statements;
 import io.quorate.protocol.model.Digests;
-import io.quorate.protocol.model.Names;
 import io.quorate.protocol.model.TaskLayout;
 import io.quorate.protocol.wire.Attempt;
 import io.quorate.protocol.wire.Committed;
@@ -18,7 +17,6 @@ import io.quorate.protocol.wire.Failed;
 import io.quorate.protocol.wire.FailureStatement;
 import io.quorate.protocol.wire.JobResult;
 import io.quorate.protocol.wire.Part;
-import io.quorate.protocol.wire.Proposal;
 import io.quorate.protocol.wire.ResultStatement;
 import io.quorate.protocol.wire.Signed;
 import io.quorate.protocol.wire.TaskResult;
@@ -29,7 +27,7 @@ import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 
-/** Each site's best statement on one job, and the outcome that they add up to. */
+/** Each site's best statement on one stripe, and the certificate or the failure that they add up to. */
 final class StatementBook {
     /** A stack trace's top says what matters, and a small job's whole traffic floor is 256 KB. */
     private static final int MAX_DETAIL_CHARACTERS = 4_000;
@@ -46,6 +44,7 @@ final class StatementBook {
     private final TaskLayout layout;
     private final SortedMap<String, OnResult> onResult = new TreeMap<>();
     private final SortedMap<String, OnFailure> onFailure = new TreeMap<>();
+    private Optional<Committed> certificate = Optional.empty();
     private JobResult result;
     private ByteString resultDigest;
     private boolean hasCounters;
@@ -71,7 +70,7 @@ final class StatementBook {
     boolean addResult(Signed signed) {
         Optional<ResultStatement> opened =
                 Statements.openResult(context.notary(), signed, job.id(), job.specification());
-        if (opened.isEmpty()) {
+        if (opened.isEmpty() || opened.get().getStripe() != job.stripe()) {
             return false;
         }
         BitSet computed = BitSet.valueOf(opened.get().getComputed().toByteArray());
@@ -97,6 +96,7 @@ final class StatementBook {
     boolean addFailure(Signed signed) {
         Optional<FailureStatement> opened = Statements.openFailure(
                         context.notary(), signed, job.id(), job.specification())
+                .filter(statement -> job.stripes().stripeOf(statement.getTask()) == job.stripe())
                 .filter(statement -> isLowerFailure(signed.getSigner(), statement.getTask()));
         opened.ifPresent(statement -> onFailure.put(signed.getSigner(), new OnFailure(signed, statement)));
         return opened.isPresent();
@@ -118,17 +118,19 @@ final class StatementBook {
     }
 
     Optional<Signed> signFailure(Attempt attempt) {
-        if (!isLowerFailure(context.self(), attempt.getTask())) {
+        int task = job.jobTask(attempt.getTask());
+        if (!isLowerFailure(context.self(), task)) {
             return Optional.empty();
         }
-        Signed signed = context.signer()
-                .sign(failureOf(attempt.getTask(), attempt.getResult(), attempt.getInput(), attempt.getDetail()));
+        Signed signed =
+                context.signer().sign(failureOf(task, attempt.getResult(), attempt.getInput(), attempt.getDetail()));
         return addFailure(signed) ? Optional.of(signed) : Optional.empty();
     }
 
     private ResultStatement statementOf(ByteString countersDigest, BitSet computed, BitSet stored) {
         return ResultStatement.newBuilder()
                 .setJobId(job.id())
+                .setStripe(job.stripe())
                 .setJobResultDigest(resultDigest)
                 .setCountersDigest(countersDigest)
                 .setComputed(ByteString.copyFrom(computed.toByteArray()))
@@ -188,24 +190,52 @@ final class StatementBook {
         return needed;
     }
 
-    /** The outcome that the statements prove, if any. */
-    Optional<Proposal> outcome(Tally tally) {
-        Proposal.Builder proposal = Proposal.newBuilder().setName(Names.OUTCOME + job.id());
-        if (result != null && stillNeeded().isEmpty()) {
-            Committed.Builder committed = Committed.newBuilder().addResults(result);
-            onAgreedResult().forEach(statement -> committed.addStatements(statement.signed()));
-            return Optional.of(proposal.setCommitted(committed).build());
+    /** The stripe's result with f+1 statements. Once there is one it is kept, whatever its signers say later. */
+    Optional<Committed> certificate() {
+        return certificate;
+    }
+
+    /** Returns whether the statements have just become enough. */
+    boolean certify() {
+        if (certificate.isPresent() || result == null || !stillNeeded().isEmpty()) {
+            return false;
         }
+        Committed.Builder committed = Committed.newBuilder().addResults(result);
+        onAgreedResult().forEach(statement -> committed.addStatements(statement.signed()));
+        certificate = Optional.of(committed.build());
+        return true;
+    }
+
+    /**
+     * Takes statements that were handed on, if they certify the agreed result by themselves. They are judged apart, since
+     * a liar among their signers may have shown this site another statement.
+     */
+    boolean addCertificate(List<Signed> statements) {
+        if (certificate.isPresent()
+                || result == null
+                || statements.isEmpty()
+                || statements.size() > context.federation().size()) {
+            return false;
+        }
+        StatementBook apart = new StatementBook(context, job);
+        apart.allAgreed(result, hasCounters);
+        statements.forEach(apart::addResult);
+        apart.certify();
+        certificate = apart.certificate;
+        return certificate.isPresent();
+    }
+
+    /** The failure that the statements prove, if any. */
+    Optional<Failed> failure(Tally tally) {
         for (OnFailure claim : onFailure.values()) {
-            int task = claim.statement().getTask();
+            int task = job.stripes().taskInStripe(claim.statement().getTask());
             List<Signed> alike = onFailure.values().stream()
                     .filter(other -> Statements.match(other.statement(), claim.statement()))
                     .map(OnFailure::signed)
                     .toList();
             if (tally.failures().containsKey(task)
                     && alike.size() >= Evidence.witnessesFor(claim.statement().getKind(), context.federation())) {
-                return Optional.of(proposal.setFailed(Failed.newBuilder().addAllStatements(alike))
-                        .build());
+                return Optional.of(Failed.newBuilder().addAllStatements(alike).build());
             }
         }
         return Optional.empty();

@@ -23,7 +23,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 
 /**
- * One site's count of the votes on one job. A task is agreed when one result opens the votes of f+1
+ * One site's count of the votes on one stripe. A task is agreed when one result opens the votes of f+1
  * distinct sites. It is settled when it is agreed, or when enough sites voted that it fails.
  */
 final class Tally {
@@ -225,6 +225,7 @@ final class Tally {
     JobResult result() {
         JobResult.Builder result = JobResult.newBuilder()
                 .setJobId(job.id())
+                .setStripe(job.stripe())
                 .setSpecificationDigest(job.specificationDigest())
                 .addAllRoundDigests(Arrays.asList(lineages))
                 .setIntermediateBytes(intermediateBytes);

@@ -8,6 +8,7 @@ import io.quorate.protocol.wire.MachineView;
 import io.quorate.protocol.wire.Machines;
 import io.quorate.protocol.wire.TrustRecord;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -31,6 +32,7 @@ public final class Trust {
     private final Context context;
     private final List<Blame> demerits;
     private final List<Blame> quarantines;
+    private final Set<String> forgivenJobs = new HashSet<>();
     private SortedSet<String> aliveMachines = new TreeSet<>();
     private Set<String> releasedMachines = Set.of();
     private String shortage = "";
@@ -61,6 +63,7 @@ public final class Trust {
     }
 
     void jobEnded(String jobId) {
+        forgivenJobs.remove(jobId);
         if (!demerits.isEmpty()) {
             demerits.replaceAll(old -> old.getJobId().equals(jobId)
                     ? old
@@ -116,9 +119,14 @@ public final class Trust {
 
     /** The job turned out not to repeat itself, so losing one of its votes was nobody's fault. */
     void forgive(String jobId) {
+        forgivenJobs.add(jobId);
         demerits.removeIf(demerit -> demerit.getJobId().equals(jobId));
         quarantines.removeIf(quarantine -> quarantine.getJobId().equals(jobId));
         quarantinesChanged();
+    }
+
+    boolean isForgiven(String jobId) {
+        return forgivenJobs.contains(jobId);
     }
 
     public void machinesAlive(List<String> machines) {

@@ -7,7 +7,7 @@ import io.quorate.protocol.wire.JobRecord;
 import io.quorate.protocol.wire.VotingMessage;
 import java.util.Collection;
 
-/** One running job's part of the journal: the votes and agreed results that it took in, in order. */
+/** One stripe's part of the journal: the votes and agreed results that it took in, in order. */
 final class VoteLog {
     static final String PREFIX = "voting/";
 
@@ -17,9 +17,9 @@ final class VoteLog {
     private JobRecord savedRecord = JobRecord.getDefaultInstance();
     private int entries;
 
-    VoteLog(Outbox outbox, String jobId) {
+    VoteLog(Outbox outbox, BoundJob job) {
         this.outbox = outbox;
-        this.prefix = prefixOf(jobId);
+        this.prefix = prefixOf(job.id()) + (job.stripe() == 0 ? "" : "stripe-" + job.stripe() + "/");
     }
 
     static String prefixOf(String jobId) {

@@ -11,7 +11,9 @@ import io.quorate.protocol.model.Digests;
 import io.quorate.protocol.model.Ed25519;
 import io.quorate.protocol.model.Federation;
 import io.quorate.protocol.model.Notary;
-import io.quorate.protocol.model.TaskLayout;
+import io.quorate.protocol.model.StripeOrders;
+import io.quorate.protocol.model.Stripes;
+import io.quorate.protocol.wire.JobBinding;
 import io.quorate.protocol.wire.Specification;
 import io.quorate.protocol.wire.TaskResult;
 import java.util.TreeMap;
@@ -42,11 +44,17 @@ final class Fixtures {
     }
 
     static BoundJob job(String id) {
+        return job(id, 3);
+    }
+
+    static BoundJob job(String id, int maps) {
         Specification specification =
-                Specification.newBuilder().setMaps(3).addPartitions(1).build();
+                Specification.newBuilder().setMaps(maps).addPartitions(1).build();
         ByteString digest = Digests.of(specification);
+        StripeOrders orders =
+                new StripeOrders(JobBinding.newBuilder().addAllOrder(SITES).build(), 2, 1);
         return new BoundJob(
-                id, specification, digest, Digests.jobKey(id, digest), new TaskLayout(specification), SITES, 2, 0);
+                id, specification, digest, new Stripes(specification), 0, Digests.jobKey(id, digest), orders, 0);
     }
 
     static TaskResult result(String text) {

@@ -23,7 +23,7 @@ class TallyTest {
     private final BoundJob job = Fixtures.job("night");
     private final Tally tally = new Tally(job, Fixtures.FEDERATION);
     private final VoteIntake intake =
-            new VoteIntake(context, job, tally, new VoteLog(context.outbox(), job.id()), peer -> 0);
+            new VoteIntake(context, job, tally, new VoteLog(context.outbox(), job), peer -> 0);
 
     @Test
     void aTaskIsAgreedOnlyWhenOneResultOpensTheVotesOfTwoSites() {

@@ -9,15 +9,12 @@ import io.quorate.protocol.core.Context;
 import io.quorate.protocol.core.Outbox;
 import io.quorate.protocol.core.Recovered;
 import io.quorate.protocol.core.Timing;
-import io.quorate.protocol.model.Digests;
 import io.quorate.protocol.model.Ed25519;
 import io.quorate.protocol.model.Notary;
 import io.quorate.protocol.model.SignatureScheme;
-import io.quorate.protocol.model.TaskLayout;
 import io.quorate.protocol.voting.VoteBatches.Sealed;
 import io.quorate.protocol.wire.Resend;
 import io.quorate.protocol.wire.Signed;
-import io.quorate.protocol.wire.Specification;
 import io.quorate.protocol.wire.VotingMessage;
 import java.util.BitSet;
 import java.util.Collections;
@@ -86,22 +83,11 @@ class VoteIntakeTest {
                 Timing.DEFAULT,
                 new Outbox(),
                 new Recovered(new TreeMap<>()));
-        return new VoteIntake(context, job, itsTally, new VoteLog(context.outbox(), job.id()), peer -> 0);
+        return new VoteIntake(context, job, itsTally, new VoteLog(context.outbox(), job), peer -> 0);
     }
 
     private static BoundJob largeJob() {
-        Specification specification =
-                Specification.newBuilder().setMaps(MAPS).addPartitions(1).build();
-        ByteString digest = Digests.of(specification);
-        return new BoundJob(
-                "large",
-                specification,
-                digest,
-                Digests.jobKey("large", digest),
-                new TaskLayout(specification),
-                Fixtures.SITES,
-                2,
-                0);
+        return Fixtures.job("large", MAPS);
     }
 
     private final class CountingScheme implements SignatureScheme {

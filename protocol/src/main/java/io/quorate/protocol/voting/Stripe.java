@@ -1,0 +1,459 @@
+package io.quorate.protocol.voting;
+
+import io.quorate.protocol.core.Context;
+import io.quorate.protocol.core.Recovered;
+import io.quorate.protocol.model.TaskLayout;
+import io.quorate.protocol.wire.Attempt;
+import io.quorate.protocol.wire.Committed;
+import io.quorate.protocol.wire.Failed;
+import io.quorate.protocol.wire.JobChart;
+import io.quorate.protocol.wire.JobProgress;
+import io.quorate.protocol.wire.JobRecord;
+import io.quorate.protocol.wire.JobView;
+import io.quorate.protocol.wire.Mended;
+import io.quorate.protocol.wire.Reveal;
+import io.quorate.protocol.wire.TaskResult;
+import io.quorate.protocol.wire.Trouble;
+import io.quorate.protocol.wire.VotingMessage;
+import java.util.BitSet;
+import java.util.Optional;
+import java.util.SortedSet;
+import java.util.function.ToLongFunction;
+
+/**
+ * One stripe of a running job at one site. It holds no rule of its own, but passes each event to the parts that
+ * do: the {@link Tally} counts, the {@link Voter} speaks for this site, {@link Recovery} chooses what
+ * the engine runs, the {@link Standby} when to begin, and the {@link StatementBook} when it is over.
+ */
+final class Stripe {
+
+    private final Surroundings site;
+    private final String self;
+    private final BoundJob job;
+    private final TaskLayout layout;
+    private final VoteLog log;
+    private final JobClock clock;
+    private final Tally tally;
+    private final Findings findings;
+    private final LocalResults results;
+    private final EngineRequests engine;
+    private final Recovery recovery;
+    private final StatementBook statements;
+    private final Announcer announcer;
+    private final PartCheck parts;
+    private final Voter voter;
+    private final VoteIntake intake;
+    private final Lineup lineup;
+    private final Exchange exchange;
+    private final Backstop backstop;
+    private final Forecast forecast;
+    private final Standby standby;
+    private final Diagnosis diagnosis;
+    private final Disputes disputes;
+    private final Claims claims;
+    private final Chart chart;
+    private boolean statementsChanged = true;
+    private Optional<Failed> failure = Optional.empty();
+
+    Stripe(
+            Surroundings site,
+            BoundJob job,
+            EngineCommands commands,
+            Recovered journal,
+            ToLongFunction<String> pendingElsewhere,
+            long nowMillis) {
+        Context context = site.context();
+        this.site = site;
+        this.job = job;
+        self = context.self();
+        layout = job.layout();
+        log = new VoteLog(context.outbox(), job);
+        JobRecord record = log.readRecord(journal);
+        clock = new JobClock(
+                context.timing(), job.specification().getSplitBytes(), nowMillis, record.getElapsedMillis());
+        tally = new Tally(job, context.federation());
+        findings = new Findings(job, clock, site.trust(), site.history());
+        results = new LocalResults(layout, tally, findings);
+        engine = new EngineRequests(job, commands);
+        recovery = new Recovery(job, context.federation(), clock, tally, results, engine, findings);
+        statements = new StatementBook(context, job);
+        announcer = new Announcer(context, job, clock, tally, log);
+        parts = new PartCheck(job, clock, site.host());
+        voter = new Voter(context, job, clock, tally, results, statements, announcer, parts);
+        intake = new VoteIntake(context, job, tally, log, pendingElsewhere);
+        lineup = new Lineup(job, site.presence());
+        exchange = new Exchange(context, job, clock, tally, lineup, announcer);
+        backstop = new Backstop(
+                clock,
+                tally,
+                new RoundPace(layout, clock, context.federation().witnesses()),
+                layout.maps(),
+                job.specification().getSplitBytes());
+        forecast = new Forecast(job, clock);
+        HeadStart headStart =
+                new HeadStart(context.timing(), clock, layout, site.host().inputBytes(job.id()));
+        standby = new Standby(context, job, tally, lineup, backstop, forecast, headStart);
+        diagnosis = new Diagnosis(context, job, clock, tally, site.presence(), lineup, backstop, site.host());
+        disputes = new Disputes(context, job, tally, lineup, voter, recovery, standby, findings);
+        claims = new Claims(context, job, record, clock, announcer, recovery, lineup, site.host());
+        chart = new Chart(self, job, clock, tally, lineup, findings);
+        replay(journal, record);
+    }
+
+    private void replay(Recovered journal, JobRecord record) {
+        var entries = log.readEntries(journal);
+        for (VotingMessage entry : entries) {
+            intake.fromJournal(entry);
+        }
+        for (var change = tally.takeChange(); change.isPresent(); change = tally.takeChange()) {
+            keepTrack(change.get());
+        }
+        if (entries.stream().anyMatch(entry -> statements.addCertificate(entry.getCertificateList()))) {
+            onCertified();
+        }
+        if (record.hasConflict()) {
+            tally.recallConflict(record.getConflict());
+        }
+        log.discardNext();
+        backstop.progressed();
+        if (!entries.isEmpty()) {
+            announcer.resume(record.getSentBytes());
+        }
+    }
+
+    void onMessage(String from, VotingMessage message, long nowMillis) {
+        clock.advanceTo(nowMillis);
+        if (message.hasResend()) {
+            exchange.answer(from, message.getResend(), statements);
+            return;
+        }
+        exchange.received(from, message);
+        intake.fromPeer(from, message);
+        followTally();
+        message.getDisputedList().stream().filter(layout::contains).forEach(task -> disputes.announcedBy(from, task));
+        statementsChanged |= message.hasResultStatement() && statements.addResult(message.getResultStatement());
+        statementsChanged |= message.hasFailureStatement() && statements.addFailure(message.getFailureStatement());
+        if (statements.addCertificate(message.getCertificateList())) {
+            onCertified();
+        }
+    }
+
+    void onProgress(String from, JobProgress claim) {
+        lineup.claimed(from, claim, clock.millis());
+    }
+
+    void onAttempt(Attempt attempt, long nowMillis) {
+        clock.advanceTo(nowMillis);
+        int task = attempt.getTask();
+        TaskState state = results.state(task);
+        // What the engine finished while this site was restarting is a repeat to the engine, and new here.
+        boolean counted = attempt.getRepeated()
+                && (state.latest().isPresent()
+                        || !tally.ballot(task).votesOf(self).isEmpty());
+        if (!counted) {
+            claims.countAttempt();
+        }
+        if (!attempt.getRepeated() && state.latest().isPresent()) {
+            chart.ranAgainHere(task);
+        }
+        boolean hadTrouble = state.trouble().isPresent();
+        state.record(attempt);
+        if (attempt.hasTrouble()) {
+            onTrouble(attempt, hadTrouble);
+        } else {
+            if (!attempt.getRepeated()) {
+                parts.computed(task);
+                results.computedAnew(attempt);
+            }
+            takeStance(task);
+        }
+        recovery.answered(attempt, hadTrouble);
+        if (engine.isRoundAnswered(layout.roundOf(task))) {
+            announcer.hurry();
+            claims.roundAnswered();
+        }
+        followTally();
+    }
+
+    private void onTrouble(Attempt attempt, boolean hadTrouble) {
+        Trouble trouble = attempt.getTrouble();
+        String predicate = "met trouble on machine " + attempt.getMachine() + ": " + trouble.getDescription() + ".";
+        if (trouble.hasDamagedInput()) {
+            site.host().inputDamaged(job.id(), trouble.getDamagedInput());
+        }
+        if (trouble.getMachineAtFault()) {
+            findings.machineAtFault(attempt.getMachine(), attempt.getTask(), predicate);
+        } else if (!hadTrouble) {
+            findings.ofTask(attempt.getTask(), attempt.getMachine(), predicate);
+        }
+    }
+
+    void onMended(Mended mended) {
+        String predicate = "has a damaged segment, and is run again: " + mended.getDescription() + ".";
+        if (mended.getMachineAtFault().isEmpty()) {
+            findings.ofTask(mended.getTask(), predicate);
+        } else {
+            findings.machineAtFault(mended.getMachineAtFault(), mended.getTask(), predicate);
+        }
+    }
+
+    void engineReplaced() {
+        recovery.engineReplaced();
+    }
+
+    void inputRepaired() {
+        recovery.releaseStuck();
+    }
+
+    /** Called when this site's result for the task, or what is agreed about its input, may have changed. */
+    private void takeStance(int task) {
+        voter.vote(task);
+        judge(task);
+        disputes.examine(task);
+    }
+
+    private void judge(int task) {
+        results.judge(task);
+        int round = layout.roundOf(task);
+        if (round < layout.lastRound() && results.roundMatches(round)) {
+            recovery.reviewRound(round + 1);
+        }
+    }
+
+    private void followTally() {
+        for (var next = tally.takeChange(); next.isPresent(); next = tally.takeChange()) {
+            Tally.Change change = next.get();
+            keepTrack(change);
+            if (change instanceof Tally.Voted voted) {
+                onVoted(voted.site(), voted.task());
+            } else if (change instanceof Tally.Settled settled) {
+                onSettled(settled.task(), settled.result());
+            } else if (change instanceof Tally.RoundAgreed agreed) {
+                onRoundAgreed(agreed.round());
+            }
+        }
+    }
+
+    /** The part of following the tally that is repeated when the journal is replayed. */
+    private void keepTrack(Tally.Change change) {
+        if (change instanceof Tally.Voted voted) {
+            standby.voted(voted.site(), voted.task());
+            chart.voted(voted.site(), voted.task());
+        } else if (change instanceof Tally.Settled) {
+            backstop.progressed();
+        } else if (change instanceof Tally.RoundAgreed && tally.isAllAgreed()) {
+            statements.allAgreed(tally.result(), tally.hasCounters());
+            statementsChanged = true;
+        }
+    }
+
+    private void onVoted(String voter, int task) {
+        Optional<TaskResult> agreed = tally.agreed(task);
+        if (agreed.isPresent()) {
+            blameLosers(task, agreed.get());
+            return;
+        }
+        if (!voter.equals(self)) {
+            disputes.examine(task);
+        }
+        if (diagnosis.showsNondeterminism(task)) {
+            findings.nondeterministic(task);
+        }
+    }
+
+    private void onSettled(int task, TaskResult result) {
+        Reveal reveal = Reveal.newBuilder().setTask(task).setResult(result).build();
+        log.next().addReveals(reveal);
+        SortedSet<String> supporters = tally.ballot(task).supporters(result);
+        if (supporters.contains(self)) {
+            announcer.reveal(reveal, supporters);
+        }
+        if (Tally.isFailure(result)) {
+            findings.ofTask(task, "failed alike at sites " + Texts.list(supporters) + ".");
+            statementsChanged = true;
+            announcer.hurry();
+            return;
+        }
+        if (backstop.isDisputed(task)) {
+            announcer.hurry();
+        }
+        blameLosers(task, result);
+        judge(task);
+        recovery.agreed(task);
+    }
+
+    private void blameLosers(int task, TaskResult agreed) {
+        Ballot ballot = tally.ballot(task);
+        ballot.against(agreed).forEach(loser -> findings.siteLost(loser, task, agreed, ballot.supporters(agreed)));
+    }
+
+    private void onRoundAgreed(int round) {
+        announcer.hurry();
+        if (round < layout.lastRound()) {
+            for (int task = layout.first(round + 1); task < layout.end(round + 1); task++) {
+                takeStance(task);
+            }
+            recovery.reviewRound(round + 1);
+        }
+    }
+
+    /** The first of the three parts of a step. Every stripe of the job takes each part before any takes the next. */
+    void advance(long nowMillis) {
+        clock.advanceTo(nowMillis);
+        parts.takeAnswer().ifPresent(this::onPartsChecked);
+        chart.watchSites();
+        statementsChanged |= voter.state(recovery.isDone());
+        if (!lineup.heedsStandbys() && (claims.hasTakenOver() || lineup.isAnActiveSiteAbsent() || backstop.isStuck())) {
+            disputes.heedStandbys();
+        }
+        followStatements();
+    }
+
+    void standBy() {
+        if (!claims.isRunning() && !claims.hasOutcome()) {
+            decideAsStandby();
+            followStatements();
+        }
+    }
+
+    /** A certified stripe is never run again, even if a signer goes dark or this site's engine is replaced. */
+    boolean wantsAnything() {
+        return recovery.wantsAnything() && !isCertified();
+    }
+
+    void act(boolean mayAskEngine) {
+        if (mayAskEngine && wantsAnything()) {
+            recovery.askEngine();
+        }
+        announcer.flush();
+        exchange.askForWhatIsMissing(site.presence());
+        JobRecord.Builder record = claims.record();
+        tally.conflict().ifPresent(record::setConflict);
+        log.save(record.build());
+    }
+
+    private void onPartsChecked(PartCheck.Answer answer) {
+        answer.lost().stream().forEach(task -> {
+            results.partLost(task);
+            recovery.review(task);
+        });
+        if (voter.stateResult(answer)) {
+            statementsChanged = true;
+            site.history().keepCounters(job.id(), job.stripe(), results.counterTotals());
+        }
+    }
+
+    private void decideAsStandby() {
+        BitSet early = standby.takeHeadStart();
+        if (early.get(0)) {
+            findings.ofJob("Site " + self + " begins a few tasks, in case it has to take over.");
+        }
+        recovery.want(early);
+        BitSet tieBreaks = standby.takeTieBreaks();
+        standby.takeover(statements, tieBreaks).ifPresent(takeover -> {
+            claims.takeOver();
+            statementsChanged = true;
+            findings.takeover(
+                    "Site " + self + " takes over" + job.inWords() + " from its own input: " + takeover.reason() + ".");
+            if (!site.presence().seemsCutOff()) {
+                takeover.suspects().forEach(suspect -> findings.demerit(suspect, "had to be replaced"));
+            }
+        });
+        tieBreaks.stream()
+                .forEach(task -> findings.ofTask(task, "is run at standby site " + self + " to break the tie."));
+        recovery.want(tieBreaks);
+    }
+
+    private void followStatements() {
+        if (!statementsChanged || isCertified()) {
+            return;
+        }
+        statementsChanged = false;
+        if (claims.isRunning()) {
+            recovery.want(statements.stillNeeded());
+        }
+        if (statements.certify()) {
+            onCertified();
+        } else if (failure.isEmpty()) {
+            failure = statements.failure(tally);
+            failure.ifPresent(any -> claims.outcomeOffered());
+        }
+    }
+
+    private void onCertified() {
+        log.next().addAllCertificate(certificate().getStatementsList());
+        announcer.certified();
+        claims.outcomeOffered();
+    }
+
+    boolean isCertified() {
+        return statements.certificate().isPresent();
+    }
+
+    Committed certificate() {
+        return statements.certificate().orElseThrow();
+    }
+
+    Optional<Failed> failure() {
+        return failure;
+    }
+
+    int number() {
+        return job.stripe();
+    }
+
+    Tally tally() {
+        return tally;
+    }
+
+    long elapsedMillis() {
+        return clock.millis();
+    }
+
+    long sentBytes() {
+        return announcer.sentBytes();
+    }
+
+    long pendingBytesOf(String peer) {
+        return intake.pendingBytesOf(peer);
+    }
+
+    Optional<String> stallReason() {
+        return diagnosis.stallReason();
+    }
+
+    Claims claims() {
+        return claims;
+    }
+
+    /** Holds it against the active sites that are dark as the job ends, which every site can see for itself. */
+    void blameTheSilent() {
+        if (!site.presence().seemsCutOff()) {
+            job.active().stream()
+                    .filter(site.presence()::isSilent)
+                    .forEach(dark -> findings.demerit(dark, "went dark"));
+        }
+    }
+
+    JobChart chart() {
+        return chart.draw();
+    }
+
+    JobView view() {
+        claims.current();
+        JobView.Builder view = JobView.newBuilder()
+                .setJobId(job.id())
+                .setDisputes(findings.disputes())
+                .setIntermediateBytes(tally.intermediateBytes())
+                .setSentBytes(announcer.sentBytes())
+                .addStripes(JobViews.describe(job)
+                        .addAllActiveSites(lineup.running())
+                        .setMapsAgreed(tally.mapsAgreed())
+                        .setReducesAgreed(tally.reducesAgreed())
+                        .setCertified(isCertified())
+                        .addAllCounters(results.counterTotals()));
+        job.order().forEach(each -> view.putAttempts(each, lineup.claimOf(each).getAttempts()));
+        forecast.warning().ifPresent(view::addWarnings);
+        return view.build();
+    }
+}
