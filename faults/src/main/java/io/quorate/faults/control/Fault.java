@@ -28,9 +28,11 @@ public sealed interface Fault {
      *
      * @param peers those that are lied to; empty for all
      * @param withheld for {@link Trick#WITHHOLD}
+     * @param fromStatement for {@link Trick#WITHHOLD}: it begins with the site's statement on so many stripes; 0 is at once
      * @param tasks for {@link Trick#STALL}
      */
-    record Lie(Trick trick, List<String> peers, List<Withheld> withheld, TaskFilter tasks) implements Fault {
+    record Lie(Trick trick, List<String> peers, List<Withheld> withheld, int fromStatement, TaskFilter tasks)
+            implements Fault {
         @Override
         public Optional<String> machine() {
             return Optional.empty();

@@ -31,6 +31,7 @@ public final class FaultText {
             line.append("lie how=").append(Spelling.of(lie.trick()));
             append(line, "to", joined(lie.peers()));
             append(line, "what", spelled(lie.withheld()));
+            append(line, "from-statement", Optional.of(lie.fromStatement()).filter(number -> number > 0));
             append(line, lie.tasks());
         }
         return line.toString();
@@ -57,6 +58,7 @@ public final class FaultText {
                         Spelling.parse(Fault.Trick.class, values.get("how")),
                         list(values, "to"),
                         constants(values, "what", Fault.Withheld.class),
+                        find(values, "from-statement").map(Integer::valueOf).orElse(0),
                         filter(values));
             default -> throw new IllegalArgumentException("no such fault: " + line);
         };

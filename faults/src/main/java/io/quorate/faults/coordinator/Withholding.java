@@ -1,12 +1,29 @@
 package io.quorate.faults.coordinator;
 
+import com.google.common.collect.HashMultimap;
+import com.google.common.collect.SetMultimap;
+import com.google.protobuf.ByteString;
 import io.quorate.faults.control.Fault.Withheld;
 import io.quorate.faults.control.Spelling;
 import io.quorate.protocol.core.Effects;
+import io.quorate.protocol.wire.ResultStatement;
+import io.quorate.protocol.wire.Signed;
 import io.quorate.protocol.wire.VotingMessage;
+import java.util.Optional;
+import java.util.Set;
 
 /** Empties its messages and still sends them, so that no gap in their numbers gives it away. */
-record Withholding(Plot plot) implements Deceit {
+final class Withholding implements Deceit {
+    private final Plot plot;
+    /** For each job, the digests of the stripes' results that the site signed for while it was still honest. */
+    private final SetMultimap<String, ByteString> honestStatements = HashMultimap.create();
+
+    private boolean hasBegun;
+
+    Withholding(Plot plot) {
+        this.plot = plot;
+        this.hasBegun = plot.lie().fromStatement() == 0;
+    }
 
     @Override
     public void distort(Effects effects, long nowMillis) {
@@ -20,20 +37,37 @@ record Withholding(Plot plot) implements Deceit {
     private VotingMessage.Builder empty(String to, VotingMessage message) {
         VotingMessage.Builder rest = message.toBuilder();
         String whose = "on job " + message.getJobId() + " from " + to;
+        boolean hasLateStatement = message.hasFailureStatement()
+                || (message.hasResultStatement() && !isAmongTheFirst(message.getResultStatement()));
         if (message.getBatchesCount() + message.getDisputedCount() > 0 && withholds(Withheld.VOTES, whose)) {
             rest.clearBatches().clearDisputed();
         }
         if (message.getRevealsCount() > 0 && withholds(Withheld.REVEALS, whose)) {
             rest.clearReveals();
         }
-        if ((message.hasResultStatement() || message.hasFailureStatement()) && withholds(Withheld.STATEMENTS, whose)) {
+        if (hasLateStatement && withholds(Withheld.STATEMENTS, whose)) {
             rest.clearResultStatement().clearFailureStatement().clearCertificate();
         }
         return rest;
     }
 
+    /** Whether this statement comes before the one with which the withholding begins. */
+    private boolean isAmongTheFirst(Signed signed) {
+        Optional<ResultStatement> statement = plot.open(signed, ResultStatement.getDefaultInstance());
+        if (statement.isEmpty()) {
+            return false;
+        }
+        Set<ByteString> first = honestStatements.get(statement.get().getJobId());
+        if (!hasBegun && first.size() < plot.lie().fromStatement() - 1) {
+            first.add(statement.get().getJobResultDigest());
+        }
+        boolean among = first.contains(statement.get().getJobResultDigest());
+        hasBegun |= !among;
+        return among;
+    }
+
     private boolean withholds(Withheld kind, String whose) {
-        boolean ordered = plot.lie().withheld().contains(kind);
+        boolean ordered = hasBegun && plot.lie().withheld().contains(kind);
         if (ordered) {
             plot.note("withheld " + Spelling.of(kind) + " " + whose);
         }

@@ -25,6 +25,7 @@ import io.quorate.protocol.wire.PeerMessage;
 import io.quorate.protocol.wire.Prevote;
 import io.quorate.protocol.wire.Proposal;
 import io.quorate.protocol.wire.RegisterMessage;
+import io.quorate.protocol.wire.ResultStatement;
 import io.quorate.protocol.wire.VoteBatch;
 import io.quorate.protocol.wire.VotingMessage;
 import java.io.DataInputStream;
@@ -107,6 +108,17 @@ class LiarTest {
     }
 
     @Test
+    void withholdingCanBeginAtTheStatementOnALaterStripe() throws IOException {
+        List<Fault.Withheld> kinds = List.of(Fault.Withheld.VOTES, Fault.Withheld.STATEMENTS);
+        folder.order(new Fault.Lie(Fault.Trick.WITHHOLD, List.of(), kinds, 2, TaskFilter.ANY));
+        assertThat(broadcast(statementOn("first"))).containsOnly(statementOn("first"));
+        assertThat(broadcast(votesOf("a"))).containsOnly(votesOf("a"));
+
+        assertThat(broadcast(statementOn("second"))).doesNotContain(statementOn("second"));
+        assertThat(broadcast(votesOf("a"))).doesNotContain(votesOf("a"));
+    }
+
+    @Test
     void anEchoSignsItsPeersVotesAsItsOwn() throws IOException {
         order(Fault.Trick.ECHO, List.of(), List.of());
         liar.advance(0);
@@ -128,7 +140,7 @@ class LiarTest {
     }
 
     private void order(Fault.Trick trick, List<String> peers, List<Fault.Withheld> withheld) throws IOException {
-        folder.order(new Fault.Lie(trick, peers, withheld, TaskFilter.ANY));
+        folder.order(new Fault.Lie(trick, peers, withheld, 0, TaskFilter.ANY));
     }
 
     /** What b, c and d get. */
@@ -143,6 +155,16 @@ class LiarTest {
         return Plot.wrap(VotingMessage.newBuilder()
                 .setJobId("job")
                 .addBatches(signerOf(site).sign(VOTES)));
+    }
+
+    private PeerMessage statementOn(String result) {
+        ResultStatement statement = ResultStatement.newBuilder()
+                .setJobId("job")
+                .setJobResultDigest(ByteString.copyFromUtf8(result))
+                .build();
+        return Plot.wrap(VotingMessage.newBuilder()
+                .setJobId("job")
+                .setResultStatement(signerOf("a").sign(statement)));
     }
 
     private Signer signerOf(String site) {

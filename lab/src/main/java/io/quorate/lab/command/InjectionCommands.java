@@ -95,12 +95,17 @@ final class InjectionCommands {
                             paramLabel = "KIND",
                             description = "To withhold: votes, reveals, statements, register (the first three).")
                     List<Fault.Withheld> what,
+            @Option(
+                            names = "--from-statement",
+                            paramLabel = "N",
+                            description = "Withhold nothing until the site has signed for N stripes of one job.")
+                    int fromStatement,
             @Mixin TaskOptions tasks)
             throws IOException {
         List<String> victims = Objects.requireNonNullElse(peers, List.of());
         TaskFilter filter = tasks.toFilter();
-        if (what != null && trick != Fault.Trick.WITHHOLD) {
-            throw LabException.usage("--what goes with --how withhold only");
+        if ((what != null || fromStatement != 0) && trick != Fault.Trick.WITHHOLD) {
+            throw LabException.usage("--what and --from-statement go with --how withhold only");
         }
         if (!filter.equals(TaskFilter.ANY) && trick != Fault.Trick.STALL) {
             throw LabException.usage("--job, --round, --task and --after go with --how stall only");
@@ -109,7 +114,7 @@ final class InjectionCommands {
                 ? List.of()
                 : Objects.requireNonNullElse(
                         what, List.of(Fault.Withheld.VOTES, Fault.Withheld.REVEALS, Fault.Withheld.STATEMENTS));
-        home.orders().toSite(site, new Fault.Lie(trick, victims, withheld, filter));
+        home.orders().toSite(site, new Fault.Lie(trick, victims, withheld, fromStatement, filter));
     }
 
     private static double fraction(String option, double value) {
