@@ -22,6 +22,22 @@ final class Conspiracy {
         }
     }
 
+    private static void lieAcrossStripes(World world, Liar liar) {
+        Dice dice = world.dice();
+        liar.misfilingRate = dice.rateOrNone(0.4, 0.5);
+        if (dice.chance(0.3)) {
+            liar.withheld.add(dice.pick(List.of(Liar.Withheld.STATEMENTS, Liar.Withheld.VOTES)));
+        }
+        // Either in one stripe only, or from other sites in each stripe.
+        int salt = dice.below(1_000);
+        if (dice.chance(0.3)) {
+            liar.withholdsIn = (site, stripe) -> stripe == salt % 3;
+        } else if (dice.chance(0.7)) {
+            liar.withholdsIn =
+                    (site, stripe) -> new Dice(salt + 1_000L * stripe + 100_000L * site.hashCode()).chance(0.4);
+        }
+    }
+
     private static void corrupt(World world, Node node) {
         Dice dice = world.dice();
         Liar liar = node.turnByzantine();
@@ -36,6 +52,9 @@ final class Conspiracy {
         liar.equivocates = dice.chance(0.4);
         liar.boasts = dice.chance(EACH_LIE);
         node.store().pretends = dice.chance(EACH_LIE);
+        if (world.drawsStripes) {
+            lieAcrossStripes(world, liar);
+        }
         if (dice.chance(0.15)) {
             node.engine().pacePercent = dice.anyScale(300, 10_000);
         }

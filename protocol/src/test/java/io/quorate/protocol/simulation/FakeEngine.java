@@ -23,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.function.DoubleUnaryOperator;
 import java.util.function.ToLongBiFunction;
 
 /** An engine that does what engine.proto says and no more. It outlives its coordinator. */
@@ -43,8 +44,14 @@ final class FakeEngine {
     int jitterPercent;
     /** The next so many attempts that succeed lose their machine's JVM instead. */
     int jvmDeaths;
-    /** A task's time at full pace. */
+    /** A task's time at full pace. For a map, that of a job with one stripe. */
     ToLongBiFunction<OpenedJob, Integer> taskMillis = (open, task) -> open.job.taskMillis();
+
+    /**
+     * From the share of a job's stripes that a map computes, to the share of the whole map's time that it takes. With maps
+     * as 0.7 of a run, this gives what a prototype measured: no stripe costs 0.13 of a run, a sixth 0.29, and half 0.59.
+     */
+    DoubleUnaryOperator mapCost = stripes -> 0.186 + 0.886 * stripes;
 
     FakeEngine(World world, Node node, int machineCount) {
         this.world = world;
@@ -139,6 +146,7 @@ final class FakeEngine {
     private void ask(RunTasks command) {
         OpenedJob open = jobs.get(command.getJobId());
         require(open != null, ENGINE_CONTRACT, "%s asked for tasks of %s, which is not open", node, command.getJobId());
+        world.oracle().asked(node, command);
         open.ask(command);
     }
 
@@ -222,28 +230,38 @@ final class FakeEngine {
     }
 
     private void start(OpenedJob open, int task, Machine machine) {
-        open.waiting.clear(task);
-        open.running.set(task);
+        List<Integer> tasks = open.computedWith(task);
+        List<Runnable> ends = new ArrayList<>();
+        boolean hangs = false;
+        for (int each : tasks) {
+            open.waiting.clear(each);
+            open.running.set(each);
+            Defect defect = machine.strike(each);
+            hangs |= defect == Defect.NEVER_FINISHES;
+            long inputError = open.inputError(each);
+            Attempt.Builder attempt = attempt(open, each, machine);
+            ends.add(() -> finish(open, attempt, machine, defect, inputError));
+        }
         machine.running++;
-        Defect defect = machine.strike(task);
-        if (defect == Defect.NEVER_FINISHES) {
+        if (hangs) {
             return;
         }
         int life = machine.life;
-        long inputError = open.inputError(task);
-        Attempt.Builder attempt = attempt(open, task, machine);
-        long millis = taskMillis.applyAsLong(open, task)
+        int stripes = open.job.stripes().count();
+        double share =
+                stripes == 1 || open.job.roundOf(task) > 0 ? 1 : mapCost.applyAsDouble((double) tasks.size() / stripes);
+        long millis = (long) (taskMillis.applyAsLong(open, task) * share)
                 * pacePercent
                 * (100 + world.dice().between(0, jitterPercent))
                 / 10_000;
         world.timeline().after(millis, () -> {
-            open.running.clear(task);
+            tasks.forEach(open.running::clear);
             if (machine.life != life) {
-                open.waiting.set(task);
+                tasks.forEach(open.waiting::set);
             } else {
                 machine.running--;
                 if (jobs.get(open.id) == open) {
-                    finish(open, attempt, machine, defect, inputError);
+                    ends.forEach(Runnable::run);
                 }
             }
             startTasks();
@@ -279,13 +297,14 @@ final class FakeEngine {
         if (store.failing || !store.hasBlobsOf(job)) {
             return Trouble.newBuilder().setDescription("a blob cannot be read").build();
         }
-        OptionalLong chunk = task < job.layout().maps()
-                ? store.input().damagedChunk(job.specification().getManifestDigest(), task)
+        OptionalLong chunk = job.roundOf(task) == 0
+                ? store.input().damagedChunk(job.specification().getManifestDigest(), job.indexOf(task))
                 : OptionalLong.empty();
         if (chunk.isPresent()) {
             return Trouble.newBuilder()
                     .setDescription("the input does not match the manifest")
-                    .setDamagedInput(DamagedInput.newBuilder().setFile(task).setChunk(chunk.getAsLong()))
+                    .setDamagedInput(
+                            DamagedInput.newBuilder().setFile(job.indexOf(task)).setChunk(chunk.getAsLong()))
                     .build();
         }
         if (defect == Defect.FULL_DISK || (job.isLast(task) && store.full)) {

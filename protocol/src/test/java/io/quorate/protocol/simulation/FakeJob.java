@@ -3,6 +3,7 @@ package io.quorate.protocol.simulation;
 import com.google.protobuf.ByteString;
 import io.quorate.protocol.model.Digests;
 import io.quorate.protocol.model.Hasher;
+import io.quorate.protocol.model.Stripes;
 import io.quorate.protocol.model.TaskLayout;
 import io.quorate.protocol.wire.Counter;
 import io.quorate.protocol.wire.FailureKind;
@@ -16,11 +17,13 @@ import java.util.List;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 
-/** A job without code or data: it knows what each task gives on a sound machine, and how long that takes. */
+/** A job without code or data: it knows what each task gives on a sound machine, and how long that takes.
+ * Its tasks are numbered through the whole job, and its layout is that of one stripe. */
 final class FakeJob {
     private final SubmitJob.Builder request;
     private final Specification specification;
     private final ByteString specificationDigest;
+    private final Stripes stripes;
     private final TaskLayout layout;
     private final TaskResult[] truths;
 
@@ -43,7 +46,7 @@ final class FakeJob {
         this(id, code, dataset, partitions, splitBytes, Specification.getDefaultInstance());
     }
 
-    /** @param extras parameters and shipped files */
+    /** @param extras parameters, shipped files and the number of stripes */
     FakeJob(
             String id,
             String code,
@@ -62,8 +65,9 @@ final class FakeJob {
                 .build();
         specificationDigest = Digests.of(specification);
         request = SubmitJob.newBuilder().setId(id).setSpecification(specification);
-        layout = new TaskLayout(specification);
-        truths = new TaskResult[layout.tasks()];
+        stripes = new Stripes(specification);
+        layout = stripes.layout();
+        truths = new TaskResult[stripes.tasks()];
     }
 
     FakeJob taking(int millisPerTask) {
@@ -107,7 +111,12 @@ final class FakeJob {
     }
 
     List<Counter> counterTotals() {
+        return counterTotals(0);
+    }
+
+    List<Counter> counterTotals(int stripe) {
         List<Counter> all = IntStream.range(0, layout.tasks())
+                .map(task -> stripes.jobTask(stripe, task))
                 .mapToObj(this::truth)
                 .flatMap(result -> countersOf(result).stream())
                 .toList();
@@ -127,6 +136,11 @@ final class FakeJob {
 
     FakeJob withReplicas(int replicas) {
         request.setReplicas(replicas);
+        return this;
+    }
+
+    FakeJob sharedBy(int sites) {
+        request.setSharingSites(sites);
         return this;
     }
 
@@ -153,6 +167,19 @@ final class FakeJob {
 
     TaskLayout layout() {
         return layout;
+    }
+
+    Stripes stripes() {
+        return stripes;
+    }
+
+    int roundOf(int task) {
+        return layout.roundOf(stripes.taskInStripe(task));
+    }
+
+    /** The task's split, or its partition within its stripe. */
+    int indexOf(int task) {
+        return layout.indexOf(stripes.taskInStripe(task));
     }
 
     int taskMillis() {
@@ -184,7 +211,7 @@ final class FakeJob {
     }
 
     boolean isLast(int task) {
-        return task >= layout.first(layout.lastRound());
+        return roundOf(task) == layout.lastRound();
     }
 
     /** What the task gives on the right input and a sound machine. */
@@ -218,18 +245,28 @@ final class FakeJob {
     }
 
     long intermediateBytes() {
-        return segmentBytes * layout.first(layout.lastRound());
+        return segmentBytes * layout.first(layout.lastRound()) * stripes.count();
     }
 
     /** What a fault-free run commits. */
+    List<JobResult> results() {
+        return IntStream.range(0, stripes.count()).mapToObj(this::result).toList();
+    }
+
     JobResult result() {
+        return result(0);
+    }
+
+    JobResult result(int stripe) {
+        int base = stripes.jobTask(stripe, 0);
         JobResult.Builder result = JobResult.newBuilder()
                 .setJobId(id())
                 .setSpecificationDigest(specificationDigest)
-                .setIntermediateBytes(intermediateBytes());
+                .setStripe(stripe)
+                .setIntermediateBytes(intermediateBytes() / stripes.count());
         for (int round = 0; round <= layout.lastRound(); round++) {
             List<ByteString> digests = new ArrayList<>();
-            for (int task = layout.first(round); task < layout.end(round); task++) {
+            for (int task = base + layout.first(round); task < base + layout.end(round); task++) {
                 digests.add(truth(task).getDigest());
                 if (isLast(task)) {
                     result.addParts(Part.newBuilder()
@@ -244,7 +281,8 @@ final class FakeJob {
 
     @Override
     public String toString() {
-        return specification.getClassName() + " (" + layout.maps() + " maps, " + specification.getPartitionsList()
+        return specification.getClassName() + " (" + stripes.count() + " stripe(s) of " + layout.maps() + " maps, "
+                + specification.getPartitionsList()
                 + " partitions of "
                 + taskMillis + " ms, " + segmentBytes + " and " + partBytes + " bytes"
                 + (fails() ? ", " + failure + " at " + failingTask : "")

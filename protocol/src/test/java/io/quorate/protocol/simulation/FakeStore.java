@@ -63,7 +63,7 @@ final class FakeStore {
     static StoredPart partOf(FakeJob job, int task, TaskResult result) {
         return StoredPart.newBuilder()
                 .setJobId(job.id())
-                .setIndex(job.layout().indexOf(task))
+                .setIndex(job.stripes().jobPart(job.stripes().stripeOf(task), job.indexOf(task)))
                 .setPart(Part.newBuilder().setSha256(result.getPartSha256()).setLengthBytes(result.getOutputBytes()))
                 .build();
     }

@@ -5,7 +5,6 @@ import com.google.protobuf.Message;
 import io.quorate.protocol.model.Digests;
 import io.quorate.protocol.model.Names;
 import io.quorate.protocol.wire.CancelJob;
-import io.quorate.protocol.wire.Committed;
 import io.quorate.protocol.wire.Decision;
 import io.quorate.protocol.wire.Failed;
 import io.quorate.protocol.wire.FailureKind;
@@ -48,12 +47,14 @@ final class Forger {
         }
         WorkAudit audit = world.dice().pick(audits);
         FakeJob job = audit.job();
-        int task = world.dice().below(job.layout().tasks());
-        VotingMessage.Builder voting = VotingMessage.newBuilder().setJobId(job.id());
-        return switch (world.dice().below(8)) {
+        int task = world.dice().below(job.stripes().tasks());
+        int stripe = job.stripes().stripeOf(task);
+        VotingMessage.Builder voting =
+                VotingMessage.newBuilder().setJobId(job.id()).setStripe(stripe);
+        return switch (world.dice().below(job.stripes().count() == 1 ? 8 : 9)) {
             case 0 -> List.of(voting(wrongVotes(audit, task)));
-            case 1 -> List.of(voting(voting.addDisputed(task)));
-            case 2 -> List.of(voting(voting.setResultStatement(sign(claimsAll(job, job.result())))));
+            case 1 -> List.of(voting(voting.addDisputed(job.stripes().taskInStripe(task))));
+            case 2 -> List.of(voting(voting.setResultStatement(sign(claimsAll(job, job.result(stripe))))));
             case 3 -> List.of(voting(voting.setFailureStatement(sign(claimsFailure(job, task)))));
             case 4 ->
                 List.of(voting(voting.setResend(Resend.newBuilder()
@@ -65,22 +66,28 @@ final class Forger {
                         .propose(
                                 outcome(job, task),
                                 world.dice().below(world.federation().size())));
-            default -> decide(outcome(job, task));
+            case 7 -> decide(outcome(job, task));
+            default ->
+                List.of(voting(voting.addAllCertificate(signedByLiars(
+                        claimsAll(job, job.result(stripe)), world.federation().witnesses()))));
         };
     }
 
     /** Every liar's vote for one wrong result, more than once, and its reveal. */
-    private VotingMessage.Builder wrongVotes(WorkAudit audit, int task) {
+    private VotingMessage.Builder wrongVotes(WorkAudit audit, int jobTask) {
+        int stripe = audit.job().stripes().stripeOf(jobTask);
+        int task = audit.job().stripes().taskInStripe(jobTask);
         TaskResult wrong = world.dice().chance(0.5)
-                ? audit.job().output(task, FORGED_ERROR)
+                ? audit.job().output(jobTask, FORGED_ERROR)
                 : FakeJob.failure(FailureKind.FAILURE_KIND_EXCEPTION, "");
         VotingMessage.Builder message = VotingMessage.newBuilder()
                 .setJobId(audit.job().id())
+                .setStripe(stripe)
                 .addReveals(Reveal.newBuilder().setTask(task).setResult(wrong));
         for (String liar : world.byzantineSites()) {
-            ByteString seal = audit.seal(liar, task, wrong);
+            ByteString seal = audit.seal(liar, jobTask, wrong);
             VoteBatch once = VoteBatch.newBuilder()
-                    .setJobKey(audit.key())
+                    .setJobKey(audit.keys().get(stripe))
                     .addTasks(task)
                     .setSeals(seal)
                     .build();
@@ -108,12 +115,13 @@ final class Forger {
         int witnesses = world.federation().witnesses();
         switch (world.dice().below(3)) {
             case 0 -> {
-                JobResult wrong = job.result().toBuilder()
-                        .setIntermediateBytes(FORGED_ERROR)
-                        .build();
-                outcome.setCommitted(Committed.newBuilder()
-                        .addResults(wrong)
-                        .addAllStatements(signedByLiars(claimsAll(job, wrong), witnesses)));
+                for (JobResult right : job.results()) {
+                    JobResult wrong =
+                            right.toBuilder().setIntermediateBytes(FORGED_ERROR).build();
+                    outcome.getCommittedBuilder()
+                            .addResults(wrong)
+                            .addAllStatements(signedByLiars(claimsAll(job, wrong), witnesses));
+                }
             }
             case 1 ->
                 outcome.setFailed(
@@ -157,6 +165,7 @@ final class Forger {
     private static ResultStatement claimsAll(FakeJob job, JobResult result) {
         return ResultStatement.newBuilder()
                 .setJobId(job.id())
+                .setStripe(result.getStripe())
                 .setJobResultDigest(Digests.of(result))
                 .setComputed(allOf(job.layout().reduces()))
                 .setStored(allOf(result.getPartsCount()))

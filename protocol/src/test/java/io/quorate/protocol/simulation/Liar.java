@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.BiPredicate;
 import java.util.function.UnaryOperator;
 
 /** Stands between a Byzantine site's real core and the network. With no lie switched on, it changes nothing. */
@@ -35,6 +36,12 @@ final class Liar {
     final Set<Withheld> withheld = EnumSet.noneOf(Withheld.class);
     /** Those from whom it withholds. */
     List<String> victims;
+
+    /** Whether it withholds from this site in this stripe, if the site is a victim. */
+    BiPredicate<String, Integer> withholdsIn = (site, stripe) -> true;
+
+    /** How often a message is followed by a peer's or its own, under the number of another stripe. */
+    double misfilingRate;
 
     double mutationRate;
     /** How often a message is followed by an old one, its own or a peer's. */
@@ -79,7 +86,10 @@ final class Liar {
         if (boasts && message.hasHeartbeat()) {
             message = boast(message.getHeartbeat());
         }
-        if (!withheld.isEmpty() && victims.contains(to)) {
+        if (!withheld.isEmpty()
+                && victims.contains(to)
+                && (!message.hasVoting()
+                        || withholdsIn.test(to, message.getVoting().getStripe()))) {
             message = withhold(message);
         }
         Dice dice = world.dice();
@@ -97,11 +107,25 @@ final class Liar {
                             to,
                             dice.chance(mutationRate) ? (PeerMessage) mutator().mutate(old) : old);
         }
+        if (dice.chance(misfilingRate)) {
+            misfile(to, dice.pick(kept).getVoting());
+        }
         if (dice.chance(amplificationRate)) {
             world.network().send(node, to, Amplifier.enlargeAnyField(honest, dice));
         }
         if (dice.chance(forgeryRate)) {
             forger.forge().forEach(forgery -> world.network().send(node, to, forgery));
+        }
+    }
+
+    /** Genuine votes, reveals and statements, which must count in no stripe but their own. */
+    private void misfile(String to, VotingMessage genuine) {
+        FakeJob job = world.oracle().boundJob(genuine.getJobId());
+        if (job != null) {
+            VotingMessage.Builder copy = genuine.toBuilder()
+                    .setStripe(world.dice().below(job.stripes().count() + 1));
+            world.network()
+                    .send(node, to, PeerMessage.newBuilder().setVoting(copy).build());
         }
     }
 
@@ -126,7 +150,8 @@ final class Liar {
     }
 
     private void echo(VotingMessage heard) {
-        VotingMessage.Builder echo = VotingMessage.newBuilder().setJobId(heard.getJobId());
+        VotingMessage.Builder echo =
+                VotingMessage.newBuilder().setJobId(heard.getJobId()).setStripe(heard.getStripe());
         for (Signed batch : heard.getBatchesList()) {
             world.keys()
                     .contentOf(batch, VoteBatch.class)
@@ -173,7 +198,7 @@ final class Liar {
             message.clearDisputed();
         }
         if (withheld.contains(Withheld.STATEMENTS)) {
-            message.clearResultStatement().clearFailureStatement();
+            message.clearResultStatement().clearFailureStatement().clearCertificate();
         }
         return message.build();
     }

@@ -2,6 +2,7 @@ package io.quorate.protocol.simulation;
 
 import com.google.protobuf.ByteString;
 import io.quorate.protocol.model.Digests;
+import io.quorate.protocol.model.Stripes;
 import io.quorate.protocol.model.TaskLayout;
 import io.quorate.protocol.wire.RunTasks;
 import java.util.ArrayList;
@@ -9,6 +10,7 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 
 /** A job's tasks and outputs inside one {@link FakeEngine}, under the rules that engine.proto gives for RunTasks. */
 final class OpenedJob {
@@ -23,19 +25,33 @@ final class OpenedJob {
     /** Outputs whose damage will show when a reduce reads them. */
     final BitSet rotten = new BitSet();
 
+    private final Stripes stripes;
     private final TaskLayout layout;
     private final BitSet held = new BitSet();
     private final Map<Integer, List<String>> avoided = new HashMap<>();
+
+    /** By the first task of their round. */
     private final Map<Integer, ByteString> lineages = new HashMap<>();
+
+    /** For a stripe whose maps were asked for in bulk, the stripes that share its scan, itself included. */
+    private final Map<Integer, List<Integer>> scans = new HashMap<>();
 
     OpenedJob(String id, FakeJob job) {
         this.id = id;
         this.job = job;
         layout = job.layout();
-        outputs = new Output[layout.tasks()];
+        stripes = job.stripes();
+        outputs = new Output[stripes.tasks()];
     }
 
     void ask(RunTasks command) {
+        int[] maps = new int[stripes.count()];
+        command.getTasksList().forEach(task -> maps[stripes.stripeOf(task)] += job.roundOf(task) == 0 ? 1 : 0);
+        List<Integer> scan = IntStream.range(0, maps.length)
+                .filter(stripe -> 2 * maps[stripe] > layout.maps() && !scans.containsKey(stripe))
+                .boxed()
+                .toList();
+        scan.forEach(stripe -> scans.put(stripe, scan));
         for (int task : command.getTasksList()) {
             if (!waiting.get(task) && !running.get(task)) {
                 waiting.set(task);
@@ -45,15 +61,28 @@ final class OpenedJob {
         }
     }
 
+    /** The tasks that one run of this task computes: for a map, the same map of every stripe that shares its scan. */
+    List<Integer> computedWith(int task) {
+        if (job.roundOf(task) > 0 || !scans.containsKey(stripes.stripeOf(task))) {
+            return List.of(task);
+        }
+        return scans.get(stripes.stripeOf(task)).stream()
+                .map(stripe -> stripes.jobTask(stripe, stripes.taskInStripe(task)))
+                .filter(each -> !running.get(each) && (waiting.get(each) || held.get(each)))
+                .toList();
+    }
+
     List<String> avoided(int task) {
         return avoided.getOrDefault(task, List.of());
     }
 
     /** Asks for the lost outputs that a waiting reduce needs. */
     void replaceWhatIsLost() {
-        for (int round = layout.lastRound(); round > 0; round--) {
-            if (anyIn(waiting, round)) {
-                replaceLost(round - 1);
+        for (int stripe = 0; stripe < stripes.count() && !lost.isEmpty(); stripe++) {
+            for (int round = layout.lastRound(); round > 0; round--) {
+                if (round(stripe, round).anyIn(waiting)) {
+                    replaceLost(round(stripe, round - 1));
+                }
             }
         }
     }
@@ -61,9 +90,12 @@ final class OpenedJob {
     /** The waiting tasks whose input is ready. */
     BitSet startable() {
         BitSet startable = (BitSet) waiting.clone();
-        for (int round = 1; round <= layout.lastRound(); round++) {
-            if (anyIn(waiting, round) && !isSettled(round - 1)) {
-                startable.clear(layout.first(round), layout.end(round));
+        for (int stripe = 0; stripe < stripes.count(); stripe++) {
+            for (int round = 1; round <= layout.lastRound(); round++) {
+                Round tasks = round(stripe, round);
+                if (tasks.anyIn(waiting) && !isSettled(round(stripe, round - 1))) {
+                    startable.clear(tasks.first(), tasks.end());
+                }
             }
         }
         return startable;
@@ -86,7 +118,7 @@ final class OpenedJob {
 
     void keep(int task, Output output) {
         outputs[task] = output;
-        lineages.remove(layout.roundOf(task));
+        lineages.remove(roundOf(task).first());
         held.set(task);
         rotten.clear(task);
         lost.clear(task);
@@ -94,47 +126,50 @@ final class OpenedJob {
 
     /** A rotten output that this task would read, or -1. */
     int rottenInputOf(int task) {
-        int round = layout.roundOf(task);
-        return round > 0 && anyIn(rotten, round - 1) ? rotten.nextSetBit(layout.first(round - 1)) : -1;
+        return job.roundOf(task) > 0 && inputOf(task).anyIn(rotten)
+                ? rotten.nextSetBit(inputOf(task).first())
+                : -1;
     }
 
     /** What is wrong with the segments that the task would read now, or 0. */
     long inputError(int task) {
-        int round = layout.roundOf(task);
         long error = 0;
-        if (round > 0) {
-            for (int upstream = layout.first(round - 1); upstream < layout.end(round - 1); upstream++) {
-                error = error * 31 + outputs[upstream].errorIn(task - layout.first(round), layout.size(round));
+        if (job.roundOf(task) > 0) {
+            Round input = inputOf(task);
+            int partition = job.indexOf(task);
+            int partitions = layout.size(job.roundOf(task));
+            for (int upstream = input.first(); upstream < input.end(); upstream++) {
+                error = error * 31 + outputs[upstream].errorIn(partition, partitions);
             }
         }
         return error;
     }
 
     ByteString consumed(int task) {
-        int round = layout.roundOf(task);
-        if (round == 0) {
-            return ByteString.EMPTY;
-        }
-        return lineages.computeIfAbsent(round - 1, this::lineageOf);
+        return job.roundOf(task) == 0
+                ? ByteString.EMPTY
+                : lineages.computeIfAbsent(inputOf(task).first(), any -> lineageOf(inputOf(task)));
     }
 
-    /** How many of the round's tasks are waiting or running. */
+    /** How many of the round's tasks are waiting or running, in all stripes. */
     int pending(int round) {
-        return waiting.get(layout.first(round), layout.end(round)).cardinality()
-                + running.get(layout.first(round), layout.end(round)).cardinality();
+        return IntStream.range(0, stripes.count())
+                .mapToObj(stripe -> round(stripe, round))
+                .mapToInt(tasks -> tasks.countIn(waiting) + tasks.countIn(running))
+                .sum();
     }
 
-    private ByteString lineageOf(int round) {
+    private ByteString lineageOf(Round round) {
         List<ByteString> digests = new ArrayList<>();
-        for (int upstream = layout.first(round); upstream < layout.end(round); upstream++) {
+        for (int upstream = round.first(); upstream < round.end(); upstream++) {
             digests.add(outputs[upstream].result().getDigest());
         }
         return Digests.lineage(digests);
     }
 
-    private void replaceLost(int round) {
-        for (int task = lost.nextSetBit(layout.first(round));
-                task >= 0 && task < layout.end(round);
+    private void replaceLost(Round round) {
+        for (int task = lost.nextSetBit(round.first());
+                task >= 0 && task < round.end();
                 task = lost.nextSetBit(task + 1)) {
             lost.clear(task);
             if (!running.get(task)) {
@@ -143,14 +178,32 @@ final class OpenedJob {
         }
     }
 
-    private boolean isSettled(int round) {
-        return !anyIn(running, round)
-                && !anyIn(waiting, round)
-                && held.nextClearBit(layout.first(round)) >= layout.end(round);
+    private boolean isSettled(Round round) {
+        return !round.anyIn(running) && !round.anyIn(waiting) && held.nextClearBit(round.first()) >= round.end();
     }
 
-    private boolean anyIn(BitSet tasks, int round) {
-        int next = tasks.nextSetBit(layout.first(round));
-        return next >= 0 && next < layout.end(round);
+    private Round roundOf(int task) {
+        return round(stripes.stripeOf(task), job.roundOf(task));
+    }
+
+    private Round inputOf(int task) {
+        return round(stripes.stripeOf(task), job.roundOf(task) - 1);
+    }
+
+    private Round round(int stripe, int round) {
+        int first = stripes.jobTask(stripe, layout.first(round));
+        return new Round(first, first + layout.size(round));
+    }
+
+    /** The tasks of one round of one stripe. */
+    private record Round(int first, int end) {
+        boolean anyIn(BitSet tasks) {
+            int next = tasks.nextSetBit(first);
+            return next >= 0 && next < end;
+        }
+
+        int countIn(BitSet tasks) {
+            return tasks.get(first, end).cardinality();
+        }
     }
 }

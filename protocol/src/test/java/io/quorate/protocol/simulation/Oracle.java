@@ -16,12 +16,14 @@ import io.quorate.protocol.model.Names;
 import io.quorate.protocol.wire.Attempt;
 import io.quorate.protocol.wire.Decision;
 import io.quorate.protocol.wire.FailureStatement;
+import io.quorate.protocol.wire.JobProgress;
 import io.quorate.protocol.wire.PeerMessage;
 import io.quorate.protocol.wire.Precommit;
 import io.quorate.protocol.wire.Prevote;
 import io.quorate.protocol.wire.Proposal;
 import io.quorate.protocol.wire.Request;
 import io.quorate.protocol.wire.ResultStatement;
+import io.quorate.protocol.wire.RunTasks;
 import io.quorate.protocol.wire.Signed;
 import io.quorate.protocol.wire.StoredPart;
 import io.quorate.protocol.wire.VoteBatch;
@@ -120,6 +122,7 @@ final class Oracle {
     void lostDisk(Node node) {
         knownTo(node).clear();
         register.lostDisk(node);
+        audits.values().forEach(audit -> audit.lostDisk(node));
     }
 
     /** The site's step is synced, and its effects are about to be performed. */
@@ -149,10 +152,22 @@ final class Oracle {
         resources.sent(node, message);
         if (message.getVoting().getRevealsCount() > 0) {
             WorkAudit audit = auditOf(node, message.getVoting().getJobId());
-            message.getVoting().getRevealsList().forEach(reveal -> audit.revealed(node, reveal));
+            message.getVoting()
+                    .getRevealsList()
+                    .forEach(reveal -> audit.revealed(node, message.getVoting().getStripe(), reveal));
         }
+        message.getHeartbeat().getJobsList().stream()
+                .filter(JobProgress::getCertified)
+                .forEach(claim -> auditOf(node, claim.getJobId()).certified(node, claim.getStripe()));
         if (!world.node(to).isByzantine()) {
             traffic.sent(node, to, message);
+        }
+    }
+
+    /** After the outcome a site may run a stripe again, to restore its parts. */
+    void asked(Node node, RunTasks command) {
+        if (!node.isByzantine() && !knows(node, Names.OUTCOME + command.getJobId())) {
+            auditOf(node, command.getJobId()).asked(node, command);
         }
     }
 
@@ -199,7 +214,7 @@ final class Oracle {
         } else if (message instanceof VoteBatch batch) {
             require(node.core().isCaughtUp(), CAUGHT_UP_FIRST, "%s votes on tasks while it catches up", node);
             audits.values().stream()
-                    .filter(audit -> audit.key().equals(batch.getJobKey()))
+                    .filter(audit -> audit.keys().contains(batch.getJobKey()))
                     .findFirst()
                     .orElseThrow(
                             () -> new Violation(ONLY_WHAT_A_CLIENT_ASKED, node + " votes on a job that is not bound"))
@@ -266,7 +281,7 @@ final class Oracle {
                     requestIn(value.getJob().getRequest()).getSubmitJob().getSpecification());
             audits.put(subject, new WorkAudit(world, job));
         } else if (value.hasCommitted()) {
-            auditOf(null, subject).committed(value.getCommitted().getResults(0));
+            auditOf(null, subject).committed(value.getCommitted().getResultsList());
             value.getCommitted()
                     .getStatementsList()
                     .forEach(signed -> world.keys()

@@ -38,7 +38,7 @@ final class ResourceAudit {
         long limit = BASE_BYTES
                 + world.oracle().audits().stream()
                         .mapToLong(audit -> BYTES_PER_JOB
-                                + BYTES_PER_TASK * audit.job().layout().tasks())
+                                + BYTES_PER_TASK * audit.job().stripes().tasks())
                         .sum();
         for (Node node : world.correctNodes()) {
             long heap = node.isUp() ? node.bytesInMemory() : 0;

@@ -11,6 +11,7 @@ import io.quorate.protocol.wire.JobView;
 import io.quorate.protocol.wire.MachineView;
 import io.quorate.protocol.wire.PeerView;
 import io.quorate.protocol.wire.Proposal;
+import io.quorate.protocol.wire.Specification;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BooleanSupplier;
@@ -51,6 +52,17 @@ final class Scenario {
         return unplacedJob(id).preferring(world.federation().sites());
     }
 
+    /**
+     * Every site shares it, in the order of their names, unless {@link FakeJob#sharedBy} says otherwise. With six stripes
+     * the owners are ab, cd, ac, bd, ad and bc.
+     */
+    FakeJob stripedJob(String id, int stripes, List<Integer> partitionsInEachStripe) {
+        Specification striped = Specification.newBuilder().setStripes(stripes).build();
+        return new FakeJob(id, id, dataset, partitionsInEachStripe, dataset.splitBytes(), striped)
+                .taking(1_000)
+                .preferring(world.federation().sites());
+    }
+
     FakeJob unplacedJob(String id) {
         return new FakeJob(id, id, dataset, List.of(4, 2)).taking(1_000);
     }
@@ -69,7 +81,7 @@ final class Scenario {
 
     /** Waits for the fault-free result, and returns the time from the last submission to it. */
     long awaitCommit(FakeJob job) {
-        assertThat(outcome(job).getCommitted().getResultsList()).containsExactly(job.result());
+        assertThat(outcome(job).getCommitted().getResultsList()).isEqualTo(job.results());
         return world.oracle().boundAtMillis(Names.OUTCOME + job.id()) - submittedAtMillis;
     }
 

@@ -22,6 +22,9 @@ final class SeededRun {
     /** Far above every capped back-off, so that missing it means stuck, not slow. */
     private static final long COMPLETION_MILLIS = 30 * 60_000;
 
+    /** The seeds below this one were in the tests before there were stripes, and keep their jobs and faults. */
+    static final long FIRST_STRIPED_SEED = 20_000;
+
     private static final long WARM_UP_MILLIS = 1_200;
     private static final long SCRUB_MILLIS = 20_000;
     private static final long LOOK_EVERY_MILLIS = 500;
@@ -36,6 +39,7 @@ final class SeededRun {
         world = new World(drawShape(dice), dice);
         // Not by the dice, so that each seed keeps its faults.
         world.recentJobs = List.of(0, 0, 1, Custody.RECENT_JOBS).get(Math.floorMod(seed, 4));
+        world.drawsStripes = seed >= FIRST_STRIPED_SEED;
     }
 
     SeededRun tracedTo(Consumer<String> lines) {

@@ -17,6 +17,13 @@ class SeededRunTest {
     }
 
     @Test
+    void everyPromiseHoldsOnAThousandSeedsWithStripes() {
+        assertThat(new Seeds().run(SeededRun.FIRST_STRIPED_SEED, 1_000, failure -> true))
+                .as("replay one with `scripts/simulate SEED`")
+                .isEmpty();
+    }
+
+    @Test
     void everyPromiseHoldsWithJobsLargeEnoughForAHeadStart() {
         LongStream.range(0, Long.getLong("quorate.largeSeeds", 300)).parallel().forEach(seed -> {
             SeededRun run = new SeededRun(seed).withLargeInput();

@@ -87,7 +87,8 @@ final class TrafficMeter {
             case VOTING -> charge(message.getVoting().getJobId(), bytes);
             case HEARTBEAT -> {
                 for (JobProgress claim : message.getHeartbeat().getJobsList()) {
-                    if (!claim.equals(lastClaims.put(new Claimant(from, to, claim.getJobId()), claim))) {
+                    if (!claim.equals(lastClaims.put(
+                            new Claimant(from, to, claim.getJobId() + "/" + claim.getStripe()), claim))) {
                         charge(claim.getJobId(), claim.getSerializedSize());
                     }
                 }
@@ -175,7 +176,7 @@ final class TrafficMeter {
     private long boundOf(FakeJob job) {
         Federation federation = world.federation();
         long links = Math.max(12, (long) federation.size() * (federation.size() - 1));
-        long floor = (FLOOR_BYTES + FLOOR_BYTES_PER_TASK * job.layout().tasks())
+        long floor = (FLOOR_BYTES + FLOOR_BYTES_PER_TASK * job.stripes().tasks())
                 * links
                 / 12
                 * Math.max(2, federation.witnesses())

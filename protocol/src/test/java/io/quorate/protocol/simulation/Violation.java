@@ -17,6 +17,7 @@ final class Violation extends AssertionError {
         OUTPUT_IS_STORED,
         VOTES_ONLY_FOR_OWN_WORK,
         NO_FALSE_FAILURE,
+        CERTIFIED_STRIPE_IS_FINAL,
         TRAFFIC_BOUND,
         BOUNDED_RESOURCES,
         ENGINE_CONTRACT,

@@ -1,5 +1,6 @@
 package io.quorate.protocol.simulation;
 
+import static io.quorate.protocol.simulation.Violation.Promise.CERTIFIED_STRIPE_IS_FINAL;
 import static io.quorate.protocol.simulation.Violation.Promise.NO_FALSE_FAILURE;
 import static io.quorate.protocol.simulation.Violation.Promise.NO_UNVOTED_RESULT;
 import static io.quorate.protocol.simulation.Violation.Promise.NO_WRONG_RESULT;
@@ -7,15 +8,19 @@ import static io.quorate.protocol.simulation.Violation.Promise.OUTPUT_IS_STORED;
 import static io.quorate.protocol.simulation.Violation.Promise.VOTES_ONLY_FOR_OWN_WORK;
 import static io.quorate.protocol.simulation.Violation.require;
 
+import com.google.common.collect.HashMultimap;
+import com.google.common.collect.SetMultimap;
 import com.google.protobuf.ByteString;
 import io.quorate.protocol.model.Digests;
 import io.quorate.protocol.model.Hasher;
+import io.quorate.protocol.model.Stripes;
 import io.quorate.protocol.model.TaskLayout;
 import io.quorate.protocol.wire.Attempt;
 import io.quorate.protocol.wire.FailureStatement;
 import io.quorate.protocol.wire.JobResult;
 import io.quorate.protocol.wire.ResultStatement;
 import io.quorate.protocol.wire.Reveal;
+import io.quorate.protocol.wire.RunTasks;
 import io.quorate.protocol.wire.StoredPart;
 import io.quorate.protocol.wire.TaskResult;
 import io.quorate.protocol.wire.VoteBatch;
@@ -24,6 +29,7 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 
 /** Holds what correct sites say about one job against what their engines really did. */
 final class WorkAudit {
@@ -32,34 +38,40 @@ final class WorkAudit {
     private final World world;
     private final FakeJob job;
     private final TaskLayout layout;
-    private final ByteString key;
+    private final Stripes stripes;
+    private final List<ByteString> keys;
     /** For a job that wavers, whichever result was committed. */
-    private JobResult truth;
+    private List<JobResult> truths;
 
     private final Map<Work, List<Attempt>> attempts = new HashMap<>();
+    private final SetMultimap<Node, Integer> certified = HashMultimap.create();
 
     WorkAudit(World world, FakeJob job) {
         this.world = world;
         this.job = job;
         layout = job.layout();
-        key = Digests.jobKey(job.id(), job.specificationDigest());
-        truth = job.result();
+        stripes = job.stripes();
+        keys = IntStream.range(0, stripes.count())
+                .mapToObj(stripe -> Digests.stripeKey(job.id(), job.specificationDigest(), stripe))
+                .toList();
+        truths = job.results();
     }
 
     FakeJob job() {
         return job;
     }
 
-    ByteString key() {
-        return key;
+    /** One for each stripe. */
+    List<ByteString> keys() {
+        return keys;
     }
 
     /** Written out again here, so that a seal that forgot one of its fields would be noticed. */
     ByteString seal(String site, int task, TaskResult result) {
         Hasher fields = new Hasher("quorate seal")
                 .add(site)
-                .add(key)
-                .add(task)
+                .add(keys.get(stripes.stripeOf(task)))
+                .add(stripes.taskInStripe(task))
                 .add(result.getDigest())
                 .add(result.getOutputBytes())
                 .add(result.getPartSha256())
@@ -76,7 +88,7 @@ final class WorkAudit {
 
     void voted(Node node, VoteBatch batch) {
         for (int index = 0; index < batch.getTasksCount(); index++) {
-            int task = batch.getTasks(index);
+            int task = stripes.jobTask(keys.indexOf(batch.getJobKey()), batch.getTasks(index));
             ByteString seal = batch.getSeals().substring(index * Digests.BYTES, (index + 1) * Digests.BYTES);
             TaskResult result = attemptsOf(node, task).stream()
                     .map(Attempt::getResult)
@@ -93,11 +105,11 @@ final class WorkAudit {
     }
 
     /** A reveal says that a task is agreed, and gives an echoing site something to vote for. */
-    void revealed(Node node, Reveal reveal) {
+    void revealed(Node node, int stripe, Reveal reveal) {
         if (job.wavers() && reveal.getResult().getFailureValue() == 0) {
             return;
         }
-        int task = reveal.getTask();
+        int task = stripes.jobTask(stripe, reveal.getTask());
         require(
                 reveal.getResult().equals(job.truth(task)),
                 reveal.getResult().getFailureValue() == 0 ? NO_WRONG_RESULT : NO_FALSE_FAILURE,
@@ -112,8 +124,10 @@ final class WorkAudit {
         if (job.wavers()) {
             return;
         }
+        int stripe = statement.getStripe();
+        int firstReduce = stripes.jobTask(stripe, layout.maps());
         require(
-                statement.getJobResultDigest().equals(Digests.of(truth)),
+                statement.getJobResultDigest().equals(Digests.of(truths.get(stripe))),
                 NO_WRONG_RESULT,
                 "%s vouches for a wrong result of %s",
                 node,
@@ -121,15 +135,15 @@ final class WorkAudit {
         requireRightCounters(statement);
         BitSet.valueOf(statement.getComputed().toByteArray()).stream()
                 .forEach(reduce -> require(
-                        timesComputed(node, layout.maps() + reduce) > 0,
+                        timesComputed(node, firstReduce + reduce) > 0,
                         VOTES_ONLY_FOR_OWN_WORK,
                         "%s says that it computed task %s of %s from the agreed input",
                         node,
-                        layout.maps() + reduce,
+                        firstReduce + reduce,
                         job.id()));
         BitSet.valueOf(statement.getStored().toByteArray()).stream()
                 .forEach(part -> require(
-                        node.store().wasWritten(part(part)),
+                        node.store().wasWritten(part(stripes.jobPart(stripe, part))),
                         OUTPUT_IS_STORED,
                         "%s says that it stores part %s of %s",
                         node,
@@ -137,9 +151,34 @@ final class WorkAudit {
                         job.id()));
     }
 
+    /** The site tells its peers that the stripe is certified. */
+    void certified(Node node, int stripe) {
+        if (certified.put(node, stripe) && !job.wavers()) {
+            requireReduces(stripe, node + " certified");
+        }
+    }
+
+    void lostDisk(Node node) {
+        certified.removeAll(node);
+    }
+
+    void asked(Node node, RunTasks command) {
+        command.getTasksList()
+                .forEach(task -> require(
+                        !certified.containsEntry(node, stripes.stripeOf(task)),
+                        CERTIFIED_STRIPE_IS_FINAL,
+                        "%s runs %s of %s, which it has called certified",
+                        node,
+                        stripes.describe(task),
+                        job.id()));
+    }
+
     void requireRightCounters(ResultStatement statement) {
         require(
-                job.wavers() || statement.getCountersDigest().equals(Digests.ofCounters(job.counterTotals())),
+                job.wavers()
+                        || statement
+                                .getCountersDigest()
+                                .equals(Digests.ofCounters(job.counterTotals(statement.getStripe()))),
                 NO_WRONG_RESULT,
                 "wrong counters of %s are vouched for",
                 job.id());
@@ -165,15 +204,13 @@ final class WorkAudit {
     }
 
     /** Byzantine sites count as if they had computed and stored everything, since they may say so. */
-    void committed(JobResult result) {
+    void committed(List<JobResult> results) {
         if (job.wavers()) {
-            truth = result;
+            truths = results;
             require(isOneRunsResult(), NO_WRONG_RESULT, "%s committed a mixture of two runs", job.id());
         } else {
-            require(result.equals(truth) && !job.fails(), NO_WRONG_RESULT, "%s committed a wrong result", job.id());
-            for (int task = layout.maps(); task < layout.tasks(); task++) {
-                requireWitnesses(task, "the register committed");
-            }
+            require(results.equals(truths) && !job.fails(), NO_WRONG_RESULT, "%s committed a wrong result", job.id());
+            IntStream.range(0, stripes.count()).forEach(stripe -> requireReduces(stripe, "the register committed"));
         }
         for (StoredPart part : parts()) {
             long copies = world.correctNodes().stream()
@@ -200,7 +237,7 @@ final class WorkAudit {
 
     List<StoredPart> parts() {
         List<StoredPart> parts = new ArrayList<>();
-        for (int index = 0; index < truth.getPartsCount(); index++) {
+        for (int index = 0; index < stripes.parts(); index++) {
             parts.add(part(index));
         }
         return parts;
@@ -210,20 +247,30 @@ final class WorkAudit {
         return StoredPart.newBuilder()
                 .setJobId(job.id())
                 .setIndex(index)
-                .setPart(truth.getParts(index))
+                .setPart(truths.get(index / stripes.partsInEachStripe()).getParts(index % stripes.partsInEachStripe()))
                 .build();
     }
 
     /** Whether correct sites made every part from the very round that the result names. */
     private boolean isOneRunsResult() {
-        int firstPart = layout.first(layout.lastRound());
         return parts().stream()
                 .allMatch(part -> world.correctNodes().stream()
-                        .flatMap(node -> attemptsOf(node, firstPart + part.getIndex()).stream())
+                        .flatMap(node -> attemptsOf(node, taskOf(part)).stream())
                         .anyMatch(attempt -> readRightInput(attempt)
                                 && attempt.getResult()
                                         .getPartSha256()
                                         .equals(part.getPart().getSha256())));
+    }
+
+    private int taskOf(StoredPart part) {
+        int each = stripes.partsInEachStripe();
+        return stripes.jobTask(part.getIndex() / each, layout.first(layout.lastRound()) + part.getIndex() % each);
+    }
+
+    private void requireReduces(int stripe, String event) {
+        for (int task = layout.maps(); task < layout.tasks(); task++) {
+            requireWitnesses(stripes.jobTask(stripe, task), event);
+        }
     }
 
     private void requireWitnesses(int task, String event) {
@@ -250,7 +297,8 @@ final class WorkAudit {
     }
 
     private boolean readRightInput(Attempt attempt) {
-        int round = layout.roundOf(attempt.getTask());
+        int round = job.roundOf(attempt.getTask());
+        JobResult truth = truths.get(stripes.stripeOf(attempt.getTask()));
         return round == 0 || attempt.getConsumed().equals(truth.getRoundDigests(round - 1));
     }
 

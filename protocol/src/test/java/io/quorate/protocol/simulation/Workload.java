@@ -2,6 +2,7 @@ package io.quorate.protocol.simulation;
 
 import io.quorate.protocol.model.Federation;
 import io.quorate.protocol.wire.FailureKind;
+import io.quorate.protocol.wire.Specification;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -91,12 +92,14 @@ final class Workload {
         for (int rounds = dice.anyScale(1, 3); rounds > 0; rounds--) {
             partitions.add(dice.between(1, 3));
         }
-        FakeJob job = new FakeJob(id, id + "-" + code, dataset, partitions)
+        int stripes = world.drawsStripes ? dice.pick(List.of(0, 2, 3, 4, 6, 6, 7)) : 0;
+        Specification extras = Specification.newBuilder().setStripes(stripes).build();
+        FakeJob job = new FakeJob(id, id + "-" + code, dataset, partitions, dataset.splitBytes(), extras)
                 .taking(dice.anyScale(10, Math.min(4_000, withinMillis / 2)))
                 .writing(
                         dice.chance(0.5) ? 1_000 : dice.anyScale(1_000_000, 1_000_000_000),
                         dice.anyScale(1, 300_000) - 1);
-        int task = dice.below(job.layout().tasks());
+        int task = dice.below(job.stripes().tasks());
         // A third of the jobs. It takes no throw of the dice, which would change all that follows in every seed.
         if (job.taskMillis() % 3 == 0) {
             job.countingIn(each -> each == task || each % 2 == job.taskMillis() % 4);
@@ -118,6 +121,12 @@ final class Workload {
         }
         if (dice.chance(0.1)) {
             job.withDeadline(dice.anyScale(100, 60_000));
+        }
+        if (stripes > 0 && dice.chance(0.5)) {
+            job.sharedBy(
+                    dice.chance(0.6)
+                            ? federation.witnesses()
+                            : dice.between(federation.witnesses(), federation.size()));
         }
         return job;
     }

@@ -34,6 +34,9 @@ final class World {
     private final Map<Specification, FakeJob> jobs = new HashMap<>();
     private final Map<ByteString, FakeDataset> datasets = new HashMap<>();
 
+    /** Whether a seed gives its jobs stripes, and its liars the lies that need them. */
+    boolean drawsStripes;
+
     /** Read by each site as it starts. */
     QueueLimits queueLimits = QueueLimits.DEFAULT;
 
