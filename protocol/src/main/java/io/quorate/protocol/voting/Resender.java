@@ -57,7 +57,7 @@ final class Resender {
                     ownDisputes.get(task));
         }
         // On the last page, since the peer can use it only once it knows every task to be agreed.
-        statements.certificate().ifPresent(certificate -> page.addAllCertificate(certificate.getStatementsList()));
+        page.addAllCertificate(statements.toHandOn());
         turnPage();
         for (int number = 0; number < pages.size(); number++) {
             pages.get(number).setPage(number).setPages(pages.size());

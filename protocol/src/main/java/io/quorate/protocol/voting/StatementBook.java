@@ -195,6 +195,17 @@ final class StatementBook {
         return certificate;
     }
 
+    /**
+     * The certificate's statements, for peers and the journal. Without them a liar could leave each correct site short of
+     * another stripe. A job's only stripe needs none of this, since its certificate goes to the register at once.
+     */
+    List<Signed> toHandOn() {
+        return certificate
+                .filter(any -> job.stripes().count() > 1)
+                .map(Committed::getStatementsList)
+                .orElse(List.of());
+    }
+
     /** Returns whether the statements have just become enough. */
     boolean certify() {
         if (certificate.isPresent() || result == null || !stillNeeded().isEmpty()) {

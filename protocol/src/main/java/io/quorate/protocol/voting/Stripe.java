@@ -381,8 +381,10 @@ final class Stripe {
     }
 
     private void onCertified() {
-        log.next().addAllCertificate(certificate().getStatementsList());
-        announcer.certified();
+        if (!statements.toHandOn().isEmpty()) {
+            log.next().addAllCertificate(statements.toHandOn());
+            announcer.certified();
+        }
         claims.outcomeOffered();
     }
 
