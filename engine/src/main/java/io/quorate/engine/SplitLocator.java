@@ -71,7 +71,7 @@ final class SplitLocator {
         });
     }
 
-    /** The size of the maps' splits. It is only shown to people, so it is empty if the store fails or is slow. */
+    /** The size of the maps' splits. No result depends on it, so it is empty if the store fails or is slow. */
     Optional<Long> bytesOf(JobHandle job, List<Integer> maps) {
         Future<Long> sum = threads.submit(() -> {
             List<Manifests.Split> splits = Manifests.splits(

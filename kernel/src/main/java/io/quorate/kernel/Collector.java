@@ -11,7 +11,13 @@ final class Collector extends TaskContext {
     private final Partitioner partitioner;
     private final int partitions;
     private final long limitBytes;
-    private final SortBuffer buffer;
+    private final long[] segmentBytes;
+
+    /** A buffer can address 256 MiB. With more memory than that, full ones wait here. */
+    private final List<SortBuffer> full = new ArrayList<>();
+
+    private long fullBytes;
+    private SortBuffer buffer;
     /** Null without a combiner: every copy would have to be written out again. */
     private final RepeatedPairs repeated;
 
@@ -22,10 +28,11 @@ final class Collector extends TaskContext {
         this.partitioner = partitioner;
         this.partitions = partitions;
         this.limitBytes = memoryBytes - task.mergeBytes();
-        this.buffer = SortBuffer.plain(new Pages(task.workspace()), partitions, limitBytes);
+        this.segmentBytes = new long[partitions];
+        this.buffer = newBuffer();
         this.repeated = combined ? new RepeatedPairs(task.workspace(), partitions, limitBytes / 2, this::add) : null;
         this.spills = new Spills(task, task.mergeBytes());
-        task.onClose(buffer::clear);
+        task.onClose(this::clear);
         if (combined) {
             task.onClose(repeated::release);
         }
@@ -54,10 +61,45 @@ final class Collector extends TaskContext {
 
     private void add(int partition, Bytes key, Bytes value) throws IOException {
         buffer.add(partition, key, value);
-        if (buffer.isFull(repeated == null ? limitBytes : limitBytes - repeated.usedBytes())) {
-            spills.add(buffer.sort(task.workspace().index()));
-            buffer.clear();
+        long roomBytes = limitBytes - fullBytes - (repeated == null ? 0 : repeated.usedBytes());
+        if (!buffer.isFull(roomBytes)) {
+            return;
         }
+        if (buffer.usedBytes() < roomBytes) {
+            full.add(buffer);
+            fullBytes += buffer.usedBytes();
+            buffer = newBuffer();
+        } else {
+            spills.add(Merger.of(sortBuffers()));
+            clear();
+        }
+    }
+
+    private SortBuffer newBuffer() {
+        return SortBuffer.plain(new Pages(task.workspace()), partitions, limitBytes);
+    }
+
+    private List<Run> sortBuffers() {
+        List<Run> runs = new ArrayList<>();
+        for (SortBuffer earlier : full) {
+            earlier.addBytesTo(segmentBytes);
+            runs.add(earlier.sort(new SortIndex()));
+        }
+        buffer.addBytesTo(segmentBytes);
+        runs.add(buffer.sort(task.workspace().index()));
+        return runs;
+    }
+
+    private void clear() {
+        full.forEach(SortBuffer::clear);
+        full.clear();
+        fullBytes = 0;
+        buffer.clear();
+    }
+
+    /** By partition, the length of the records that {@link #sorted} has returned. */
+    long[] segmentBytes() {
+        return segmentBytes;
     }
 
     /** All that was emitted. Repeated pairs are never spilled, since a spill has no place for their counts. */
@@ -65,9 +107,9 @@ final class Collector extends TaskContext {
         List<Run> runs = new ArrayList<>();
         if (repeated != null) {
             repeated.flush();
-            runs.addAll(repeated.sort());
+            runs.addAll(repeated.sort(segmentBytes));
         }
-        runs.add(buffer.sort(task.workspace().index()));
+        runs.addAll(sortBuffers());
         return spills.mergeWith(runs);
     }
 }

@@ -2,7 +2,7 @@ package io.quorate.kernel;
 
 import java.io.IOException;
 
-/** A segment did not arrive as its task made it. No code of the job has seen any of it. */
+/** A segment did not arrive as its task made it. No code of the job has seen the damaged piece. */
 public final class DamagedSegmentException extends IOException {
     private static final long serialVersionUID = 1;
 

@@ -44,7 +44,8 @@ final class KeySample extends TaskContext {
     /** Sorted. */
     static List<byte[]> take(Task task, Plan plan, Dataset dataset, int partitions) throws IOException, JobFailure {
         KeySample sample = new KeySample(task);
-        List<Split> windows = windows(dataset, partitions);
+        long count = Math.max(MIN_WINDOWS, Math.min(MAX_WINDOWS, (long) WINDOWS_PER_PARTITION * partitions));
+        List<Split> windows = windows(dataset, count, WINDOW_BYTES);
         JobRunner.map(
                 plan,
                 dataset,
@@ -74,7 +75,7 @@ final class KeySample extends TaskContext {
     }
 
     /** One window in each equal stretch of the joined files, or all of a small dataset. */
-    private static List<Split> windows(Dataset dataset, int partitions) {
+    static List<Split> windows(Dataset dataset, long count, long windowBytes) {
         // Of files that start at the same place only the last has bytes, and it is the one that stays.
         NavigableMap<Long, Integer> fileStarts = new TreeMap<>();
         long totalBytes = 0;
@@ -82,14 +83,13 @@ final class KeySample extends TaskContext {
             fileStarts.put(totalBytes, file);
             totalBytes += dataset.lengthBytes(file);
         }
-        long count = Math.max(MIN_WINDOWS, Math.min(MAX_WINDOWS, (long) WINDOWS_PER_PARTITION * partitions));
-        long stretch = Math.max(WINDOW_BYTES, totalBytes / count);
+        long stretch = Math.max(windowBytes, totalBytes / count);
         // At even distances, all windows might hit the same spot of equal files. Random's sequence is specified.
         Random random = new Random(0);
         List<Split> windows = new ArrayList<>();
         for (long base = 0; base < totalBytes; base += stretch) {
             long start = (long) (random.nextDouble() * stretch);
-            long end = start + WINDOW_BYTES;
+            long end = start + windowBytes;
             // A window wraps around its stretch, so that the bytes at the edges are as likely as any.
             addWindow(base, Math.min(totalBytes, base + end - stretch), fileStarts, dataset, windows);
             addWindow(base + start, Math.min(totalBytes, base + Math.min(end, stretch)), fileStarts, dataset, windows);

@@ -13,6 +13,7 @@ import io.quorate.api.Round;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicReference;
@@ -31,6 +32,9 @@ public final class LoadedJob {
     private final Map<String, Path> files;
     /** Replaced, not cleared, so that a sample that is under way cannot come back after it was forgotten. */
     private volatile AtomicReference<Partitioner> sampledRanges = new AtomicReference<>();
+
+    /** By the number of slices. Wrong bounds spoil no output, so these are never forgotten. */
+    private final Map<Integer, Slicer.Bounds> sliceBounds = new HashMap<>();
 
     /** See {@link #load}. There is a number of partitions for each round that runs. */
     public LoadedJob(Plan plan, List<Integer> partitions, Map<String, Path> files) {
@@ -95,11 +99,12 @@ public final class LoadedJob {
                     new AdapterRun.Place(taskNumber, partitions.get(0)));
             SegmentWriter.Origin origin =
                     new SegmentWriter.Origin(taskNumber, Tamper.Point.MAP_OUTPUT, collector.counters());
+            Slicer slicer = slicer(task, collector, 1);
+            if (slicer.cutsAnySegment()) {
+                slicer.cutAt(sliceBounds(dataset, partitioner, resources));
+            }
             return new SegmentWriter(
-                    task,
-                    origin,
-                    collector.sorted(),
-                    combiner(task, plan.rounds().get(0)));
+                    task, origin, slicer, combiner(task, plan.rounds().get(0)));
         } catch (Throwable thrown) {
             task.close();
             throw thrown;
@@ -114,9 +119,8 @@ public final class LoadedJob {
         Round next = plan.rounds().get(round);
         Task task = new Task(resources, files);
         try {
-            // The output gets a quarter of the memory, and whatever the input leaves.
-            SegmentReader reader = new SegmentReader(task, partition, resources.memoryBytes() * 3 / 4);
-            Run records = reader.readAll(input);
+            SegmentReader reader = new SegmentReader(task, partition, input, inputBytes(round, resources));
+            Run records = reader.open();
             long leftBytes = resources.memoryBytes() - reader.heldBytes() - task.mergeBytes();
             Collector collector = new Collector(
                     task,
@@ -129,9 +133,10 @@ public final class LoadedJob {
                     records,
                     collector,
                     new AdapterRun.Place(partition, partitions.get(round - 1)));
+            reader.finish();
             SegmentWriter.Origin origin =
                     new SegmentWriter.Origin(taskNumber, Tamper.Point.REDUCE_OUTPUT, collector.counters());
-            return new SegmentWriter(task, origin, collector.sorted(), combiner(task, next));
+            return new SegmentWriter(task, origin, slicer(task, collector, round + 1), combiner(task, next));
         } catch (Throwable thrown) {
             task.close();
             throw thrown;
@@ -144,13 +149,14 @@ public final class LoadedJob {
         int last = partitions.size() - 1;
         checkIndex(partition, partitions.get(last));
         try (Task task = new Task(resources, files)) {
-            SegmentReader reader = new SegmentReader(task, partition, resources.memoryBytes());
+            SegmentReader reader = new SegmentReader(task, partition, input, inputBytes(last + 1, resources));
             PartWriter writer = new PartWriter(task, plan.format(), part);
             JobRunner.reduce(
                     plan.rounds().get(last),
-                    reader.readAll(input),
+                    reader.open(),
                     writer,
                     new AdapterRun.Place(partition, partitions.get(last)));
+            reader.finish();
             return writer.finish();
         }
     }
@@ -158,6 +164,26 @@ public final class LoadedJob {
     /** Call before running a map again: a sample that was computed wrongly would spoil that attempt too. */
     public void forgetSample() {
         sampledRanges = new AtomicReference<>();
+    }
+
+    /** The memory for a reduce's input. An output that feeds a round gets a quarter, and whatever the input leaves. */
+    private long inputBytes(int round, Resources resources) {
+        return round == partitions.size() ? resources.memoryBytes() : resources.memoryBytes() * 3 / 4;
+    }
+
+    /** The reduces of the round are taken to have as much memory as this task. */
+    private Slicer slicer(Task task, Collector collector, int round) throws IOException {
+        Slicing slicing = task.resources().slicing();
+        long sliceBytes = SegmentReader.sliceBytes(task, inputBytes(round, task.resources()));
+        return new Slicer(collector, slicing.slices(), sliceBytes / slicing.tasks());
+    }
+
+    private Slicer.Bounds sliceBounds(Dataset dataset, Partitioner partitioner, Resources resources) {
+        synchronized (sliceBounds) {
+            return sliceBounds.computeIfAbsent(
+                    resources.slicing().slices(),
+                    slices -> SliceSample.take(plan, dataset, partitioner, partitions.get(0), resources, files));
+        }
     }
 
     private Partitioner firstPartitioner(Dataset dataset, Resources resources) throws IOException, JobFailure {

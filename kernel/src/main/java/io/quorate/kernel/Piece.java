@@ -7,9 +7,26 @@ import java.util.Arrays;
  * segment has no piece. The bytes are borrowed until their source is asked for the next piece.
  *
  * @param task the task that made it; the checksum covers this and the partition
+ * @param slice with which of its partition's slices it should reach the reduce. A segment's first piece is in slice zero
  */
 @SuppressWarnings("ArrayRecordComponent") // A view; never compared.
-public record Piece(int task, int partition, byte[] bytes, int offset, int length) {
+public record Piece(int task, int partition, int slice, byte[] bytes, int offset, int length) {
+    /** Stands between two slices of a reduce's input. It is no task's, and has no bytes. */
+    public static final Piece END_OF_SLICE = new Piece(-1, -1, new byte[0], 0, 0);
+
+    public Piece(int task, int partition, byte[] bytes, int offset, int length) {
+        this(task, partition, 0, bytes, offset, length);
+    }
+
+    public boolean isEndOfSlice() {
+        return task == END_OF_SLICE.task && length == 0;
+    }
+
+    /** The same piece, whose bytes have been copied to another place. */
+    public Piece at(byte[] copy, int copyOffset) {
+        return new Piece(task, partition, slice, copy, copyOffset, length);
+    }
+
     public byte[] toArray() {
         return Arrays.copyOfRange(bytes, offset, offset + length);
     }

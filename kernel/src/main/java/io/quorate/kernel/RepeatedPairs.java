@@ -118,14 +118,15 @@ final class RepeatedPairs {
     }
 
     /** Ends the counting, after a {@link #flush}. Each record comes once, with its {@link Cursor#copies}. */
-    List<Run> sort() {
+    List<Run> sort(long[] segmentBytes) {
+        buffer.addBytesTo(segmentBytes);
         slots = new long[0];
         List<Run> runs = new ArrayList<>();
         if (pairs > 0) {
             runs.add(buffer.sort(new SortIndex()));
         }
         if (!shortPairs.isEmpty()) {
-            runs.add(shortPairs.sort());
+            runs.add(shortPairs.sort(segmentBytes));
         }
         return runs;
     }

@@ -12,7 +12,12 @@ import java.nio.file.Path;
  * @param progress called on the task's thread every few dozen lines, keys or values. To cancel the task,
  *     throw from it: the exception comes out of the task as the same object
  */
-public record Resources(long memoryBytes, Path scratch, boolean compress, Tamper tamper, Runnable progress) {
+public record Resources(
+        long memoryBytes, Path scratch, boolean compress, Tamper tamper, Runnable progress, Slicing slicing) {
+    public Resources(long memoryBytes, Path scratch, boolean compress, Tamper tamper, Runnable progress) {
+        this(memoryBytes, scratch, compress, tamper, progress, Slicing.NONE);
+    }
+
     public Resources {
         if (memoryBytes < 1) {
             throw new IllegalArgumentException("a task needs some memory, not " + memoryBytes + " bytes");

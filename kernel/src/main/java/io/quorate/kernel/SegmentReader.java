@@ -1,54 +1,87 @@
 package io.quorate.kernel;
 
+import io.quorate.api.Bytes;
 import java.io.IOException;
-import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.BitSet;
-import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
 
 /**
- * Gathers one partition's segments into a single run. Every piece is checked before the run exists, so the
- * job's code never sees a damaged one, and cannot turn it into a failure of its own.
+ * Merges one partition's segments into a single run. Every piece is checked before any of its records is shown, so the
+ * job's code never sees a damaged one.
+ *
+ * <p>A large partition arrives in slices, and the next is read while one is merged. Nothing here trusts the cuts. Every
+ * segment is sorted and starts in the first slice, so no record that is still to come is less than the latest of its
+ * segment. The least of those latest records is the <em>bound</em>. Records are shown up to the bound, and the others are
+ * carried into the next slice. Good cuts leave one record of each segment to carry. Bad cuts cost a spill.
  */
-final class SegmentReader {
-    /** A HeldRun and its place in a Merger. With tiny segments this outweighs the records. */
-    private static final int OVERHEAD_BYTES_PER_PIECE = 160;
+final class SegmentReader implements Run {
+    private static final int SORT_SHARE_OF_MEMORY = 16;
 
-    /** So many runs are merged. More are left to a {@link SlicedSort}, which is then quicker unless records are long. */
-    private static final int FEW_RUNS = 64;
+    /** Of the memory for records. The rest allows for the errors of a sample, and for reading ahead. */
+    private static final double SLICE_SHARE = 0.72;
 
-    private static final int SLICES_SHARE_OF_MEMORY = 16;
+    /** Reading ahead leaves this share of the memory for the records that will be carried. */
+    private static final int CARRIED_SHARE_OF_MEMORY = 8;
 
-    /** A merge reads more runs at once than the processor follows by itself. For all of them this fits its cache. */
-    private static final int PREFETCHED_BYTES = 1024;
+    /** A segment whose last piece has not come. */
+    private static final class Unfinished {
+        int nextPiece;
+
+        /** The records of its latest piece. Null once {@link #bound} stands for them. */
+        Bytes latestPiece;
+
+        Cursor bound;
+
+        /** Must be called before the latest piece leaves the memory. */
+        Cursor bound() {
+            if (latestPiece != null) {
+                Cursor record = new Cursor();
+                int end = latestPiece.offset() + latestPiece.length();
+                for (int position = latestPiece.offset(); position < end; position = record.end()) {
+                    record.moveTo(latestPiece.array(), position);
+                }
+                bound = Slicer.lowerBoundOf(record);
+                latestPiece = null;
+            }
+            return bound;
+        }
+    }
 
     private final Task task;
     private final int partition;
+    private final PieceSource source;
     private final long limitBytes;
-    private final long sliceBytes;
-    private final Pages pages;
-    private final Pages slicePages;
     private final Spills spills;
-    private final List<HeldRun> held = new ArrayList<>();
-    private final RecordSample sample = new RecordSample();
-    private final SortedMap<Integer, Integer> nextPieceOfUnfinished = new TreeMap<>();
+    private final SortedMap<Integer, Unfinished> unfinished = new TreeMap<>();
     private final BitSet finishedTasks = new BitSet();
-    private HeldRun latest;
-    private int latestTask;
-    private int heldPieces;
+    private HeldRecords merging;
+    private HeldRecords arriving;
+    private Run merged;
 
-    SegmentReader(Task task, int partition, long memoryBytes) {
+    /** Null in the last slice. */
+    private Cursor bound;
+
+    private boolean firstSliceEnded;
+    private boolean sliceEnded;
+    private boolean inputEnded;
+
+    /** Reading keeps pace with the merge. This is how far it is ahead. */
+    private long leadBytes;
+
+    SegmentReader(Task task, int partition, PieceSource source, long memoryBytes) {
         this.task = task;
         this.partition = partition;
+        this.source = source;
         this.limitBytes = memoryBytes - task.mergeBytes();
-        this.sliceBytes = memoryBytes / SLICES_SHARE_OF_MEMORY;
-        this.pages = new Pages(task.workspace());
-        this.slicePages = new Pages(task.workspace());
         this.spills = new Spills(task, task.mergeBytes());
-        task.onClose(pages::clear);
-        task.onClose(slicePages::clear);
+        this.merging = new HeldRecords(task, memoryBytes / SORT_SHARE_OF_MEMORY);
+        this.arriving = new HeldRecords(task, memoryBytes / SORT_SHARE_OF_MEMORY);
+    }
+
+    /** How large a slice may be, for a reader with so much memory. */
+    static long sliceBytes(Task task, long memoryBytes) {
+        return (long) ((memoryBytes - task.mergeBytes()) * SLICE_SHARE);
     }
 
     static boolean isIntact(Piece piece) {
@@ -61,147 +94,121 @@ final class SegmentReader {
         }
     }
 
-    Run readAll(PieceSource source) throws IOException {
-        for (Piece piece = source.next(); piece != null; piece = source.next()) {
-            try {
-                hold(piece);
-            } catch (Trailer.Damage e) {
-                throw new DamagedSegmentException(piece.task(), e.getMessage());
-            }
-            if (heldBytes() >= limitBytes) {
-                spill();
-            }
-            task.resources().progress().run();
-        }
-        if (!nextPieceOfUnfinished.isEmpty()) {
-            throw new DamagedSegmentException(nextPieceOfUnfinished.firstKey(), "its last piece is missing");
-        }
-        return spills.mergeWith(heldRuns());
+    /** Reads the first slice, which is all of a partition that is not cut. Returns the run of all records. */
+    Run open() throws IOException {
+        startSlice(false);
+        return inputEnded ? merged : this;
     }
 
+    /** The most that it will hold from now on. */
     long heldBytes() {
-        return pages.usedBytes() + (long) heldPieces * OVERHEAD_BYTES_PER_PIECE + (areMany() ? sliceBytes : 0);
+        return inputEnded ? merging.bytes() : limitBytes;
     }
 
-    private void hold(Piece piece) throws Trailer.Damage {
-        Trailer trailer = Trailer.of(piece);
-        checkPlace(piece, trailer);
-        long address = pages.allocate(trailer.recordsLength());
-        trailer.unpack(piece, pages.pageOf(address), Pages.offsetOf(address));
-        // A piece is sorted in itself, so joining it to the one before only makes the merge narrower.
-        if (latest == null || latestTask != piece.task()) {
-            latest = new HeldRun(pages);
-            latestTask = piece.task();
-            held.add(latest);
-            // A reduce of few segments is spared the sampling.
-            if (held.size() == FEW_RUNS + 1) {
-                held.forEach(run -> run.offerTo(sample));
+    /** Checks what a reducer has left unread, since the task will say that it has consumed all. */
+    void finish() throws IOException {
+        merging.clear();
+        while (!inputEnded) {
+            arriving.clear();
+            readPiece();
+        }
+    }
+
+    @Override
+    public Cursor next() throws IOException {
+        Cursor record = merged.next();
+        while (bound != null && (record == null || record.compareWith(bound) > 0)) {
+            startSlice(record != null && !carry(record));
+            record = merged.next();
+        }
+        if (bound != null) {
+            leadBytes -= record.end() - record.start;
+            if (leadBytes < 0) {
+                readAhead();
             }
         }
-        if (areMany()) {
-            sample.offer(pages.pageOf(address), Pages.offsetOf(address), trailer.recordsLength());
-        }
-        latest.add(address, trailer.recordsLength());
-        heldPieces++;
+        return record;
     }
 
-    private void checkPlace(Piece piece, Trailer trailer) throws Trailer.Damage {
+    private void readAhead() throws IOException {
+        long roomBytes = limitBytes - limitBytes / CARRIED_SHARE_OF_MEMORY - merging.bytes();
+        leadBytes = sliceEnded || arriving.bytes() >= roomBytes ? Long.MAX_VALUE : leadBytes + readPiece();
+    }
+
+    /** Moves the records that are beyond the bound into the next slice. Returns false if some had to be spilled. */
+    private boolean carry(Cursor first) throws IOException {
+        // For a moment they are held twice, for which the memory of a merge of spills is borrowed.
+        Cursor left = arriving.copy(first, merged, limitBytes + task.mergeBytes() / 2 - merging.bytes());
+        if (left != null) {
+            spills.add(new ResumedRun(left, merged));
+        }
+        return left == null;
+    }
+
+    /** @param readsAll whether to give the slices up, so that the same records are not spilled again and again */
+    private void startSlice(boolean readsAll) throws IOException {
+        merging.clear();
+        while (!inputEnded && (readsAll || !sliceEnded)) {
+            readPiece();
+            if (arriving.bytes() >= limitBytes) {
+                unfinished.values().forEach(Unfinished::bound);
+                spills.add(Merger.of(arriving.runs()));
+                arriving.clear();
+            }
+        }
+        bound = unfinished.values().stream()
+                .map(Unfinished::bound)
+                .min(Cursor::compareWith)
+                .orElse(null);
+        HeldRecords empty = merging;
+        merging = arriving;
+        arriving = empty;
+        merged = spills.mergeWith(merging.runs());
+        sliceEnded = inputEnded;
+        leadBytes = 0;
+    }
+
+    /** Returns the length of its records. */
+    private int readPiece() throws IOException {
+        Piece piece = source.next();
+        task.resources().progress().run();
+        if (piece == null || piece.isEndOfSlice()) {
+            if (piece == null && !unfinished.isEmpty()) {
+                throw new DamagedSegmentException(unfinished.firstKey(), "its last piece is missing");
+            }
+            firstSliceEnded = true;
+            inputEnded = piece == null;
+            // With no segment unfinished there is no bound, and only the end of the input may follow.
+            sliceEnded = inputEnded || !unfinished.isEmpty();
+            return 0;
+        }
+        try {
+            Trailer trailer = Trailer.of(piece);
+            Unfinished segment = checkPlace(piece, trailer);
+            segment.latestPiece = arriving.add(piece, trailer);
+            return trailer.recordsLength();
+        } catch (Trailer.Damage e) {
+            throw new DamagedSegmentException(piece.task(), e.getMessage());
+        }
+    }
+
+    private Unfinished checkPlace(Piece piece, Trailer trailer) throws Trailer.Damage {
         if (piece.partition() != partition) {
             throw new Trailer.Damage("it is for partition " + piece.partition() + ", not " + partition);
         }
-        if (finishedTasks.get(piece.task()) || trailer.index() != nextPieceOfUnfinished.getOrDefault(piece.task(), 0)) {
+        Unfinished segment = unfinished.getOrDefault(piece.task(), new Unfinished());
+        if (finishedTasks.get(piece.task()) || trailer.index() != segment.nextPiece++) {
             throw new Trailer.Damage("piece " + trailer.index() + " came twice or out of turn");
         }
+        if (trailer.index() == 0 && firstSliceEnded) {
+            throw new Trailer.Damage("it does not start in the first slice");
+        }
         if (!trailer.last()) {
-            nextPieceOfUnfinished.put(piece.task(), trailer.index() + 1);
+            unfinished.put(piece.task(), segment);
         } else {
-            nextPieceOfUnfinished.remove(piece.task());
+            unfinished.remove(piece.task());
             finishedTasks.set(piece.task());
         }
-    }
-
-    private boolean areMany() {
-        return held.size() > FEW_RUNS;
-    }
-
-    private List<Run> heldRuns() throws IOException {
-        if (!areMany()) {
-            return List.copyOf(held);
-        }
-        // A sliced sort leaves each run after a few records, and fetches those itself.
-        held.forEach(run -> run.prefetchedBytes = 0);
-        return List.of(new SlicedSort(held, sample, slicePages, sliceBytes));
-    }
-
-    private void spill() throws IOException {
-        spills.add(Merger.of(heldRuns()));
-        sample.clear();
-        slicePages.clear();
-        held.clear();
-        pages.clear();
-        latest = null;
-        heldPieces = 0;
-    }
-
-    /** Sorted records in memory: consecutive pieces of one segment. */
-    private static final class HeldRun extends Cursor implements Run {
-        private final Pages pages;
-        /** The address and the length of each stretch of records. */
-        private long[] extents = new long[2];
-
-        private int extentsLength;
-        private int extentsRead;
-        private int position;
-        private int limit;
-        private int prefetchedBytes = PREFETCHED_BYTES;
-        private int prefetchedEnd;
-
-        @SuppressWarnings("UnusedVariable") // Keeps the compiler from dropping the loads.
-        private int prefetched;
-
-        HeldRun(Pages pages) {
-            this.pages = pages;
-        }
-
-        void add(long address, int length) {
-            if (extentsLength > 0
-                    && Pages.offsetOf(address) > 0
-                    && extents[extentsLength - 2] + extents[extentsLength - 1] == address) {
-                extents[extentsLength - 1] += length;
-                return;
-            }
-            if (extentsLength == extents.length) {
-                extents = Arrays.copyOf(extents, 2 * extentsLength);
-            }
-            extents[extentsLength++] = address;
-            extents[extentsLength++] = length;
-        }
-
-        void offerTo(RecordSample sample) {
-            for (int index = 0; index < extentsLength; index += 2) {
-                sample.offer(pages.pageOf(extents[index]), Pages.offsetOf(extents[index]), (int) extents[index + 1]);
-            }
-        }
-
-        @Override
-        public Cursor next() {
-            if (position >= limit) {
-                if (extentsRead == extentsLength) {
-                    return null;
-                }
-                long address = extents[extentsRead++];
-                array = pages.pageOf(address);
-                position = Pages.offsetOf(address);
-                limit = position + (int) extents[extentsRead++];
-                prefetchedEnd = position;
-            }
-            if (position >= prefetchedEnd) {
-                prefetchedEnd = Math.min(limit, position + prefetchedBytes);
-                prefetched = Pages.touch(array, position, prefetchedEnd);
-            }
-            moveTo(array, position);
-            position = end();
-            return this;
-        }
+        return segment;
     }
 }

@@ -19,6 +19,7 @@ final class SegmentWriter implements TaskOutput {
 
     private final Task task;
     private final Origin origin;
+    private final Slicer slicer;
     private final Run run;
     /** Null if the round has none. */
     private final Combiner combiner;
@@ -31,13 +32,18 @@ final class SegmentWriter implements TaskOutput {
     private final SortedMap<Integer, Digest> segments = new TreeMap<>();
     private Cursor record;
     private int pieceIndex;
+
+    /** Of the latest record in a piece. */
+    private int slice;
+
     private long outputBytes;
     private boolean failed;
 
-    SegmentWriter(Task task, Origin origin, Run run, Combiner combiner) throws IOException {
+    SegmentWriter(Task task, Origin origin, Slicer slicer, Combiner combiner) throws IOException {
         this.task = task;
         this.origin = origin;
-        this.run = run;
+        this.slicer = slicer;
+        this.run = slicer.records();
         this.combiner = combiner;
         groups = new KeyGroups(run, task.blame());
         builder = new PieceBuilder(task.resources().compress());
@@ -54,16 +60,19 @@ final class SegmentWriter implements TaskOutput {
         }
         failed = true;
         int partition = record.partition;
-        fill(partition);
+        int pieceSlice = pieceIndex == 0 ? 0 : slice;
+        fill(partition, pieceSlice);
         Piece piece = seal(partition, record == null || record.partition != partition);
         task.resources().progress().run();
         failed = false;
-        return piece;
+        return new Piece(piece.task(), partition, pieceSlice, piece.bytes(), piece.offset(), piece.length());
     }
 
-    private void fill(int partition) throws IOException, JobFailure {
+    /** A slice ends with the first record of a later one, which tells the reduce that nothing less will follow. */
+    private void fill(int partition, int pieceSlice) throws IOException, JobFailure {
         Cursor current = record;
         do {
+            slice = slicer.slice();
             if (current.copies > 1) {
                 groups.open(current);
                 current = combineGroup();
@@ -85,7 +94,7 @@ final class SegmentWriter implements TaskOutput {
                 builder.truncate(start);
                 current = combineGroup();
             }
-        } while (current != null && current.partition == partition && !builder.isFull());
+        } while (current != null && current.partition == partition && slice == pieceSlice && !builder.isFull());
         record = current;
     }
 

@@ -204,27 +204,9 @@ final class SlicedSort extends Cursor implements Run {
         var sliced = Arrays.stream(entries, 0, count).iterator();
         left.add(() -> sliced.hasNext() ? show(sliced.nextLong()) : null);
         for (int run = 0; run < liveRuns; run++) {
-            left.add(new Resumed(heads[run], runs[run]));
+            left.add(new ResumedRun(heads[run], runs[run]));
         }
         count = 0;
         rest = Merger.of(left);
-    }
-
-    /** A run whose first record has been read already. */
-    private static final class Resumed implements Run {
-        private final Run run;
-        private Cursor first;
-
-        Resumed(Cursor first, Run run) {
-            this.first = first;
-            this.run = run;
-        }
-
-        @Override
-        public Cursor next() throws IOException {
-            Cursor record = first != null ? first : run.next();
-            first = null;
-            return record;
-        }
     }
 }

@@ -40,6 +40,7 @@ final class SortBuffer {
         int limit;
         int nextBlockBytes = FIRST_BLOCK_BYTES;
         int records;
+        int bytes;
     }
 
     private final Pages pages;
@@ -80,12 +81,20 @@ final class SortBuffer {
         int start = chain.position + counterBytes;
         chain.position = Records.write(key, value, chain.page, start);
         chain.records++;
+        chain.bytes += size - counterBytes;
         count++;
         return chain.block - Pages.offsetOf(chain.block) + start;
     }
 
     boolean isFull(long limitBytes) {
         return usedBytes() >= limitBytes || pages.nextPageAddress() >= 1L << EntrySorter.ADDRESS_BITS;
+    }
+
+    /** Adds the length of each partition's records to its sum. */
+    void addBytesTo(long[] sums) {
+        for (int partition = 0; partition < chains.length; partition++) {
+            sums[partition] += chains[partition] == null ? 0 : chains[partition].bytes;
+        }
     }
 
     /** With room in the index for every record, since all may be in one partition. */

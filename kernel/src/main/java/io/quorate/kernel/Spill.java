@@ -20,6 +20,7 @@ final class Spill extends Cursor implements Run {
 
     private int pieces;
     private int largestPieceBytes;
+    private long writtenBytes;
     private DataInputStream input;
     private byte[] stored;
     private byte[] records;
@@ -49,9 +50,14 @@ final class Spill extends Cursor implements Run {
                 output.writeInt(piecePartition);
                 output.writeInt(piece.length());
                 output.write(piece.bytes(), 0, piece.length());
+                writtenBytes += piece.length();
                 task.resources().progress().run();
             }
         }
+    }
+
+    long writtenBytes() {
+        return writtenBytes;
     }
 
     /** What reading it takes: a piece as it is stored, and two unpacked. */

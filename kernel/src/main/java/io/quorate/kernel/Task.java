@@ -75,6 +75,9 @@ final class Task implements AutoCloseable {
         workspace = null;
         releases.forEach(Runnable::run);
         borrowed.giveBack(resources.memoryBytes());
+        if (!spills.isEmpty() && resources.progress() instanceof Watcher watcher) {
+            watcher.spilled(spills.stream().mapToLong(Spill::writtenBytes).sum());
+        }
         for (Spill spill : spills) {
             try {
                 spill.delete();

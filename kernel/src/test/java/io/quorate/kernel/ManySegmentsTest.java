@@ -77,7 +77,7 @@ class ManySegmentsTest {
     private static int countOverwrittenEarly(List<Piece> pieces) throws IOException {
         int overwritten = 0;
         try (Task task = new Task(resources(ROOMY, false), Map.of())) {
-            Run run = new SegmentReader(task, 0, ROOMY).readAll(source(pieces));
+            Run run = new SegmentReader(task, 0, source(pieces), ROOMY).open();
             for (Cursor record = run.next(); record != null; ) {
                 Bytes view = new Bytes().view(record.array, record.start, record.end() - record.start);
                 String before = text(view);

@@ -130,7 +130,7 @@ class SlicedSortTest {
     private static List<Pair> read(List<Piece> pieces, long memoryBytes) throws IOException {
         List<Pair> seen = new ArrayList<>();
         try (Task task = new Task(resources(memoryBytes, false), Map.of())) {
-            Run run = new SegmentReader(task, 0, memoryBytes).readAll(source(pieces));
+            Run run = new SegmentReader(task, 0, source(pieces), memoryBytes).open();
             for (Cursor record = run.next(); record != null; ) {
                 Bytes key = new Bytes().view(record.array, record.keyOffset, record.keyLength);
                 Bytes value = new Bytes().view(record.array, record.valueOffset(), record.valueLength);

@@ -82,7 +82,7 @@ final class Tasks {
     }
 
     static Piece withBytes(Piece piece, byte[] bytes) {
-        return new Piece(piece.task(), piece.partition(), bytes, 0, bytes.length);
+        return new Piece(piece.task(), piece.partition(), piece.slice(), bytes, 0, bytes.length);
     }
 
     static PieceSource source(List<Piece> pieces) {

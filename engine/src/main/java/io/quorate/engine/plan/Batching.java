@@ -10,6 +10,7 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 
 /**
  * Cuts one job's maps into batches. Every batch adds a block to every partition, so there should be few. But a batch runs on
@@ -28,14 +29,34 @@ public final class Batching {
     /** A stage's first batches are at most so many times as large as its last. */
     private static final int FIRST_TO_LAST = 8;
 
+    /** Two to three seconds. No small task waits longer behind the others of its batch. */
+    private static final int LEAST_SLOW_TICKS = 6;
+
+    /** Half of what a core gets from a disk of 1 GB/s that sixteen share, if it also writes a third as much. */
+    private static final long SLOW_BYTES_PER_TICK = 12 << 20;
+
+    private static final long LEAST_LARGE_MAP_BYTES = 32 << 20;
+
+    private final long mapBytes;
     private final Map<Integer, List<String>> hostsByMap = new HashMap<>();
     private final BitSet lookedUp = new BitSet();
     private int unansweredLookups;
     private int mostMaps;
 
     Batching(Specification job) {
+        mapBytes = job.getSplitBytes() * Math.max(1, job.getSplitsPerMap());
         long wantedBytes = INPUT_BYTES_FOR_EACH_BLOCK * job.getPartitions(0);
-        mostMaps = (int) Math.min(MOST_MAPS, 1 + wantedBytes / Math.max(1, job.getSplitBytes()));
+        mostMaps = (int) Math.min(MOST_MAPS, 1 + wantedBytes / Math.max(1, mapBytes));
+    }
+
+    /**
+     * After so many ticks a run is slow. Large maps take seconds each where a disk sets the pace, and shrinking their
+     * batches would only give that disk smaller blocks. So their runs may take twice as long as the maps so far suggest,
+     * unless even a busy disk would be faster.
+     */
+    long slowTicks(OptionalLong meanMapTicks) {
+        long byDisk = mapBytes < LEAST_LARGE_MAP_BYTES ? 0 : mapBytes / SLOW_BYTES_PER_TICK;
+        return Math.max(LEAST_SLOW_TICKS, mostMaps * Math.min(byDisk, 2 * meanMapTicks.orElse(byDisk)));
     }
 
     /**

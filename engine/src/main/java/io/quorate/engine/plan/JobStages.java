@@ -37,9 +37,6 @@ import java.util.stream.Collectors;
  * could now use, and when an output that the stage reads has been replaced.
  */
 public final class JobStages {
-    /** Two to three seconds. No task waits longer behind the others of its batch. */
-    private static final int SLOW_RUN_TICKS = 6;
-
     /** If more than one machine in so many has had a slow run, the batches are too large for the site. */
     private static final int MACHINES_PER_SLOW_MACHINE = 8;
     /** Every reduce reads each stage's shuffle, so beyond this many, smaller batches are the lesser cost. */
@@ -118,7 +115,7 @@ public final class JobStages {
 
     void tick() {
         for (RunState run : runs.values()) {
-            if (++run.ticks >= SLOW_RUN_TICKS && run.tasks.size() > 1) {
+            if (++run.ticks >= batching.slowTicks(speculations.get(0).meanTicks()) && run.tasks.size() > 1) {
                 relieve(run);
             }
             speculations.get(run.stage.round()).tick(run);
@@ -264,7 +261,8 @@ public final class JobStages {
             return Optional.empty();
         }
         Stage stage = stages.get(stageNumber);
-        int batch = batchQueues.get(stageNumber).batchOf(sparkTask, machine.get().host());
+        int batch =
+                batchQueues.get(stageNumber).batchOf(sparkTask, machine.get().host());
         Optional<Long> earlier = Optional.ofNullable(latestRuns.put(batchId, runId));
         earlier.ifPresent(id -> replaceRun(id, stage));
         boolean fits =

@@ -2,6 +2,7 @@ package io.quorate.engine.plan;
 
 import java.util.Collection;
 import java.util.HashSet;
+import java.util.OptionalLong;
 import java.util.Set;
 
 /**
@@ -62,6 +63,11 @@ final class Speculation {
             round.putBack(task);
             round.avoid(task, avoided);
         }
+    }
+
+    /** How long the round's tasks have taken. Empty until one has ended. */
+    OptionalLong meanTicks() {
+        return computedTasks == 0 ? OptionalLong.empty() : OptionalLong.of(computedTicks / computedTasks);
     }
 
     /** A round of one task never has a mean. Without a mean, only a machine that has proved slow can be late. */

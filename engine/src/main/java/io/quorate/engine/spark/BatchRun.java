@@ -1,7 +1,9 @@
 package io.quorate.engine.spark;
 
 import com.google.common.collect.AbstractIterator;
+import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Iterators;
 import io.quorate.engine.model.Assignment;
 import io.quorate.engine.model.AttemptOutcome;
 import io.quorate.engine.model.OutputSnapshot;
@@ -44,13 +46,14 @@ final class BatchRun extends AbstractIterator<Tuple2<Integer, ShuffleBlock>> imp
     private final PiecePipe output = new PiecePipe();
     private final int job;
     private final long run;
+    private final int slices;
     private final ShuffleBlock block;
 
     private TaskLayout layout;
     private int round;
     private ShuffleOutput pieces;
 
-    /** Zero if the run writes nothing. */
+    /** Spark's, which are one for each slice. Zero if the run writes nothing. */
     private int partitions;
 
     private int nextPartition;
@@ -65,22 +68,24 @@ final class BatchRun extends AbstractIterator<Tuple2<Integer, ShuffleBlock>> imp
 
     private final Object reporting = new Object();
 
-    private BatchRun(int job, long run) {
+    private BatchRun(int job, long run, int slices) {
         this.job = job;
         this.run = run;
+        this.slices = slices;
         this.block = new ShuffleBlock.Outgoing(run);
     }
 
-    /** @param shuffled all that the stage's shuffles hold for this batch's reduce */
+    /** @param shuffled what each of the stage's shuffles holds for this batch's reduce */
     static Iterator<Tuple2<Integer, ShuffleBlock>> start(
             int job,
             int stage,
             int batch,
+            int slices,
             OutputSnapshot wanted,
             TaskContext context,
-            Supplier<Iterator<Tuple2<Integer, ShuffleBlock>>> shuffled)
+            Supplier<Iterator<SlicedShuffle.Slices>> shuffled)
             throws IOException {
-        BatchRun self = new BatchRun(job, context.taskAttemptId());
+        BatchRun self = new BatchRun(job, context.taskAttemptId(), slices);
         context.addTaskCompletionListener((TaskCompletionListener) self::end);
         String executor = self.services.machine().executor();
         if (!(self.services.ask(new Messages.RunStarted(job, stage, batch, self.run, executor))
@@ -95,7 +100,7 @@ final class BatchRun extends AbstractIterator<Tuple2<Integer, ShuffleBlock>> imp
         self.launch(assignment, taskBatch);
         if (taskBatch.round() > 0) {
             int partition = self.layout.indexOf(taskBatch.tasks().get(0));
-            self.feed(shuffled, new ShuffleInput(wanted, partition), context);
+            self.feed(ImmutableList.copyOf(shuffled.get()), wanted, partition, context);
         }
         self.input.end();
         return self;
@@ -104,9 +109,9 @@ final class BatchRun extends AbstractIterator<Tuple2<Integer, ShuffleBlock>> imp
     private void launch(Assignment assignment, TaskBatch taskBatch) {
         layout = taskBatch.job().layout();
         round = taskBatch.round();
-        partitions = round == layout.lastRound() ? 0 : layout.size(round + 1);
+        partitions = round == layout.lastRound() ? 0 : layout.size(round + 1) * slices;
         long limitBytes = services.taskRunner().heldOutputBytes(assignment.machine());
-        pieces = ShuffleOutput.open(run, Iterables.getLast(taskBatch.tasks()), limitBytes, output);
+        pieces = ShuffleOutput.open(run, Iterables.getLast(taskBatch.tasks()), slices, limitBytes, output);
         services.threads().execute(() -> {
             try {
                 // Only a task that hung or broke down is reported here. The others have reported themselves.
@@ -137,12 +142,35 @@ final class BatchRun extends AbstractIterator<Tuple2<Integer, ShuffleBlock>> imp
         return stopped;
     }
 
-    /** The kernel runs none of a reducer's code before the end of its input, and gets that only if all is there. */
-    private void feed(
-            Supplier<Iterator<Tuple2<Integer, ShuffleBlock>>> shuffled, ShuffleInput check, TaskContext context)
+    /**
+     * The kernel runs a reducer only on slices that have ended, and a slice ends only if all of it is there. Each is checked
+     * against the same snapshot, so an output that Spark recomputes between two slices is missed like any other.
+     */
+    private void feed(List<SlicedShuffle.Slices> shuffles, OutputSnapshot wanted, int partition, TaskContext context)
+            throws IOException {
+        int slice = 0;
+        do {
+            ShuffleInput check = new ShuffleInput(wanted, partition, slice, slices);
+            fetch(shuffles, slice, check, context);
+            List<Long> incomplete = check.incompleteRuns();
+            if (!incomplete.isEmpty() && !input.isBroken()) {
+                stopWith(new TaskReport.InputMissing(incomplete));
+                input.breakOff();
+            }
+            slice = input.isBroken() ? 0 : check.nextSlice();
+            if (slice > 0) {
+                input.write(Piece.END_OF_SLICE);
+            }
+            input.flush();
+        } while (slice > 0);
+    }
+
+    private void fetch(List<SlicedShuffle.Slices> shuffles, int slice, ShuffleInput check, TaskContext context)
             throws IOException {
         try {
-            for (var records = shuffled.get(); !input.isBroken() && records.hasNext(); ) {
+            // Opening a slice starts its fetch, so all shuffles are asked at once.
+            var opened = shuffles.stream().map(shuffle -> shuffle.open(slice)).toList();
+            for (var records = Iterators.concat(opened.iterator()); !input.isBroken() && records.hasNext(); ) {
                 check.read(((ShuffleBlock.Incoming) records.next()._2()).bytes(), input::write);
             }
         } catch (Exception e) {
@@ -155,12 +183,6 @@ final class BatchRun extends AbstractIterator<Tuple2<Integer, ShuffleBlock>> imp
             }
             LOG.warn("A reduce cannot read its input: {}", e.toString());
         }
-        List<Long> incomplete = check.incompleteRuns();
-        if (!incomplete.isEmpty() && !input.isBroken()) {
-            stopWith(new TaskReport.InputMissing(incomplete));
-            input.breakOff();
-        }
-        input.flush();
     }
 
     /** Waits until the run can be written: until a task is streamed, or all have ended. */
@@ -197,6 +219,11 @@ final class BatchRun extends AbstractIterator<Tuple2<Integer, ShuffleBlock>> imp
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
+    }
+
+    @Override
+    public int slices() {
+        return slices;
     }
 
     @Override

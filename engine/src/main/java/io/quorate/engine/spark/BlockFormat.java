@@ -8,14 +8,14 @@ import java.nio.ByteBuffer;
 import java.util.zip.CRC32C;
 
 /**
- * The bytes of a shuffle block. A reduce must be able to tell that it has all that a run wrote for it, even if that is
+ * The bytes of a shuffle block. A reduce must be able to tell that it has all that a run wrote for a slice, even if that is
  * nothing. So every block has an end, and each check is the CRC32C of all the block's headers so far. The bytes of a piece
  * have a checksum of their own, which the kernel tests.
  *
  * <pre>
- * | run (8) | partition (4) |
+ * | run (8) | place (4) |                          place = partition * slices + slice
  * | task (4) | length (4) | check (4) | bytes |     for each piece
- * |  -1  (4) |   0    (4) | check (4) |             the end
+ * |  -1  (4) |  next  (4) | check (4) |             the end, with the next slice that has a piece, or 0
  * </pre>
  */
 final class BlockFormat {
@@ -31,9 +31,9 @@ final class BlockFormat {
         private final ByteBuffer header = ByteBuffer.allocate(HEADER_BYTES);
         private final CRC32C check = new CRC32C();
 
-        Writer(OutputStream out, long run, int partition) throws IOException {
+        Writer(OutputStream out, long run, int place) throws IOException {
             this.out = out;
-            check.update(header.putLong(run).putInt(partition).array());
+            check.update(header.putLong(run).putInt(place).array());
             out.write(header.array());
         }
 
@@ -42,8 +42,8 @@ final class BlockFormat {
             out.write(piece.bytes(), piece.offset(), piece.length());
         }
 
-        void end() throws IOException {
-            writeHeader(END, 0);
+        void end(int nextSlice) throws IOException {
+            writeHeader(END, nextSlice);
         }
 
         private void writeHeader(int task, int length) throws IOException {
@@ -63,13 +63,14 @@ final class BlockFormat {
         private InputStream in = InputStream.nullInputStream();
         private long run;
         private boolean whole;
+        private int nextSlice;
 
         Reader(int partition) {
             this.partition = partition;
         }
 
-        /** Returns false if the stream does not start like a block of this partition. */
-        boolean open(InputStream block) throws IOException {
+        /** Returns false if the stream does not start like a block of this place. */
+        boolean open(InputStream block, int place) throws IOException {
             in = block;
             whole = false;
             buffer.limit(0);
@@ -79,7 +80,7 @@ final class BlockFormat {
             }
             check.update(buffer.array(), buffer.position(), HEADER_BYTES);
             run = buffer.getLong();
-            return buffer.getInt() == partition;
+            return buffer.getInt() == place;
         }
 
         /** The run that the open block names. */
@@ -97,6 +98,7 @@ final class BlockFormat {
             int length = buffer.getInt();
             boolean sound = buffer.getInt() == (int) check.getValue();
             whole = sound && task == END;
+            nextSlice = whole ? length : 0;
             if (!sound || whole || !fill(length)) {
                 return null;
             }
@@ -108,6 +110,11 @@ final class BlockFormat {
         /** Whether the open block was read to its end. */
         boolean wasWhole() {
             return whole;
+        }
+
+        /** The next slice in which the open block's run has a piece of this partition, or zero. */
+        int nextSlice() {
+            return nextSlice;
         }
 
         /** Returns false if the stream ends before the buffer holds so many bytes. */

@@ -1,5 +1,6 @@
 package io.quorate.engine.spark;
 
+import com.google.common.base.Suppliers;
 import com.google.common.collect.Iterators;
 import io.quorate.engine.model.OutputSnapshot;
 import io.quorate.engine.plan.Stage;
@@ -10,6 +11,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.IntFunction;
+import java.util.function.Supplier;
 import org.apache.spark.HashPartitioner;
 import org.apache.spark.api.java.JavaRDD;
 import org.apache.spark.api.java.JavaSparkContext;
@@ -29,11 +31,14 @@ import scala.Tuple2;
  */
 final class JobShuffles {
     private final JavaSparkContext spark;
+    private final Supplier<Integer> slicesOfJob;
 
     /** By the number of the stage that writes it. */
-    private final Map<Integer, JavaRDD<Tuple2<Integer, ShuffleBlock>>> shuffles = new HashMap<>();
+    private final Map<Integer, JavaRDD<SlicedShuffle.Slices>> shuffles = new HashMap<>();
 
-    JobShuffles(JavaSparkContext spark) {
+    /** @param slices is asked once, when the first stage is defined. It may wait for the store */
+    JobShuffles(JavaSparkContext spark, Supplier<Integer> slices) {
+        this.slicesOfJob = Suppliers.memoize(slices::get);
         this.spark = spark;
     }
 
@@ -41,20 +46,21 @@ final class JobShuffles {
     synchronized Runnable define(Stage stage, IntFunction<List<String>> locationsByBatch) {
         int job = stage.job().serial();
         int number = stage.number();
+        int slices = slicesOfJob.get();
         OutputSnapshot wanted = stage.input().wanted();
         RDD<Tuple2<Integer, ShuffleBlock>> tasks = new PlacedRdd<>(
                 inputOf(stage),
                 locationsByBatch,
-                (batch, context, shuffled) -> BatchRun.start(job, number, batch, wanted, context, shuffled));
+                (batch, context, shuffled) -> BatchRun.start(job, number, batch, slices, wanted, context, shuffled));
         if (!stage.writesShuffle()) {
             return tasks::count;
         }
         // Spark runs a shuffle's stage only for a job that reads the shuffle. So one more partition, which stays
         // empty, gives a job something to read.
         int partitions = stage.job().layout().size(stage.round() + 1);
-        JavaRDD<Tuple2<Integer, ShuffleBlock>> shuffle = shuffle(tasks, partitions + 1);
-        shuffles.put(number, shuffle);
-        return () -> shuffle.collectPartitions(new int[] {partitions});
+        JavaRDD<Tuple2<Integer, ShuffleBlock>> shuffle = shuffle(tasks, partitions * slices + 1);
+        shuffles.put(number, new SlicedShuffle(shuffle.rdd(), partitions, slices).toJavaRDD());
+        return () -> shuffle.collectPartitions(new int[] {partitions * slices});
     }
 
     static JavaRDD<Tuple2<Integer, ShuffleBlock>> shuffle(RDD<Tuple2<Integer, ShuffleBlock>> blocks, int partitions) {
@@ -68,7 +74,7 @@ final class JobShuffles {
                 .toJavaRDD();
     }
 
-    private JavaRDD<Tuple2<Integer, ShuffleBlock>> inputOf(Stage stage) {
+    private JavaRDD<SlicedShuffle.Slices> inputOf(Stage stage) {
         if (stage.round() == 0) {
             return spark.parallelize(Collections.emptyList(), stage.batches().size());
         }
@@ -80,7 +86,7 @@ final class JobShuffles {
     }
 
     /** As a balanced tree, since Spark walks and serialises RDDs by recursion. */
-    private JavaRDD<Tuple2<Integer, ShuffleBlock>> zip(List<Integer> stages) {
+    private JavaRDD<SlicedShuffle.Slices> zip(List<Integer> stages) {
         int half = stages.size() / 2;
         return half == 0
                 ? shuffles.get(stages.get(0))

@@ -27,7 +27,7 @@ final class PiecePipe {
                 used = 0;
             }
             System.arraycopy(piece.bytes(), piece.offset(), buffer, used, piece.length());
-            pieces.add(new Piece(piece.task(), piece.partition(), buffer, used, piece.length()));
+            pieces.add(piece.at(buffer, used));
             used += piece.length();
         }
 

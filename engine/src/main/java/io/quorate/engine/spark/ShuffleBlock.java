@@ -3,7 +3,7 @@ package io.quorate.engine.spark;
 import java.io.InputStream;
 
 /**
- * The value of a record in Spark's shuffle: all that one run writes for one partition. It stands for the bytes without
+ * The value of a record in Spark's shuffle: all that one run writes for one slice of a partition. It stands for the bytes without
  * holding them, so Spark has nothing large to keep in memory or to spill. {@link BlockSerializer} moves the bytes.
  */
 sealed interface ShuffleBlock {

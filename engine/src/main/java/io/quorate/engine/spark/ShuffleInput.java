@@ -29,14 +29,21 @@ final class ShuffleInput {
     private final BlockFormat.Reader reader;
     private final Map<Long, Source> byRun = new LinkedHashMap<>();
 
-    ShuffleInput(OutputSnapshot wanted, int partition) {
+    private final int place;
+    private final int slice;
+    private int nextSlice;
+
+    /** The input of one slice. */
+    ShuffleInput(OutputSnapshot wanted, int partition, int slice, int slices) {
+        this.place = partition * slices + slice;
+        this.slice = slice;
         this.reader = new BlockFormat.Reader(partition);
         wanted.sources().forEach(source -> byRun.put(source.run(), new Source(source.tasks())));
     }
 
     /** Passes on those of the block's pieces that belong to the input. */
     void read(InputStream block, PieceSink sink) throws IOException {
-        Source source = reader.open(block) ? byRun.get(reader.run()) : null;
+        Source source = reader.open(block, place) ? byRun.get(reader.run()) : null;
         if (source == null) {
             return;
         }
@@ -47,6 +54,14 @@ final class ShuffleInput {
             }
         }
         source.whole = reader.wasWhole();
+        if (reader.nextSlice() > slice && (nextSlice == 0 || reader.nextSlice() < nextSlice)) {
+            nextSlice = reader.nextSlice();
+        }
+    }
+
+    /** After the last block: the next slice in which a wanted run has a piece, or zero if there is none. */
+    int nextSlice() {
+        return nextSlice;
     }
 
     /** After the last block: the wanted runs whose block did not arrive exactly once, and whole. */

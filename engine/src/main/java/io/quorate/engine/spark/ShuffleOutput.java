@@ -14,7 +14,7 @@ import java.util.concurrent.ConcurrentHashMap;
 /**
  * Carries a run's pieces into Spark's shuffle file, so that each byte is written to the disk once, however many there are.
  *
- * <p>The file holds one block for each partition, in order, and each task makes its pieces in that order too. So the
+ * <p>The file holds one block for each slice of each partition, in order, and each task makes its pieces in that order too. So the
  * pieces of one task can go straight into the file, and those of earlier tasks must wait in memory. They are held until
  * the batch's last task starts to write, or until they reach the limit. The task that is running then is <em>streamed</em>,
  * and the run ends with it.
@@ -27,25 +27,27 @@ final class ShuffleOutput {
 
     private final long run;
     private final int lastTask;
+    private final int slices;
     private final long limitBytes;
     private final PiecePipe streamed;
 
-    /** By partition. A lock guards it, since a thread that was abandoned as hung may still add to it. */
+    /** By place in the file. A lock guards it, since a thread that was abandoned as hung may still add to it. */
     private final ListMultimap<Integer, Piece> held = ArrayListMultimap.create();
 
     private long heldBytes;
     private boolean streaming;
 
-    private ShuffleOutput(long run, int lastTask, long limitBytes, PiecePipe streamed) {
+    private ShuffleOutput(long run, int lastTask, int slices, long limitBytes, PiecePipe streamed) {
         this.run = run;
         this.lastTask = lastTask;
+        this.slices = slices;
         this.limitBytes = limitBytes;
         this.streamed = streamed;
     }
 
     /** Until it is closed, {@link #of} finds it. */
-    static ShuffleOutput open(long run, int lastTask, long limitBytes, PiecePipe streamed) {
-        ShuffleOutput output = new ShuffleOutput(run, lastTask, limitBytes, streamed);
+    static ShuffleOutput open(long run, int lastTask, int slices, long limitBytes, PiecePipe streamed) {
+        ShuffleOutput output = new ShuffleOutput(run, lastTask, slices, limitBytes, streamed);
         OPEN.put(run, output);
         return output;
     }
@@ -70,14 +72,27 @@ final class ShuffleOutput {
     private synchronized boolean hold(Piece piece) {
         streaming |= piece.task() == lastTask || heldBytes + piece.length() > limitBytes;
         if (!streaming) {
-            held.put(piece.partition(), new Piece(piece.task(), piece.partition(), piece.toArray(), 0, piece.length()));
+            held.put(placeOf(piece), piece.at(piece.toArray(), 0));
             heldBytes += piece.length() + OVERHEAD_BYTES;
         }
         return !streaming;
     }
 
-    private synchronized List<Piece> takeHeld(int partition) {
-        return held.removeAll(partition);
+    private int placeOf(Piece piece) {
+        return piece.partition() * slices + piece.slice();
+    }
+
+    private synchronized List<Piece> takeHeld(int place) {
+        return held.removeAll(place);
+    }
+
+    /** The next slice of this place's partition that has a piece, or zero. */
+    private synchronized int nextSlice(int place, int nextStreamedPlace) {
+        int later = place + 1;
+        while (later % slices != 0 && later != nextStreamedPlace && !held.containsKey(later)) {
+            later++;
+        }
+        return later % slices;
     }
 
     /** For the tasks' thread: whether the running task must be the run's last. */
@@ -89,17 +104,17 @@ final class ShuffleOutput {
         return streaming;
     }
 
-    /** For Spark's thread, which asks for the partitions in order. It waits for the streamed task. */
-    void writeBlock(int partition, OutputStream out) throws IOException {
+    /** For Spark's thread, which asks for the places in order. It waits for the streamed task. */
+    void writeBlock(int place, OutputStream out) throws IOException {
         Piece next = streamed.peek();
-        BlockFormat.Writer block = new BlockFormat.Writer(out, run, partition);
-        for (Piece piece : takeHeld(partition)) {
+        BlockFormat.Writer block = new BlockFormat.Writer(out, run, place);
+        for (Piece piece : takeHeld(place)) {
             block.write(piece);
         }
-        for (; next != null && next.partition() == partition; next = streamed.peek()) {
+        for (; next != null && placeOf(next) == place; next = streamed.peek()) {
             block.write(streamed.read());
         }
-        checkState(next == null || next.partition() > partition, "partition %s is written out of turn", partition);
-        block.end();
+        checkState(next == null || placeOf(next) > place, "block %s is written out of turn", place);
+        block.end(nextSlice(place, next == null ? -1 : placeOf(next)));
     }
 }

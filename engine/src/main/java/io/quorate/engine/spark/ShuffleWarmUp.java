@@ -54,7 +54,7 @@ final class ShuffleWarmUp {
         talkToDriver(run);
         context.addTaskCompletionListener((TaskCompletionListener) ended -> ShuffleOutput.close(run));
         PiecePipe pipe = new PiecePipe();
-        ShuffleOutput output = ShuffleOutput.open(run, 0, 0, pipe);
+        ShuffleOutput output = ShuffleOutput.open(run, 0, 1, 0, pipe);
         for (int partition = 0; partition < partitions; partition++) {
             output.add(new Piece(0, partition, new byte[PIECE_BYTES], 0, PIECE_BYTES));
         }
@@ -73,7 +73,7 @@ final class ShuffleWarmUp {
         BlockFormat.Reader reader = new BlockFormat.Reader(partition);
         try {
             for (var blocks = shuffled.get(); blocks.hasNext(); ) {
-                if (reader.open(((ShuffleBlock.Incoming) blocks.next()._2()).bytes())) {
+                if (reader.open(((ShuffleBlock.Incoming) blocks.next()._2()).bytes(), partition)) {
                     reader.next();
                 }
             }

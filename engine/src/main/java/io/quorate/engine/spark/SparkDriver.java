@@ -12,6 +12,7 @@ import io.quorate.engine.plan.Heartbeat;
 import io.quorate.engine.plan.JobStages;
 import io.quorate.engine.plan.Planner;
 import io.quorate.engine.plan.Stage;
+import io.quorate.engine.task.MachineSettings;
 import io.quorate.protocol.wire.SurveyFiles;
 import io.quorate.protocol.wire.Surveyed;
 import java.io.IOException;
@@ -30,6 +31,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntFunction;
+import java.util.stream.IntStream;
 import org.apache.spark.SparkContext;
 import org.apache.spark.api.java.JavaSparkContext;
 import org.apache.spark.api.plugin.DriverPlugin;
@@ -85,6 +87,9 @@ public final class SparkDriver {
     /** Spark's actions block, so each unfinished stage has a thread. */
     private final ExecutorService threads = Executors.newCachedThreadPool(
             new ThreadFactoryBuilder().setNameFormat("stage-%d").setDaemon(true).build());
+
+    /** A core's share of the heap of the executor that joined last. Until one has, the least that is advised. */
+    private volatile long shareBytes = 256 << 20;
 
     public SparkDriver(EngineProperties settings, Path scratch, Owner owner) throws IOException {
         this.settings = settings;
@@ -146,7 +151,8 @@ public final class SparkDriver {
     /** Returns at once. The hosts that have a batch's input are listed under its first task. */
     public void submit(Stage stage, Map<Integer, List<String>> hostsByTask) {
         JobHandle job = stage.job();
-        JobShuffles shuffles = jobs.computeIfAbsent(job.serial(), serial -> new JobShuffles(spark));
+        JobShuffles shuffles =
+                jobs.computeIfAbsent(job.serial(), serial -> new JobShuffles(spark, () -> slicesOf(job)));
         submissions.incrementAndGet();
         running.add(stage);
         threads.execute(() -> {
@@ -173,6 +179,12 @@ public final class SparkDriver {
             Optional<String> failure = error;
             tellJob(job.serial(), stages -> stages.stageEnded(stage.number(), failure));
         });
+    }
+
+    private int slicesOf(JobHandle job) {
+        List<Integer> maps = IntStream.range(0, job.layout().size(0)).boxed().toList();
+        return SlicedShuffle.countFor(
+                job.specification(), owner.inputBytes(job, maps).orElse(0L), shareBytes);
     }
 
     /** Spark puts whole stack traces into its messages, and logs them itself. */
@@ -290,9 +302,11 @@ public final class SparkDriver {
     /** Hears from Spark of executors that come and go, and from their agents of all else. */
     private final class Endpoint extends SparkListener implements DriverPlugin {
         private final Map<String, Messages.Welcome> executors = new ConcurrentHashMap<>();
+        private volatile long executorHeapBytes;
 
         @Override
         public Map<String, String> init(SparkContext starting, PluginContext unused) {
+            executorHeapBytes = starting.getConf().getSizeAsMb("spark.executor.memory") << 20;
             starting.addSparkListener(this);
             return Map.of();
         }
@@ -301,6 +315,8 @@ public final class SparkDriver {
         public void onExecutorAdded(SparkListenerExecutorAdded added) {
             String host = added.executorInfo().executorHost();
             int cores = added.executorInfo().totalCores();
+            long heapBytes = settings.isEmbedded() ? Runtime.getRuntime().maxMemory() : executorHeapBytes;
+            shareBytes = MachineSettings.shareBytes(heapBytes, cores);
             int warmUpJobs = allocation.keepsExecutors() ? settings.warmUpJobs() : 0;
             warmUpsLeft.set(Math.min(warmUpJobs, SHUFFLE_WARM_UPS));
             executors.put(

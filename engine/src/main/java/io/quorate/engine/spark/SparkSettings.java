@@ -1,5 +1,6 @@
 package io.quorate.engine.spark;
 
+import com.google.common.primitives.Longs;
 import io.quorate.engine.EngineProperties;
 import io.quorate.engine.task.MachineSettings;
 import java.io.File;
@@ -30,6 +31,10 @@ final class SparkSettings {
         }
         new DynamicAllocation(settings).defaults().forEach(conf::set);
         settings.spark().forEach(conf::set);
+        // A larger block would be written to the reduce's disk. Sorted input makes blocks of a thirtieth of a core's
+        // heap.
+        long blockMib = Longs.constrainToRange(conf.getSizeAsMb("spark.executor.memory") / 16, 16, 256);
+        conf.setIfMissing("spark.network.maxRemoteBlockSizeFetchToMem", blockMib + "m");
         if (settings.master().filter(url -> !url.startsWith("spark://")).isPresent()) {
             // YARN and Kubernetes kill a container whose processes together hold more than the heap and this.
             long heapBytes = conf.getSizeAsMb("spark.executor.memory") << 20;
@@ -103,7 +108,6 @@ final class SparkSettings {
         conf.set("spark.shuffle.localDisk.file.output.buffer", "256k");
 
         conf.set("spark.reducer.maxSizeInFlight", "16m");
-        conf.set("spark.network.maxRemoteBlockSizeFetchToMem", "16m");
         conf.set("spark.shuffle.accurateBlockThreshold", "4m");
         conf.set("spark.shuffle.io.maxRetries", "0");
         // Connections lie idle between shuffles, and whatever is on their path should not forget them.

@@ -30,6 +30,9 @@ final class ChildMain {
     /** Another, with what the task has to say should it be found hanging. */
     static final String HANG_EXPLANATION = "hang-explanation";
 
+    /** Another, which the parent deletes: the task has made progress before the end of its input. */
+    static final String MOVED = "moved";
+
     static final String WORKING_FOLDER = "work";
     static final String TEMPORARY_FOLDER = "tmp";
 
@@ -158,6 +161,9 @@ final class ChildMain {
                 Files.write(marker, new byte[0]);
             } else {
                 Files.deleteIfExists(marker);
+            }
+            if (moved && !inputEnded) {
+                Files.write(scratch.resolve(MOVED), new byte[0]);
             }
             String explanation = progress.explainHang().orElseGet(() -> moved || !computing ? "" : stackOfWorker());
             if (!explanation.equals(writtenExplanation)) {

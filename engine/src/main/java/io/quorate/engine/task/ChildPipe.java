@@ -18,7 +18,7 @@ import java.io.Serializable;
  * Pieces and small objects between a machine and its child JVM. Any thread may send; one receives.
  *
  * <pre>
- * | PIECE (4) | task (4) | partition (4) | length (4) | bytes |
+ * | PIECE (4) | task (4) | partition (4) | slice (4) | length (4) | bytes |
  * | OBJECT (4) | length (4) | a serialised object |
  * </pre>
  */
@@ -56,6 +56,7 @@ final class ChildPipe {
             out.writeInt(PIECE);
             out.writeInt(piece.task());
             out.writeInt(piece.partition());
+            out.writeInt(piece.slice());
             out.writeInt(piece.length());
             out.write(piece.bytes(), piece.offset(), piece.length());
         } catch (IOException e) {
@@ -84,8 +85,9 @@ final class ChildPipe {
             if (kind == PIECE) {
                 int task = in.readInt();
                 int partition = in.readInt();
+                int slice = in.readInt();
                 byte[] bytes = readBytes();
-                return new Piece(task, partition, bytes, 0, bytes.length);
+                return new Piece(task, partition, slice, bytes, 0, bytes.length);
             }
             if (kind != OBJECT) {
                 throw new IOException("a message starts with " + Integer.toHexString(kind));

@@ -228,6 +228,11 @@ final class ChildTaskExecutor implements TaskExecutor, Closeable {
         return child != null && Files.exists(scratch.resolve(ChildMain.WAITING_FOR_SITE));
     }
 
+    /** May be called from any thread. Whether a reducer has moved on, while its next slice waits in the pipe. */
+    boolean takeProgress() {
+        return scratch.resolve(ChildMain.MOVED).toFile().delete();
+    }
+
     /** May be called from any thread. */
     String explainHang() {
         try {

@@ -34,12 +34,16 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.util.Arrays;
 import java.util.Optional;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Calls the kernel on the current thread, for the tasks of one batch, and sorts its exceptions into the job's fault
  * and the site's.
  */
 final class KernelTaskExecutor implements TaskExecutor, Closeable {
+    private static final Logger LOG = LoggerFactory.getLogger(KernelTaskExecutor.class);
+
     private final Store store;
     private final LocalJobs jobs;
     private final boolean compress;
@@ -144,7 +148,8 @@ final class KernelTaskExecutor implements TaskExecutor, Closeable {
 
         AttemptOutcome compute(PieceSource input, PieceSink output) throws IOException, JobFailure {
             LoadedJob job = local.load(progress);
-            Resources resources = new Resources(spec.memoryBytes(), local.spills(), compress, session, progress);
+            Resources resources =
+                    new Resources(spec.memoryBytes(), local.spills(), compress, session, progress, spec.slicing());
             if (spec.round() == 0) {
                 return map(job, resources, output);
             }
@@ -179,13 +184,15 @@ final class KernelTaskExecutor implements TaskExecutor, Closeable {
         }
 
         private AttemptOutcome drain(TaskOutput pieces, PieceSink output) throws IOException, JobFailure {
+            TaskOutcome outcome;
             try (pieces) {
                 for (Piece piece = pieces.next(); piece != null; piece = pieces.next()) {
                     progress.tick();
                     output.accept(piece);
                 }
-                return success(pieces.outcome());
+                outcome = pieces.outcome();
             }
+            return success(outcome);
         }
 
         private AttemptOutcome reduceLast(LoadedJob job, Resources resources, PieceSource input)
@@ -227,6 +234,14 @@ final class KernelTaskExecutor implements TaskExecutor, Closeable {
         }
 
         private AttemptOutcome success(TaskOutcome outcome) {
+            if (progress.spilledBytes() > 0) {
+                LOG.warn(
+                        "{} of job {} spilled {} bytes, with {} bytes of memory. A larger engine.memory would avoid that",
+                        spec.job().layout().describe(spec.task()),
+                        spec.job().id(),
+                        progress.spilledBytes(),
+                        spec.memoryBytes());
+            }
             TaskResult.Builder result = TaskResult.newBuilder()
                     .setDigest(bytesOf(outcome.digest()))
                     .setOutputBytes(outcome.outputBytes())

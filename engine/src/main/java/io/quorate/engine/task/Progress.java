@@ -10,11 +10,13 @@ final class Progress implements Watcher {
     private volatile boolean moved;
     private volatile boolean waitingForSite;
     private volatile int task;
+    private volatile long spilledBytes;
     private volatile boolean cancelled;
     private volatile Optional<Supplier<String>> explanation = Optional.empty();
 
     void start(int nextTask) {
         task = nextTask;
+        spilledBytes = 0;
         explanation = Optional.empty();
         waitingForSite = false;
         tick();
@@ -28,6 +30,15 @@ final class Progress implements Watcher {
     @Override
     public void explainHangWith(Supplier<String> newExplanation) {
         explanation = Optional.of(newExplanation);
+    }
+
+    @Override
+    public synchronized void spilled(long bytes) {
+        spilledBytes += bytes;
+    }
+
+    long spilledBytes() {
+        return spilledBytes;
     }
 
     /** What the task itself has to say about standing still. */

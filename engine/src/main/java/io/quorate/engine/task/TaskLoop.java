@@ -16,11 +16,15 @@ record TaskLoop(
     // The JVM and Spark, before any task.
     private static final long RESERVED_HEAP_BYTES = 192L << 20;
     private static final long LEAST_SHARE_BYTES = 32L << 20;
-    // Sorting more at once gains nothing.
-    private static final long MOST_SHARE_BYTES = 2L << 30;
+    // More memory makes fewer slices and longer batches, and so larger blocks. Beyond this they are large enough.
+    private static final long MOST_SHARE_BYTES = 4L << 30;
 
     static long shareBytes(MachineInfo machine) {
-        long share = (Runtime.getRuntime().maxMemory() - RESERVED_HEAP_BYTES) / machine.cores();
+        return shareBytes(Runtime.getRuntime().maxMemory(), machine.cores());
+    }
+
+    static long shareBytes(long heapBytes, int cores) {
+        long share = (heapBytes - RESERVED_HEAP_BYTES) / cores;
         return Math.max(LEAST_SHARE_BYTES, Math.min(MOST_SHARE_BYTES, share));
     }
 
@@ -28,7 +32,12 @@ record TaskLoop(
     TaskSpec specFor(int task) {
         boolean first = task == taskBatch.tasks().get(0);
         return new TaskSpec(
-                taskBatch.job(), task, machine.name(), taskBatch.afresh() && first, shareBytes(machine) / 2);
+                taskBatch.job(),
+                task,
+                machine.name(),
+                taskBatch.afresh() && first,
+                shareBytes(machine) / 2,
+                streams.slices());
     }
 
     void run() throws IOException {

@@ -111,9 +111,9 @@ public final class TaskRunner {
         return warmUp.run(number, isLast, machine, mustGiveWay);
     }
 
-    /** How much output a run may hold in memory: an eighth of a core's share of the heap. */
+    /** How much output a run may hold in memory: a quarter of a core's share of the heap. */
     public long heldOutputBytes(MachineInfo machine) {
-        return TaskLoop.shareBytes(machine) / 8;
+        return TaskLoop.shareBytes(machine) / 4;
     }
 
     /** Called by one thread, after each heartbeat. Never waits for a disk, lest the machine seem silent. */
@@ -223,7 +223,7 @@ public final class TaskRunner {
                     }
                     // The time that the store took is not held against the job once it has answered.
                     boolean waiting = isWaitingForSite();
-                    boolean moved = progress.hasMovedSinceLastAsked() || waiting != wasWaiting;
+                    boolean moved = hasMoved() || waiting != wasWaiting;
                     if (moved) {
                         progressed.set(true);
                     }
@@ -239,6 +239,14 @@ public final class TaskRunner {
 
         private long limitSeconds(boolean waitingForSite) {
             return Math.max(settings.taskLimitSeconds(), waitingForSite ? LEAST_SITE_LIMIT_SECONDS : 0);
+        }
+
+        private boolean hasMoved() {
+            return progress.hasMovedSinceLastAsked()
+                    || taskExecutor
+                            .child()
+                            .filter(ChildTaskExecutor::takeProgress)
+                            .isPresent();
         }
 
         private boolean isWaitingForSite() {

@@ -2,6 +2,7 @@ package io.quorate.engine.task;
 
 import com.google.protobuf.ByteString;
 import io.quorate.engine.model.JobHandle;
+import io.quorate.kernel.Slicing;
 import io.quorate.protocol.evidence.Limits;
 import io.quorate.protocol.model.Hasher;
 import io.quorate.protocol.wire.Attempt;
@@ -11,7 +12,8 @@ import io.quorate.protocol.wire.Trouble;
 import java.io.Serializable;
 
 /** One attempt to be made, and the words for the ways in which it can end. */
-record TaskSpec(JobHandle job, int task, String machine, boolean afresh, long memoryBytes) implements Serializable {
+record TaskSpec(JobHandle job, int task, String machine, boolean afresh, long memoryBytes, int slices)
+        implements Serializable {
     int round() {
         return job.layout().roundOf(task);
     }
@@ -24,8 +26,12 @@ record TaskSpec(JobHandle job, int task, String machine, boolean afresh, long me
         return round() == job.layout().lastRound();
     }
 
+    Slicing slicing() {
+        return new Slicing(slices, job.layout().size(round()));
+    }
+
     TaskSpec withMemoryAtMost(long bytes) {
-        return new TaskSpec(job, task, machine, afresh, Math.min(memoryBytes, bytes));
+        return new TaskSpec(job, task, machine, afresh, Math.min(memoryBytes, bytes), slices);
     }
 
     Attempt.Builder attempt() {

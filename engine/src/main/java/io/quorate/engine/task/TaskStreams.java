@@ -8,6 +8,11 @@ import java.io.IOException;
 
 /** The input and output of a batch's tasks. All calls come from the tasks' own thread. */
 public interface TaskStreams {
+    /** Into how many slices a task may cut each of its segments. */
+    default int slices() {
+        return 1;
+    }
+
     /** Null after the last. */
     Piece read() throws IOException;
 

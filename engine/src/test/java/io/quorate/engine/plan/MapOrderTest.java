@@ -145,7 +145,8 @@ class MapOrderTest {
                 for (int batch = 0; batch < stage.batches().size(); batch++) {
                     all.add(batch);
                     // A stage that names its executors cannot name hosts too.
-                    List<String> hosts = preferred.get(stage.batches().get(batch).get(0));
+                    List<String> hosts =
+                            preferred.get(stage.batches().get(batch).get(0));
                     for (String host : stage.machines().isEmpty() ? hosts : List.<String>of()) {
                         byHost.computeIfAbsent(host, key -> new TreeSet<>()).add(batch);
                     }

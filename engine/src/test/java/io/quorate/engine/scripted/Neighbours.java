@@ -1,11 +1,13 @@
 package io.quorate.engine.scripted;
 
 import io.quorate.api.Bytes;
+import io.quorate.api.Context;
 import io.quorate.api.Job;
 import io.quorate.api.Parameters;
 import io.quorate.api.Plan;
 import io.quorate.api.Reducer;
 import io.quorate.api.Round;
+import io.quorate.api.Values;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
 import java.nio.file.Files;
@@ -33,6 +35,41 @@ public final class Neighbours {
             return Plan.map(() -> (line, context) -> context.emit(Bytes.of(answer(line.toString())), Bytes.of("1")))
                     .reduce(Round.of(() -> distinct))
                     .reduce(Round.of(() -> distinct).inPartitions(1));
+        }
+    }
+
+    /** Its result is the number of lines that reached its reducer after a lesser one, or first. */
+    public static class CountsInOrder implements Job {
+        @Override
+        public Plan plan(Parameters parameters) {
+            Reducer copy = (key, values, context) -> context.emit(key, Bytes.of("1"));
+            return Plan.map(() -> (line, context) -> context.emit(line, Bytes.of("1")))
+                    .reduce(Round.of(InOrder::new))
+                    .reduce(Round.of(() -> copy).inPartitions(1));
+        }
+    }
+
+    static final class InOrder implements Reducer {
+        private String previous = "";
+        private int count;
+
+        @Override
+        public void reduce(Bytes key, Values values, Context context) {
+            count += key.toString().compareTo(previous) > 0 ? 1 : 0;
+            previous = key.toString();
+        }
+
+        @Override
+        public void finish(Context context) {
+            context.emit(Bytes.of(Integer.toString(count)), Bytes.of("1"));
+        }
+    }
+
+    public static final class CountsInOrderInAChild extends CountsInOrder {
+        @Override
+        public Plan plan(Parameters parameters) {
+            System.setProperty("needs", "a JVM of its own");
+            return super.plan(parameters);
         }
     }
 

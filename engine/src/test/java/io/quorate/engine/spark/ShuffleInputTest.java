@@ -34,13 +34,13 @@ class ShuffleInputTest {
         for (int task = 0; task < 3; task++) {
             out.write(new Piece(task, partition, new byte[PIECE_BYTES], 0, PIECE_BYTES));
         }
-        out.end();
+        out.end(0);
         return bytes.toByteArray();
     }
 
     /** Returns the incomplete runs. */
     private List<Long> read(byte[]... blocks) throws IOException {
-        ShuffleInput input = new ShuffleInput(WANTED, PARTITION);
+        ShuffleInput input = new ShuffleInput(WANTED, PARTITION, 0, 1);
         for (byte[] block : blocks) {
             input.read(new ByteArrayInputStream(block), piece -> accepted.add(piece.task()));
         }

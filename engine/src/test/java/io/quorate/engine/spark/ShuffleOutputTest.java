@@ -42,7 +42,7 @@ class ShuffleOutputTest {
         for (int seed = 0; seed < 100; seed++) {
             Random random = new Random(seed);
             PiecePipe pipe = new PiecePipe();
-            ShuffleOutput output = ShuffleOutput.open(RUN, LAST_TASK, random.nextInt(1 << (seed % 25)), pipe);
+            ShuffleOutput output = ShuffleOutput.open(RUN, LAST_TASK, 1, random.nextInt(1 << (seed % 25)), pipe);
             FutureTask<List<Copy>> tasks = new FutureTask<>(() -> runTasks(random, output, pipe));
             new Thread(tasks).start();
             List<Copy> read = new ArrayList<>();
@@ -55,7 +55,7 @@ class ShuffleOutputTest {
 
     @Test
     void aRunEndsWithTheTaskThatExceedsTheLimit() throws IOException {
-        ShuffleOutput output = ShuffleOutput.open(RUN, LAST_TASK, 1_000, new PiecePipe());
+        ShuffleOutput output = ShuffleOutput.open(RUN, LAST_TASK, 1, 1_000, new PiecePipe());
         output.add(new Piece(0, 0, new byte[600], 0, 600));
         assertThat(output.endsWith(0)).isFalse();
         output.add(new Piece(1, 0, new byte[600], 0, 600));
@@ -65,7 +65,7 @@ class ShuffleOutputTest {
     @Test
     void aStoppedTaskThatWritesOnDoesNotCostTheRunItsEarlierTasks() throws IOException {
         PiecePipe pipe = new PiecePipe();
-        ShuffleOutput output = ShuffleOutput.open(RUN, LAST_TASK, 1_000, pipe);
+        ShuffleOutput output = ShuffleOutput.open(RUN, LAST_TASK, 1, 1_000, pipe);
         Piece earlier = new Piece(0, 1, new byte[10], 0, 10);
         output.add(earlier);
         pipe.end();
@@ -80,7 +80,7 @@ class ShuffleOutputTest {
     @Test
     void aBlockOfARunThatBrokeOffGetsNoEnd() {
         PiecePipe pipe = new PiecePipe();
-        ShuffleOutput output = ShuffleOutput.open(RUN, LAST_TASK, 0, pipe);
+        ShuffleOutput output = ShuffleOutput.open(RUN, LAST_TASK, 1, 0, pipe);
         pipe.breakOff();
         assertThatThrownBy(() -> output.writeBlock(0, OutputStream.nullOutputStream()))
                 .isInstanceOf(IOException.class);
@@ -90,7 +90,7 @@ class ShuffleOutputTest {
     @Test
     void aPieceThatComesAfterItsBlockFailsEvenTheLastBlock() throws IOException {
         PiecePipe pipe = new PiecePipe();
-        ShuffleOutput output = ShuffleOutput.open(RUN, LAST_TASK, 0, pipe);
+        ShuffleOutput output = ShuffleOutput.open(RUN, LAST_TASK, 1, 0, pipe);
         output.add(new Piece(LAST_TASK, PARTITIONS - 1, new byte[1], 0, 1));
         output.add(new Piece(LAST_TASK, 0, new byte[1], 0, 1));
         pipe.flush();
@@ -125,7 +125,8 @@ class ShuffleOutputTest {
         ByteArrayOutputStream block = new ByteArrayOutputStream();
         output.writeBlock(partition, block);
         BlockFormat.Reader reader = new BlockFormat.Reader(partition);
-        assertThat(reader.open(new ByteArrayInputStream(block.toByteArray()))).isTrue();
+        assertThat(reader.open(new ByteArrayInputStream(block.toByteArray()), partition))
+                .isTrue();
         List<Copy> pieces = new ArrayList<>();
         for (Piece piece = reader.next(); piece != null; piece = reader.next()) {
             pieces.add(new Copy(piece));

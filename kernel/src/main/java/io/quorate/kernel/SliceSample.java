@@ -1,0 +1,77 @@
+package io.quorate.kernel;
+
+import io.quorate.api.Partitioner;
+import io.quorate.api.Plan;
+import io.quorate.api.SplitMapper;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Finds the bounds of the first round's slices, by mapping windows spread over the whole dataset. Every process finds
+ * the same bounds, so all segments of a slice cover the same range, even if the input is sorted. Only speed rests on that.
+ */
+final class SliceSample {
+    private static final System.Logger LOG = System.getLogger(SliceSample.class.getName());
+
+    /** Some 850 lines of 150 bytes. The sizes of 16 slices then differ by about 14%. */
+    private static final long BYTES_PER_PARTITION = 128 * 1024;
+
+    private static final long LEAST_BYTES = 4 << 20;
+    private static final long MOST_BYTES = 512 << 20;
+
+    /** Sorted input takes a few windows for each slice. Each costs a read, for which the process's maps wait. */
+    private static final int WINDOWS_PER_PARTITION = 64;
+
+    private static final int LEAST_WINDOWS = 512;
+    private static final int MOST_WINDOWS = 4096;
+
+    /** Such a mapper is set up anew for each window, and may start a process. */
+    private static final int SPLIT_MAPPER_WINDOWS = 64;
+
+    /** The map that takes the sample still holds its own output. */
+    private static final int SHARE_OF_MEMORY = 4;
+
+    private SliceSample() {}
+
+    /** Nothing that goes wrong here fails the map, which then cuts by its own output. */
+    static Slicer.Bounds take(
+            Plan plan,
+            Dataset dataset,
+            Partitioner partitioner,
+            int partitions,
+            Resources ofMap,
+            Map<String, Path> files) {
+        long memoryBytes = Math.max(1, ofMap.memoryBytes() / SHARE_OF_MEMORY);
+        Resources resources =
+                new Resources(memoryBytes, ofMap.scratch(), ofMap.compress(), Tamper.NONE, ofMap.progress());
+        try (Task task = new Task(resources, files)) {
+            boolean combined = plan.rounds().get(0).combiner().isPresent();
+            Collector sample = new Collector(task, partitioner, partitions, combined, memoryBytes);
+            boolean ofSplits = task.blame().call(() -> plan.mapper().get() instanceof SplitMapper);
+            JobRunner.map(
+                    plan,
+                    dataset,
+                    windows(dataset, partitions, ofSplits),
+                    Split::lengthBytes,
+                    sample,
+                    new AdapterRun.Place(0, partitions));
+            return Slicer.quantilesOf(sample, ofMap.slicing().slices());
+        } catch (IOException | JobFailure e) {
+            LOG.log(System.Logger.Level.INFO, "The input cannot be sampled, so reduces may spill: " + e);
+            return Slicer.Bounds.NONE;
+        }
+    }
+
+    private static List<Split> windows(Dataset dataset, int partitions, boolean ofSplits) {
+        long bytes = Math.max(LEAST_BYTES, Math.min(MOST_BYTES, BYTES_PER_PARTITION * partitions));
+        long count = ofSplits
+                ? SPLIT_MAPPER_WINDOWS
+                : Math.max(LEAST_WINDOWS, Math.min(MOST_WINDOWS, (long) WINDOWS_PER_PARTITION * partitions));
+        // A file that cannot be split is read whole by the window at its start, and not at all by the others.
+        return KeySample.windows(dataset, count, bytes / count).stream()
+                .filter(window -> window.offsetBytes() > 0)
+                .toList();
+    }
+}

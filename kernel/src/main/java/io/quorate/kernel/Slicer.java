@@ -1,0 +1,133 @@
+package io.quorate.kernel;
+
+import io.quorate.api.Bytes;
+import java.io.IOException;
+import java.util.Arrays;
+
+/**
+ * Passes a task's sorted records on, and tells the slice of each. Of n slices, slice i starts where i/n of the whole
+ * partition's bytes are thought to lie before it. A sample of the input says where that is. Without one, the task's own
+ * segment stands for the partition.
+ *
+ * <p>A segment uses as few slices as it can: if all tasks wrote as much as this one, each slice would just fit in a
+ * reduce's memory. With 16 slices, a partition that needs three is cut into 0, 4, 8 and 12. So the cuts of a small
+ * segment are among those of a large one, and however the segments differ, a slice of each adds up to no more than fits.
+ */
+final class Slicer implements Run {
+    /** A longer record is cut short where it serves as a bound. */
+    private static final int MAX_BOUND_BYTES = 512;
+
+    /** The quantiles of fewer records say too little. */
+    private static final int LEAST_SAMPLED_RECORDS = 32;
+
+    /** By partition, the first record of each slice. Null for a partition that has no sample. */
+    @FunctionalInterface
+    interface Bounds {
+        Bounds NONE = partition -> null;
+
+        byte[][] of(int partition);
+    }
+
+    private final Run run;
+    private final long[] segmentBytes;
+    private final int slices;
+    private final long bytesPerSlice;
+    private final Cursor bound = new Cursor();
+    private Bounds sampled = Bounds.NONE;
+    private byte[][] bounds;
+    private int partition = -1;
+    private int stride;
+    private int slice;
+    private long passedBytes;
+
+    /** @param bytesPerSlice this task's share of a reduce's memory */
+    Slicer(Collector collector, int slices, long bytesPerSlice) throws IOException {
+        this.run = collector.sorted();
+        this.segmentBytes = collector.segmentBytes();
+        this.slices = slices;
+        this.bytesPerSlice = Math.max(1, bytesPerSlice);
+    }
+
+    /** The bounds that divide what a collector holds into equal slices. */
+    static Bounds quantilesOf(Collector sample, int slices) throws IOException {
+        Slicer slicer = new Slicer(sample, slices, 1);
+        byte[][][] bounds = new byte[slicer.segmentBytes.length][slices][];
+        int[] records = new int[bounds.length];
+        for (Cursor record = slicer.next(); record != null; record = slicer.next()) {
+            records[record.partition]++;
+            byte[][] own = bounds[record.partition];
+            for (int slice = slicer.slice; slice >= 0 && own[slice] == null; slice--) {
+                own[slice] = slice == slicer.slice ? lowerBoundOf(record).array : own[slice + 1];
+            }
+        }
+        return partition -> records[partition] < LEAST_SAMPLED_RECORDS ? null : bounds[partition];
+    }
+
+    /** A copy of the record or of its start, which is then less than the record. */
+    static Cursor lowerBoundOf(Cursor record) {
+        int keyLength = Math.min(record.keyLength, MAX_BOUND_BYTES);
+        int valueLength = Math.min(record.valueLength, MAX_BOUND_BYTES - keyLength);
+        Bytes key = new Bytes().view(record.array, record.keyOffset, keyLength);
+        Bytes value = new Bytes().view(record.array, record.valueOffset(), valueLength);
+        byte[] bytes = new byte[Records.size(key, value)];
+        Records.write(key, value, bytes, 0);
+        Cursor copy = new Cursor();
+        copy.moveTo(bytes, 0);
+        return copy;
+    }
+
+    boolean cutsAnySegment() {
+        return slices > 1 && Arrays.stream(segmentBytes).anyMatch(bytes -> bytes > bytesPerSlice);
+    }
+
+    void cutAt(Bounds sampledBounds) {
+        sampled = sampledBounds;
+    }
+
+    /** The records. Where nothing is cut, they need not pass through here. */
+    Run records() {
+        return cutsAnySegment() ? this : run;
+    }
+
+    /** Of the latest record. */
+    int slice() {
+        return slice;
+    }
+
+    @Override
+    public Cursor next() throws IOException {
+        Cursor record = run.next();
+        if (record == null) {
+            return null;
+        }
+        if (record.partition != partition) {
+            startSegment(record.partition);
+        }
+        while (slice + stride < slices && hasReached(record, slice + stride)) {
+            slice += stride;
+        }
+        passedBytes += record.end() - record.start;
+        return record;
+    }
+
+    private void startSegment(int newPartition) {
+        partition = newPartition;
+        bounds = sampled.of(partition);
+        slice = 0;
+        passedBytes = 0;
+        stride = slices;
+        while (stride > 1 && segmentBytes[partition] / (slices / stride) > bytesPerSlice) {
+            stride /= 2;
+        }
+    }
+
+    /** Records that equal a bound may fill several slices, and are spread by their number of bytes. */
+    private boolean hasReached(Cursor record, int laterSlice) {
+        int order = 0;
+        if (bounds != null && bounds[laterSlice] != null) {
+            bound.moveTo(bounds[laterSlice], 0);
+            order = record.compareWith(bound);
+        }
+        return order > 0 || (order == 0 && passedBytes * slices >= segmentBytes[partition] * laterSlice);
+    }
+}
