@@ -31,6 +31,7 @@ on which every vote rests; [catch-up](catch-up.md), where our first rule was uns
 | [dead-and-silent-machines](dead-and-silent-machines.md) | How is a paused machine given up in seconds, and who killed a JVM? |
 | [core-thread-and-journal](core-thread-and-journal.md) | How does a coordinator never send what it could forget? |
 | [probing-machines](probing-machines.md) | Why did a live machine run no task, and how does a site know that it can compute? |
+| [failing-scratch-disks](failing-scratch-disks.md) | What does a full or broken scratch disk cost, and who is told? |
 | [when-a-site-is-ready](when-a-site-is-ready.md) | When is it safe to take the next site down? |
 
 ## Keeping data

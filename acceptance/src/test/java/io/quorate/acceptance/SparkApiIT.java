@@ -55,7 +55,8 @@ class SparkApiIT {
             "serializer.SerializationStream",
             "serializer.Serializer",
             "serializer.SerializerInstance",
-            "util.TaskCompletionListener");
+            "util.TaskCompletionListener",
+            "util.TaskFailureListener");
 
     private static List<JavaClass> engine;
 

@@ -110,9 +110,10 @@ final class Engine implements ControlServer.Listener, SparkDriver.Owner {
             LOG.info("Machines alive: {}", event.getMachines().getNamesList());
         } else if (event.hasMended()) {
             LOG.warn(
-                    "Replacing the output of task {} of job {}: {}",
+                    "Task {} of job {} runs again: {}{}",
                     event.getMended().getTask(),
                     event.getMended().getJobId(),
+                    event.getMended().getMachineWithDiskError().replaceFirst(".+", "a disk of $0 failed it: "),
                     event.getMended().getDescription());
         } else if (event.hasMachineProblems()) {
             LOG.warn(

@@ -12,6 +12,7 @@ import io.quorate.engine.plan.RunState.BatchId;
 import io.quorate.protocol.model.TaskLayout;
 import io.quorate.protocol.wire.Attempt;
 import io.quorate.protocol.wire.EngineEvent;
+import io.quorate.protocol.wire.Mended;
 import io.quorate.protocol.wire.RunTasks;
 import io.quorate.protocol.wire.Trouble;
 import java.util.ArrayList;
@@ -422,6 +423,19 @@ public final class JobStages {
         if (succeeded && !run.tasks.isEmpty()) {
             // The run ended early, most likely because the batch's output did not fit in memory.
             shrinkBatches(run.stage);
+        }
+    }
+
+    /** A disk may have room for a probe and not for this job's tasks. So the job avoids the machine, and says why. */
+    public void diskFailed(long runId, String description) {
+        RunState run = runs.get(runId);
+        if (run != null && !run.tasks.isEmpty() && placement.avoid(run.machine.name())) {
+            Mended.Builder notice = Mended.newBuilder()
+                    .setJobId(job.id())
+                    .setTask(run.tasks.element())
+                    .setDescription(description)
+                    .setMachineWithDiskError(run.machine.name());
+            effects.events().add(EngineEvent.newBuilder().setMended(notice).build());
         }
     }
 

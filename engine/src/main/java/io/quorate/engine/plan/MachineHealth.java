@@ -78,7 +78,7 @@ public final class MachineHealth {
             setProblem(state, "it has not finished a test job in " + UNANSWERED_SECONDS + " s");
         }
         // A new executor could not start without its scratch folder, and the cause would no longer be reported.
-        boolean restartMayHelp = state.probing || state.finding != Finding.SCRATCH_UNWRITABLE;
+        boolean restartMayHelp = state.finding != Finding.SCRATCH_UNWRITABLE;
         if (state.stalledHeartbeats >= RESTART_HEARTBEATS
                 && restartMayHelp
                 && ticksUntilRestart == 0

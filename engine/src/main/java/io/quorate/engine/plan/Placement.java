@@ -9,7 +9,7 @@ import java.util.Map;
  * The machines that one job's stages may use, and whether a submitted stage still names the right ones.
  *
  * <p>Spark retries a failed batch on the first free core, which is usually the core that failed it, and gives the whole
- * stage up at the fourth failure. So a machine that fails one batch twice, as with a nearly full disk, is avoided.
+ * stage up at the fourth failure. So a machine that fails one batch twice is avoided, as is one whose disk fails a task.
  */
 final class Placement {
     /** A minute. */
@@ -47,8 +47,13 @@ final class Placement {
         if (succeeded) {
             failures.remove(run.batch);
         } else if (machine.equals(failures.put(run.batch, machine))) {
-            failing.put(machine, ticks + FAILING_TICKS);
+            avoid(machine);
         }
+    }
+
+    /** Returns whether the machine was not avoided before. */
+    boolean avoid(String machine) {
+        return failing.put(machine, ticks + FAILING_TICKS) == null;
     }
 
     List<MachineInfo> acceptable(Stage.Request request) {

@@ -1,5 +1,6 @@
 package io.quorate.engine.spark;
 
+import com.google.common.base.Throwables;
 import com.google.common.collect.AbstractIterator;
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Iterables;
@@ -25,6 +26,7 @@ import java.util.Optional;
 import java.util.function.Supplier;
 import org.apache.spark.TaskContext;
 import org.apache.spark.util.TaskCompletionListener;
+import org.apache.spark.util.TaskFailureListener;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import scala.Tuple2;
@@ -58,7 +60,7 @@ final class BatchRun extends AbstractIterator<Tuple2<Integer, ShuffleBlock>> imp
 
     private int nextPartition;
     private boolean succeeded;
-    private boolean fetchFailed;
+    private volatile boolean fetchFailed;
 
     /** Once this is set, the job's thread reports nothing more. Guarded by {@link #reporting}. */
     private volatile boolean stopped;
@@ -87,6 +89,8 @@ final class BatchRun extends AbstractIterator<Tuple2<Integer, ShuffleBlock>> imp
             throws IOException {
         BatchRun self = new BatchRun(job, context.taskAttemptId(), slices);
         context.addTaskCompletionListener((TaskCompletionListener) self::end);
+        context.addTaskFailureListener(
+                (TaskFailureListener) (failed, error) -> self.reportDiskError(Throwables.getStackTraceAsString(error)));
         String executor = self.services.machine().executor();
         if (!(self.services.ask(new Messages.RunStarted(job, stage, batch, self.run, executor))
                 instanceof Assignment assignment)) {
@@ -253,11 +257,28 @@ final class BatchRun extends AbstractIterator<Tuple2<Integer, ShuffleBlock>> imp
     @Override
     public boolean failed(AttemptOutcome outcome) throws IOException {
         services.taskFailed().set(true);
+        if (outcome instanceof AttemptOutcome.Failed failure) {
+            Attempt attempt = failure.attempt();
+            reportDiskError(attempt.getTrouble().getDescription() + attempt.getDetail());
+        }
         if (pieces.isStreaming()) {
             stopWith(new TaskReport.NoOutput(outcome));
             return false;
         }
         return report(new TaskReport.NoOutput(outcome));
+    }
+
+    /** The driver must hear of it before the task is tried again. A failed fetch is another machine's error. */
+    private void reportDiskError(String error) {
+        Optional<String> description =
+                fetchFailed ? Optional.empty() : services.scratch().explain(error);
+        try {
+            if (description.isPresent()) {
+                services.ask(new Messages.DiskFailed(job, run, description.get()));
+            }
+        } catch (IOException e) {
+            LOG.debug("The driver has not heard that a disk failed", e);
+        }
     }
 
     /** Returns whether to run the next task. */

@@ -8,7 +8,7 @@ import io.quorate.engine.model.DriverStatus;
 import io.quorate.engine.model.MachineInfo;
 import io.quorate.engine.model.ProbeResult;
 import io.quorate.engine.plan.Heartbeat;
-import io.quorate.engine.task.Prober;
+import io.quorate.engine.task.ScratchDisk;
 import io.quorate.engine.task.TaskRunner;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -47,6 +47,7 @@ final class ExecutorAgent implements ExecutorPlugin {
             PluginContext driver,
             MachineInfo machine,
             TaskRunner taskRunner,
+            ScratchDisk scratch,
             ExecutorService threads,
             AtomicBoolean taskFailed,
             AtomicReference<List<Long>> stoppedRuns) {
@@ -118,7 +119,13 @@ final class ExecutorAgent implements ExecutorPlugin {
         MachineInfo machine = new MachineInfo(driver.executorID(), name, welcome.host(), welcome.cores());
         TaskRunner taskRunner = new TaskRunner(welcome.settings(), scratch);
         Services services = new Services(
-                driver, machine, taskRunner, threads, new AtomicBoolean(), new AtomicReference<>(List.of()));
+                driver,
+                machine,
+                taskRunner,
+                new ScratchDisk(scratch),
+                threads,
+                new AtomicBoolean(),
+                new AtomicReference<>(List.of()));
         while (!stopped && !taskRunner.needsRestart()) {
             if (heartbeat(services) instanceof Heartbeat.Reply reply) {
                 if (reply.restart()) {
@@ -157,10 +164,7 @@ final class ExecutorAgent implements ExecutorPlugin {
 
     private ProbeResult probe(Services services) {
         try {
-            shuffleFolders.probe();
-            return services.taskRunner().probe(services.machine());
-        } catch (IOException e) {
-            return Prober.unwritableScratch(e);
+            return shuffleFolders.probe().orElseGet(() -> services.taskRunner().probe(services.machine()));
         } catch (RuntimeException | Error e) {
             LOG.warn("A probe broke down", e);
             return new ProbeResult(ProbeResult.Finding.FAILED, "a test job broke down; see the executor's log");

@@ -29,6 +29,9 @@ final class Messages {
     record RunEnded(int job, long run, boolean succeeded, boolean fetchFailed, List<TaskReport> last)
             implements Serializable {}
 
+    /** The run's task, or Spark's writing of its output, has met an error of a disk. */
+    record DiskFailed(int job, long run, String description) implements Serializable {}
+
     /** Spark could not fetch what this run wrote. */
     record FetchFailed(long run) implements Serializable {}
 

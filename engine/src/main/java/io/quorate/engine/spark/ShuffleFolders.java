@@ -1,12 +1,14 @@
 package io.quorate.engine.spark;
 
+import io.quorate.engine.model.ProbeResult;
+import io.quorate.engine.task.ScratchDisk;
 import java.io.File;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 
 /**
  * The folders in which Spark writes this executor's shuffle files, one on each disk. Spark makes each only once, so
@@ -30,11 +32,16 @@ record ShuffleFolders(List<Path> folders) {
         folders.forEach(folder -> folder.toFile().mkdirs());
     }
 
-    void probe() throws IOException {
+    /** Empty if every one of them can be written. */
+    Optional<ProbeResult> probe() {
         for (Path folder : folders) {
-            Path file = Files.createDirectories(folder)
-                    .resolve("probe-" + ProcessHandle.current().pid() + ".lock");
-            Files.delete(Files.writeString(file, "probe"));
+            ScratchDisk disk = new ScratchDisk(folder);
+            try {
+                disk.check();
+            } catch (IOException e) {
+                return Optional.of(disk.unwritable(e));
+            }
         }
+        return Optional.empty();
     }
 }

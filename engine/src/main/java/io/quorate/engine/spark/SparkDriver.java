@@ -369,6 +369,10 @@ public final class SparkDriver {
                 assignment.ifPresent(owner::runStarted);
                 return assignment.isPresent() ? assignment.get() : new Messages.Refused();
             }
+            if (message instanceof Messages.DiskFailed failure) {
+                planner.find(failure.job()).ifPresent(job -> job.diskFailed(failure.run(), failure.description()));
+                return true;
+            }
             if (message instanceof Messages.IsExecutorAwaited) {
                 return planner.awaitsExecutor();
             }

@@ -83,6 +83,8 @@ final class IsolatingTaskExecutor implements TaskExecutor {
             needsFreshJvm = false;
             AttemptOutcome outcome =
                     taken.compute(spec.withMemoryAtMost((long) (heapBytes * KERNEL_SHARE)), input, output, progress);
+            // The job's own code may have met the disk's error, and failed or gone on without a file. Neither counts.
+            new ScratchDisk(job.spills()).check();
             return failureIn(outcome)
                             .map(failure -> isConfirmed(failure.getResult(), taken))
                             .orElse(true)

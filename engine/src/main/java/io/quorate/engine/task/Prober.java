@@ -19,7 +19,7 @@ import java.nio.file.Path;
  * job of two maps and one reduce, whose answer is known. That job reads its input from the scratch disk, writes its part
  * there and reads the part back. One probe runs at a time.
  */
-public final class Prober {
+final class Prober {
     private static final int MAPS = 2;
     private static final String INPUT = "b\na\nc\na\nb\na\n";
     private static final ByteString ANSWER = Digests.sha256(ByteString.copyFromUtf8("a\t3\nb\t2\nc\t1\n"));
@@ -37,10 +37,14 @@ public final class Prober {
     }
 
     synchronized ProbeResult probe(MachineInfo machine) {
+        ScratchDisk disk = new ScratchDisk(folder);
         try {
-            writeToScratch();
+            if (TaskHooks.INSTALLED.isPresent()) {
+                TaskHooks.INSTALLED.get().beforeProbe();
+            }
+            disk.check();
         } catch (IOException e) {
-            return unwritableScratch(e);
+            return disk.unwritable(e);
         }
         if (job != null && !job.hasInput()) {
             return new ProbeResult(Finding.SCRATCH_DELETED, "the files in its scratch folder were deleted");
@@ -58,13 +62,6 @@ public final class Prober {
         return new ProbeResult(Finding.PASSED, "");
     }
 
-    private void writeToScratch() throws IOException {
-        if (TaskHooks.INSTALLED.isPresent()) {
-            TaskHooks.INSTALLED.get().beforeProbe();
-        }
-        Files.delete(Files.writeString(Files.createDirectories(folder).resolve("written"), INPUT));
-    }
-
     private void runJob(MachineInfo machine) throws IOException {
         if (job == null) {
             job = new BuiltInJob(folder, ProbeJob.class, file -> Files.writeString(file, INPUT));
@@ -74,10 +71,6 @@ public final class Prober {
         if (!result.getPartSha256().equals(ANSWER)) {
             throw new IOException("its answer was wrong");
         }
-    }
-
-    public static ProbeResult unwritableScratch(IOException cause) {
-        return failure(Finding.SCRATCH_UNWRITABLE, "its scratch folder cannot be written", cause);
     }
 
     private static ProbeResult failure(Finding finding, String what, Throwable cause) {

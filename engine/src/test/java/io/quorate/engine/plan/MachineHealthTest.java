@@ -130,6 +130,18 @@ class MachineHealthTest {
         assertThat(restarted).containsExactly(A1);
     }
 
+    /** A new executor could not start, so the machine and its problem would vanish from what the site reports. */
+    @Test
+    void anExecutorWithoutScratchIsNotRestartedBecauseAProbeIsOnItsWay() {
+        findings.put(A1, Finding.SCRATCH_UNWRITABLE);
+        pass(2 * MachineHealth.RESTART_HEARTBEATS);
+        findings.remove(A1);
+        pass(2 * MachineHealth.DOUBTED_HEARTBEATS);
+
+        assertThat(restarted).isEmpty();
+        assertThat(health.problems()).containsOnlyKeys("a1");
+    }
+
     @Test
     void pausedMachinesAreReportedAndKeepTheirExecutors() {
         pass(1);

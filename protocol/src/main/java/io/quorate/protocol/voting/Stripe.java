@@ -190,7 +190,11 @@ final class Stripe {
 
     void onMended(Mended mended) {
         String predicate = "has a damaged segment, and is run again: " + mended.getDescription() + ".";
-        if (mended.getMachineAtFault().isEmpty()) {
+        String disk = mended.getMachineWithDiskError();
+        if (!disk.isEmpty()) {
+            String cause = "met a disk error on machine " + disk + ", which this job avoids for a minute: ";
+            findings.ofTask(mended.getTask(), disk, cause + mended.getDescription() + ".");
+        } else if (mended.getMachineAtFault().isEmpty()) {
             findings.ofTask(mended.getTask(), predicate);
         } else {
             findings.machineAtFault(mended.getMachineAtFault(), mended.getTask(), predicate);

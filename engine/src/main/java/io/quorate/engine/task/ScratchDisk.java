@@ -1,0 +1,64 @@
+package io.quorate.engine.task;
+
+import io.quorate.engine.model.ProbeResult;
+import java.io.IOException;
+import java.nio.file.FileSystemException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.regex.MatchResult;
+import java.util.regex.Pattern;
+
+/** Tells whether the disk under one of a machine's scratch folders works, and what its operator should do if not. */
+public record ScratchDisk(Path folder) {
+    /** A task that fills a disk deletes its files as it fails, so a full disk is seldom found with nothing free. */
+    private static final long LEAST_FREE_BYTES = 32L << 20;
+
+    /** Java gives no error number, only the text of the C library. Executors and their children run in its C locale. */
+    private static final Pattern ERRORS = Pattern.compile("No space left on device|Disk quota exceeded|File too large"
+            + "|Input/output error|Read-only file system|Structure needs cleaning");
+
+    /** What Spark appends to the folder that the operator has named. */
+    private static final Pattern SPARKS_FOLDERS = Pattern.compile("(/spark-[^/]*/executor-[^/]*)?/blockmgr-.*");
+
+    /** Throws unless a file can be written and there is room for more. */
+    public void check() throws IOException {
+        Path file = Files.createTempFile(Files.createDirectories(folder), "probe-", ".lock");
+        try {
+            Files.writeString(file, "probe");
+        } finally {
+            Files.delete(file);
+        }
+        if (folder.toFile().getUsableSpace() < LEAST_FREE_BYTES) {
+            throw new IOException("No space left on device");
+        }
+    }
+
+    /** @param cause what {@link #check} threw */
+    public ProbeResult unwritable(IOException cause) {
+        String reason = cause instanceof FileSystemException failed
+                ? Objects.requireNonNullElse(
+                        failed.getReason(), failed.getClass().getSimpleName())
+                : cause.getMessage();
+        return new ProbeResult(
+                ProbeResult.Finding.SCRATCH_UNWRITABLE, "its scratch folder cannot be written: " + advise(reason));
+    }
+
+    /** What happened and what to do, if a task's error reads like that of a disk. */
+    public Optional<String> explain(String error) {
+        return ERRORS.matcher(error)
+                .results()
+                .findFirst()
+                .map(MatchResult::group)
+                .map(this::advise);
+    }
+
+    private String advise(String reason) {
+        return "%s. Free space on the disk of %s (%,d MiB are free) or mend it; the machine returns by itself"
+                .formatted(
+                        reason,
+                        SPARKS_FOLDERS.matcher(folder.toString()).replaceFirst(""),
+                        folder.toFile().getUsableSpace() >> 20);
+    }
+}
