@@ -24,7 +24,30 @@ public final class Jobs {
                 || plan.rounds().get(plan.rounds().size() - 1).fanIn() > 0) {
             throw new InvalidJobException(className + ": only a round between two others can be a gathering one");
         }
+        if (plan.stripeKey().isPresent()) {
+            checkStripes(className, plan);
+        }
         return plan;
+    }
+
+    /** Refuses what would give another result in several stripes than in one. */
+    private static void checkStripes(String className, Plan plan) throws InvalidJobException {
+        for (int index = 0; index < plan.rounds().size(); index++) {
+            Round round = plan.rounds().get(index);
+            boolean isLast = index == plan.rounds().size() - 1;
+            String place = className + " is striped, so round " + (index + 1);
+            if ((isLast || round.sorted()) && !round.stripeKey().equals(StripeKey.ITSELF)) {
+                throw new InvalidJobException(
+                        place + " is cut by its own keys: start them with the stripe key, and leave out its stripedBy");
+            }
+            if (round.fixedPartitions().isPresent()
+                    && (!isLast || round.fixedPartitions().getAsInt() > 1)) {
+                throw new InvalidJobException(place + " cannot fix its partitions, since each stripe has its own");
+            }
+            if (isLast && !round.sorted() && !round.partitioner().equals(Partitioner.HASH)) {
+                throw new InvalidJobException(place + " cannot place keys in parts, since each stripe has its own");
+            }
+        }
     }
 
     private static Job instantiate(ClassLoader loader, String className) throws InvalidJobException {

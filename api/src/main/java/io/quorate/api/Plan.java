@@ -2,6 +2,7 @@ package io.quorate.api;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.Optional;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
@@ -13,9 +14,10 @@ import java.util.function.Supplier;
  * @param longestLineBytes longer lines, LF excluded, go to {@link Mapper#skipLongLine}
  * @param format how the last round's pairs become the bytes of a part
  * @param raw see {@link #rawInput}
+ * @param stripeKey see {@link #stripedBy}
  */
 public record Plan(
-        Supplier<? extends Mapper> mapper, int longestLineBytes, List<Round> rounds, Format format, boolean raw) {
+        Supplier<? extends Mapper> mapper, int longestLineBytes, List<Round> rounds, Format format, boolean raw, Optional<StripeKey> stripeKey) {
     /** Far beyond ordinary text, yet small enough for every core of a machine to hold a few copies. */
     public static final int DEFAULT_LONGEST_LINE_BYTES = 16 << 20;
 
@@ -25,6 +27,7 @@ public record Plan(
     public Plan {
         requireNonNull(mapper, "mapper");
         requireNonNull(format, "format");
+        requireNonNull(stripeKey, "stripeKey");
         rounds = List.copyOf(rounds);
         if (longestLineBytes < 1 || longestLineBytes > MAX_LINE_BYTES) {
             throw new IllegalArgumentException(
@@ -37,11 +40,11 @@ public record Plan(
     }
 
     public static Plan map(Supplier<? extends Mapper> mapper) {
-        return new Plan(mapper, DEFAULT_LONGEST_LINE_BYTES, List.of(), Format.KEY_TAB_VALUE, false);
+        return new Plan(mapper, DEFAULT_LONGEST_LINE_BYTES, List.of(), Format.KEY_TAB_VALUE, false, Optional.empty());
     }
 
     public Plan longestLine(int bytes) {
-        return new Plan(mapper, bytes, rounds, format, raw);
+        return new Plan(mapper, bytes, rounds, format, raw, stripeKey);
     }
 
     /**
@@ -49,18 +52,35 @@ public record Plan(
      * file in a known binary format, such as Parquet, fails the job. {@link HiddenFiles} are left out either way.
      */
     public Plan rawInput() {
-        return new Plan(mapper, longestLineBytes, rounds, format, true);
+        return new Plan(mapper, longestLineBytes, rounds, format, true, stripeKey);
+    }
+
+    /**
+     * Declares that different keys of the last round never meet: a line contributes only to the one that {@code ofLine}
+     * names. A large job is then cut into stripes, which are ranges of those keys, and the sites share the stripes.
+     *
+     * <p>The function sees every line before the mapper does, valid or not, so it must be cheap and must not throw. A
+     * pair that leaves its stripe fails the job. An earlier round whose keys do not start with the stripe key needs
+     * {@link Round#stripedBy}. The last round gets a new reducer for each key, which may emit only while it reduces.
+     */
+    public Plan stripedBy(StripeKey ofLine) {
+        return new Plan(mapper, longestLineBytes, rounds, format, raw, Optional.of(ofLine));
+    }
+
+    /** The same plan with another mapper. */
+    public Plan mappedBy(Supplier<? extends Mapper> newMapper) {
+        return new Plan(newMapper, longestLineBytes, rounds, format, raw, stripeKey);
     }
 
     /** Adds a round, which reads what the map or the round before it emits. */
     public Plan reduce(Round round) {
         List<Round> longer = new ArrayList<>(rounds);
         longer.add(round);
-        return new Plan(mapper, longestLineBytes, longer, format, raw);
+        return new Plan(mapper, longestLineBytes, longer, format, raw, stripeKey);
     }
 
     public Plan writtenAs(Format newFormat) {
-        return new Plan(mapper, longestLineBytes, rounds, newFormat, raw);
+        return new Plan(mapper, longestLineBytes, rounds, newFormat, raw, stripeKey);
     }
 
     /** The plan that runs if the first round has so many partitions: see {@link Round#gathering}. */
@@ -73,7 +93,7 @@ public record Plan(
                 sized.add(round.inPartitions(firstPartitions / round.fanIn()));
             }
         }
-        return new Plan(mapper, longestLineBytes, sized, format, raw);
+        return new Plan(mapper, longestLineBytes, sized, format, raw, stripeKey);
     }
 
     /** The number of partitions in each round that runs, given the number that the submitter asked for. */

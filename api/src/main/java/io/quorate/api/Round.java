@@ -14,6 +14,7 @@ import java.util.function.Supplier;
  * @param fixedPartitions empty if the submitter chooses
  * @param sorted whether partitions are ranges of keys, in which case the partitioner is not used
  * @param fanIn zero, or see {@link #gathering}
+ * @param stripeKey see {@link #stripedBy}
  */
 public record Round(
         Supplier<? extends Reducer> reducer,
@@ -21,7 +22,8 @@ public record Round(
         OptionalInt fixedPartitions,
         Partitioner partitioner,
         boolean sorted,
-        int fanIn) {
+        int fanIn,
+        StripeKey stripeKey) {
 
     /** Fewer tasks than this save less time than a round costs. */
     static final int LEAST_GATHERING_PARTITIONS = 4;
@@ -30,6 +32,7 @@ public record Round(
         requireNonNull(reducer, "reducer");
         requireNonNull(combiner, "combiner");
         requireNonNull(partitioner, "partitioner");
+        requireNonNull(stripeKey, "stripeKey");
         if (fixedPartitions.orElse(1) < 1) {
             throw new IllegalArgumentException("a round needs a partition at least, not " + fixedPartitions.getAsInt());
         }
@@ -37,15 +40,15 @@ public record Round(
 
     /** A round that spreads keys by their hash, over as many partitions as the submitter asks for. */
     public static Round of(Supplier<? extends Reducer> reducer) {
-        return new Round(reducer, Optional.empty(), OptionalInt.empty(), Partitioner.HASH, false, 0);
+        return new Round(reducer, Optional.empty(), OptionalInt.empty(), Partitioner.HASH, false, 0, StripeKey.ITSELF);
     }
 
     public Round combinedBy(Supplier<? extends Combiner> newCombiner) {
-        return new Round(reducer, Optional.of(newCombiner), fixedPartitions, partitioner, sorted, fanIn);
+        return new Round(reducer, Optional.of(newCombiner), fixedPartitions, partitioner, sorted, fanIn, stripeKey);
     }
 
     public Round inPartitions(int partitions) {
-        return new Round(reducer, combiner, OptionalInt.of(partitions), partitioner, sorted, 0);
+        return new Round(reducer, combiner, OptionalInt.of(partitions), partitioner, sorted, 0, stripeKey);
     }
 
     /**
@@ -57,11 +60,16 @@ public record Round(
         if (newFanIn < 1) {
             throw new IllegalArgumentException("a round gathers one partition at least, not " + newFanIn);
         }
-        return new Round(reducer, combiner, OptionalInt.empty(), partitioner, sorted, newFanIn);
+        return new Round(reducer, combiner, OptionalInt.empty(), partitioner, sorted, newFanIn, stripeKey);
+    }
+
+    /** Finds the stripe key in a key of this round, which must not be the last: see {@link Plan#stripedBy}. */
+    public Round stripedBy(StripeKey ofKey) {
+        return new Round(reducer, combiner, fixedPartitions, partitioner, sorted, fanIn, ofKey);
     }
 
     public Round partitionedBy(Partitioner newPartitioner) {
-        return new Round(reducer, combiner, fixedPartitions, newPartitioner, false, fanIn);
+        return new Round(reducer, combiner, fixedPartitions, newPartitioner, false, fanIn, stripeKey);
     }
 
     /**
@@ -69,6 +77,6 @@ public record Round(
      * running the mapper on a fixed sample of the dataset, so only the first round can have them.
      */
     public Round partitionedByRange() {
-        return new Round(reducer, combiner, fixedPartitions, partitioner, true, fanIn);
+        return new Round(reducer, combiner, fixedPartitions, partitioner, true, fanIn, stripeKey);
     }
 }

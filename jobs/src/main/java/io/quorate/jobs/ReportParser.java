@@ -2,6 +2,7 @@ package io.quorate.jobs;
 
 import static io.quorate.jobs.Words.ALL;
 
+import io.quorate.api.BytesBuilder;
 import io.quorate.api.Bytes;
 import java.time.Month;
 import java.time.Year;
@@ -42,6 +43,26 @@ final class ReportParser {
     private long setLow;
     private long report;
     private long amount;
+
+    /** The {@link NettingSet} of a valid line, and anything for another. It checks only that it stays within the line. */
+    static Bytes setOf(Bytes line, BytesBuilder set) {
+        if (line.length() < AMOUNT + 1 + DATE_AND_STATUS_BYTES + LAST_COMMAS) {
+            return set;
+        }
+        int firstDigits = Words.countBeforeComma(line.longAt(AMOUNT));
+        int digits = firstDigits + (Words.countBeforeComma(line.longAt(AMOUNT + Long.BYTES)) & -(firstDigits >> 3));
+        if (digits == 2 * Long.BYTES) {
+            digits = line.find((byte) ',', AMOUNT + digits) - AMOUNT;
+        }
+        int amountEnd = Math.min(AMOUNT + digits, line.length() - DATE_AND_STATUS_BYTES);
+        long pairs = Words.parseDecimalPairs(dateDigits(line.longAt(amountEnd), line.longAt(amountEnd + Long.BYTES)));
+        int date = NettingSet.date((int) (pairs >>> 48) * 100 + (short) (pairs >>> 32), (short) (pairs >>> 16), (short) pairs);
+        long debtor = Words.parseBase36(line.longAt(DEBTOR));
+        long creditor = Words.parseBase36(line.longAt(CREDITOR));
+        long bankA = creditor ^ ((debtor ^ creditor) & ((debtor - creditor) >> 63));
+        int currency = NettingSet.currency((int) (line.longAt(CURRENCY) >>> 40));
+        return set.appendLong(NettingSet.high(date, currency, bankA)).appendLong(NettingSet.low(bankA, debtor ^ creditor ^ bankA));
+    }
 
     /** False if the line is to be rejected. Otherwise the accessors describe it. */
     boolean parse(Bytes line) {
@@ -148,9 +169,13 @@ final class ReportParser {
         return commas + Long.bitCount(Words.markEqual(line.longAt(line.length() - Long.BYTES), ',') & unseen);
     }
 
-    /** From the words ",YYYY-MM" and "-DD,NEW,". */
+    /** "YYYYMMDD", from the words ",YYYY-MM" and "-DD,NEW,". */
+    private static long dateDigits(long first, long second) {
+        return ((first << 8) & 0xFFFFFFFF_00000000L) | ((first & 0xFFFF) << 16) | ((second >>> 40) & 0xFFFF);
+    }
+
     private static int parseDate(long first, long second) {
-        long digits = ((first << 8) & 0xFFFFFFFF_00000000L) | ((first & 0xFFFF) << 16) | ((second >>> 40) & 0xFFFF);
+        long digits = dateDigits(first, second);
         if (first >>> 56 != ','
                 || (byte) (first >>> 16) != '-'
                 || second >>> 56 != '-'

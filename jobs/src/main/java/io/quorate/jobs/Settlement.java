@@ -5,7 +5,7 @@ import io.quorate.api.BytesBuilder;
 import io.quorate.api.Context;
 import io.quorate.api.Format;
 import io.quorate.api.Job;
-import io.quorate.api.Mapper;
+import io.quorate.api.ValidatingMapper;
 import io.quorate.api.Parameters;
 import io.quorate.api.Plan;
 import io.quorate.api.Reducer;
@@ -21,6 +21,9 @@ import io.quorate.api.Values;
  * <p>The last round is one task, and the partial totals number up to sets times partitions. So from 64 partitions on,
  * a round before it shares the adding among several tasks. The result is the same.
  *
+ * <p>Different sets never meet, so the job is striped by set. The count of rejected lines sorts after every set, and
+ * belongs to the last stripe.
+ *
  * <pre>
  * to round one  | uetr, scrambled (16) | NettingSet (16) |  ->  | Reports (8) |
  * to the others | NettingSet (16) |              ->  | SetTotals |
@@ -32,6 +35,7 @@ public final class Settlement implements Job {
     /** A task of subtotals then reads some 25 MB at most, on a night of 50,000 sets. */
     private static final int PARTITIONS_PER_SUBTOTAL = 16;
 
+    private static final int SET_OFFSET = 16;
     private static final long ODD_MULTIPLIER = 0x9E3779B97F4A7C15L;
 
     private static final String REJECTED_COUNTER = "rejected lines";
@@ -40,7 +44,9 @@ public final class Settlement implements Job {
     public Plan plan(Parameters parameters) {
         return Plan.map(Parse::new)
                 .longestLine(LONGEST_LINE_BYTES)
+                .stripedBy(ReportParser::setOf)
                 .reduce(Round.of(Match::new)
+                        .stripedBy(Settlement::setOfPayment)
                         .partitionedBy(Settlement::partition)
                         .combinedBy(() -> Settlement::mergeReports))
                 .reduce(Round.of(Subtotal::new).gathering(PARTITIONS_PER_SUBTOTAL))
@@ -57,6 +63,10 @@ public final class Settlement implements Job {
         return key.length() == 1;
     }
 
+    private static Bytes setOfPayment(Bytes key, BytesBuilder set) {
+        return isRejectedKey(key) ? key : set.appendLong(key.longAt(SET_OFFSET)).appendLong(key.longAt(SET_OFFSET + Long.BYTES));
+    }
+
     /** A key's first word already depends on all the others, so one more product spreads it as well as a hash. */
     private static int partition(Bytes key, int partitions) {
         return isRejectedKey(key) ? 0 : (int) ((((key.longAt(0) * ODD_MULTIPLIER) >>> 32) * partitions) >>> 32);
@@ -67,18 +77,24 @@ public final class Settlement implements Job {
         combined.appendLong(Reports.merge(reports));
     }
 
-    private static final class Parse implements Mapper {
+    private static final class Parse implements ValidatingMapper {
         private final ReportParser parser = new ReportParser();
         private final BytesBuilder key = new BytesBuilder();
         private final BytesBuilder value = new BytesBuilder();
         private long rejected;
 
         @Override
-        public void map(Bytes line, Context context) {
-            if (!parser.parse(line)) {
-                rejected++;
-                return;
-            }
+        public boolean isValid(Bytes line) {
+            return parser.parse(line);
+        }
+
+        @Override
+        public void mapInvalid(Bytes line, Context context) {
+            rejected++;
+        }
+
+        @Override
+        public void mapValid(Bytes line, Context context) {
             // Sorting is quickest when keys differ early, and UUIDs that hold a time do not. Given the other
             // words the first can be undone, so distinct payments stay distinct.
             long others = stir(parser.uetrLow()) + stir(stir(parser.setHigh()) + parser.setLow());
@@ -106,8 +122,6 @@ public final class Settlement implements Job {
     }
 
     private static final class Match implements Reducer {
-        private static final int SET_OFFSET = 16;
-
         private final TotalsTable totals = new TotalsTable();
 
         @Override

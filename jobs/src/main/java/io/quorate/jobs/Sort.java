@@ -1,12 +1,14 @@
 package io.quorate.jobs;
 
+import io.quorate.api.Context;
+import io.quorate.api.Values;
+import io.quorate.api.StripeKey;
 import io.quorate.api.Bytes;
 import io.quorate.api.Format;
 import io.quorate.api.Job;
 import io.quorate.api.Mapper;
 import io.quorate.api.Parameters;
 import io.quorate.api.Plan;
-import io.quorate.api.Reducer;
 import io.quorate.api.Round;
 
 /** The parts, joined in name order, are the input's lines in byte order, each ended by LF. */
@@ -15,7 +17,8 @@ public final class Sort implements Job {
     public Plan plan(Parameters parameters) {
         return Plan.map(Sort::counter)
                 .longestLine(Plan.MAX_LINE_BYTES)
-                .reduce(Round.of(Sort::repeater).combinedBy(Counts::new).partitionedByRange())
+                .stripedBy(StripeKey.ITSELF)
+                .reduce(Round.of(() -> Sort::repeat).combinedBy(Counts::new).partitionedByRange())
                 .writtenAs(Format.KEY_LINES);
     }
 
@@ -25,13 +28,9 @@ public final class Sort implements Job {
     }
 
     /** Equal lines travel as one, with their count. */
-    private static Reducer repeater() {
-        Counts counts = new Counts();
-        Bytes one = Counts.one();
-        return (line, values, context) -> {
-            for (long left = counts.sum(values); left > 0; left--) {
-                context.emit(line, one);
-            }
-        };
+    private static void repeat(Bytes line, Values counts, Context context) {
+        for (long left = new Counts().sum(counts); left > 0; left--) {
+            context.emit(line, line);
+        }
     }
 }

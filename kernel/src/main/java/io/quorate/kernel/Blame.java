@@ -36,6 +36,9 @@ final class Blame {
 
     private final Runnable progress;
     private Throwable trouble;
+    /** Null unless the job has broken a rule. */
+    private RuntimeException brokenRule;
+
     private int steps;
 
     Blame(Runnable progress) {
@@ -48,6 +51,20 @@ final class Blame {
             trouble = thrown;
         }
         return new Interruption(trouble);
+    }
+
+    /** For a rule that the job has broken: throw what this returns. The task fails even if the job swallows it. */
+    RuntimeException insistOn(RuntimeException broken) {
+        if (brokenRule == null) {
+            brokenRule = broken;
+        }
+        return broken;
+    }
+
+    void failIfRuleWasBroken() throws IOException, JobFailure {
+        if (brokenRule != null) {
+            throw onJob(brokenRule, "");
+        }
     }
 
     /** Keeps a job that has swallowed trouble away from whatever the trouble left half done. */

@@ -26,7 +26,7 @@ final class CanonicalDigests {
 
     private static final String KERNEL_PACKAGE = "io.quorate.kernel.";
     private static final List<String> CALLERS_OF_JOB =
-            List.of(JobRunner.class.getName(), SegmentWriter.class.getName(), LoadedJob.class.getName());
+            List.of(JobRunner.class.getName(), SegmentWriter.class.getName(), CollectedOutput.class.getName(), LoadedJob.class.getName());
 
     private final MessageDigest sha256 = sha256();
 

@@ -102,6 +102,10 @@ final class Collector extends TaskContext {
         return segmentBytes;
     }
 
+    int partitions() {
+        return partitions;
+    }
+
     /** All that was emitted. Repeated pairs are never spilled, since a spill has no place for their counts. */
     Run sorted() throws IOException {
         List<Run> runs = new ArrayList<>();

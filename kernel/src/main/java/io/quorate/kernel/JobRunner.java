@@ -9,7 +9,6 @@ import io.quorate.api.PartitionReducer;
 import io.quorate.api.Plan;
 import io.quorate.api.RawSplit;
 import io.quorate.api.Reducer;
-import io.quorate.api.Round;
 import io.quorate.api.SplitMapper;
 import java.io.IOException;
 import java.util.List;
@@ -83,9 +82,9 @@ final class JobRunner {
         }
     }
 
-    static void reduce(Round round, Run input, TaskContext context, AdapterRun.Place place)
+    static void reduce(Supplier<? extends Reducer> reducers, Run input, TaskContext context, AdapterRun.Place place)
             throws IOException, JobFailure {
-        run(round.reducer(), context, reducer -> {
+        run(reducers, context, reducer -> {
             if (reducer instanceof PartitionReducer whole) {
                 AdapterRun adapter = new AdapterRun(context, place);
                 context.task.blame().run(() -> whole.reducePartition(adapter.open(input), adapter));
@@ -143,5 +142,6 @@ final class JobRunner {
             throw first;
         }
         blame.run(code::close);
+        blame.failIfRuleWasBroken();
     }
 }

@@ -32,18 +32,28 @@ final class KeySample extends TaskContext {
     /** Keys that are alike for longer than this share a partition. */
     private static final int MAX_KEY_BYTES = 4096;
 
+    private final boolean bySize;
     private List<byte[]> keys = new ArrayList<>();
     private long heldBytes;
     private long bytesPerKey = 1;
     private long bytesToNextKey;
 
-    private KeySample(Task task) {
+    private KeySample(Task task, boolean bySize) {
         super(task);
+        this.bySize = bySize;
     }
 
     /** Sorted. */
     static List<byte[]> take(Task task, Plan plan, Dataset dataset, int partitions) throws IOException, JobFailure {
-        KeySample sample = new KeySample(task);
+        return take(new KeySample(task, true), plan, dataset, partitions);
+    }
+
+    /** Sorted, and each as often as it is emitted, whatever its size. */
+    static List<byte[]> takeByCount(Task task, Plan plan, Dataset dataset) throws IOException, JobFailure {
+        return take(new KeySample(task, false), plan, dataset, 1);
+    }
+
+    private static List<byte[]> take(KeySample sample, Plan plan, Dataset dataset, int partitions) throws IOException, JobFailure {
         long count = Math.max(MIN_WINDOWS, Math.min(MAX_WINDOWS, (long) WINDOWS_PER_PARTITION * partitions));
         List<Split> windows = windows(dataset, count, WINDOW_BYTES);
         JobRunner.map(
@@ -111,7 +121,7 @@ final class KeySample extends TaskContext {
     @Override
     public void emit(Bytes key, Bytes value) {
         checkSize(key, value);
-        bytesToNextKey -= Records.size(key, value);
+        bytesToNextKey -= bySize ? Records.size(key, value) : 1;
         byte[] copy = null;
         while (bytesToNextKey < 0) {
             if (copy == null) {

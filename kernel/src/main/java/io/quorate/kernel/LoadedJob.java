@@ -1,9 +1,13 @@
 package io.quorate.kernel;
 
 import static java.util.Objects.checkIndex;
-import static java.util.Objects.requireNonNull;
 
-import io.quorate.api.Combiner;
+import io.quorate.api.BytesBuilder;
+import java.util.function.Supplier;
+import java.util.TreeMap;
+import java.util.SortedMap;
+import io.quorate.api.StripeKey;
+import io.quorate.api.Reducer;
 import io.quorate.api.InvalidJobException;
 import io.quorate.api.Jobs;
 import io.quorate.api.Parameters;
@@ -25,31 +29,40 @@ import java.util.concurrent.atomic.AtomicReference;
  * <p>A task ends in one of three ways. It yields its output; or it throws {@link JobFailure}, which follows
  * from the job's code and may be voted on; or it throws anything else, which says something about this
  * machine or this site only. What the engine's own callbacks throw is of the last kind.
+ *
+ * <p>A round's partitions are numbered through the whole job, stripe by stripe.
  */
 public final class LoadedJob {
     private final Plan plan;
     private final List<Integer> partitions;
+    private final int stripes;
     private final Map<String, Path> files;
     /** Replaced, not cleared, so that a sample that is under way cannot come back after it was forgotten. */
-    private volatile AtomicReference<Partitioner> sampledRanges = new AtomicReference<>();
+    private volatile AtomicReference<JobSample> keptSample = new AtomicReference<>();
 
     /** By the number of slices. Wrong bounds spoil no output, so these are never forgotten. */
     private final Map<Integer, Slicer.Bounds> sliceBounds = new HashMap<>();
 
-    /** See {@link #load}. There is a number of partitions for each round that runs. */
+    /** A job in one stripe. */
     public LoadedJob(Plan plan, List<Integer> partitions, Map<String, Path> files) {
-        if (!fits(plan, partitions)) {
-            throw new IllegalArgumentException("the plan's rounds cannot have the partitions " + partitions);
+        this(plan, partitions, 1, files);
+    }
+
+    /** See {@link #load}. There is a number of partitions for each round that runs. */
+    public LoadedJob(Plan plan, List<Integer> partitions, int stripes, Map<String, Path> files) {
+        if (!fits(plan, partitions, stripes)) {
+            throw new IllegalArgumentException("the plan's rounds cannot have the partitions " + partitions + (stripes > 1 ? " in several stripes" : ""));
         }
         this.plan = plan.sizedFor(partitions.get(0));
         this.partitions = List.copyOf(partitions);
+        this.stripes = stripes;
         this.files = Map.copyOf(files);
     }
 
     /**
      * Loads the job's class and asks it for its plan.
      *
-     * @param partitions the number in each round, as the job's specification has them
+     * @param partitions the number in each round of one stripe, as the job's specification has them
      * @param files the shipped files, by name, on this machine
      */
     public static LoadedJob load(
@@ -57,6 +70,7 @@ public final class LoadedJob {
             String className,
             Map<String, String> parameters,
             List<Integer> partitions,
+            int stripes,
             Map<String, Path> files)
             throws JobFailure {
         Plan plan;
@@ -66,11 +80,11 @@ public final class LoadedJob {
             Blame.throwIfOutOfMemory(e);
             throw new JobFailure(e, "");
         }
-        if (!fits(plan, partitions)) {
+        if (!fits(plan, partitions, stripes)) {
             throw new JobFailure(
-                    new IllegalArgumentException(className + " cannot run with the partitions " + partitions), "");
+                    new IllegalArgumentException(className + " cannot run with the partitions " + partitions + (stripes > 1 ? " in several stripes" : "")), "");
         }
-        return new LoadedJob(plan, partitions, files);
+        return new LoadedJob(plan, partitions, stripes, files);
     }
 
     /** Whether a piece matches its checksums. A reduce checks every piece itself; this is for finding who is at fault. */
@@ -78,65 +92,79 @@ public final class LoadedJob {
         return SegmentReader.isIntact(piece);
     }
 
-    /** Runs a map. The task's number names it in its pieces, and only a {@code SplitMapper} can see it. */
+    /** Runs a map of a job that has one stripe. */
     public TaskOutput map(int taskNumber, Dataset dataset, Split split, Resources resources)
             throws IOException, JobFailure {
-        Partitioner partitioner = firstPartitioner(dataset, resources);
+        return map(taskNumber, dataset, List.of(split), List.of(0), resources);
+    }
+
+    /**
+     * Runs a map for some of the job's stripes, which share one scan of its splits. The task's number names it in its
+     * pieces, and only a {@code SplitMapper} can see it.
+     */
+    public TaskOutput map(int taskNumber, Dataset dataset, List<Split> splits, List<Integer> scanned, Resources resources)
+            throws IOException, JobFailure {
+        JobSample sample = sample(dataset, resources);
         Task task = new Task(resources, files);
         try {
-            Collector collector = new Collector(
-                    task,
-                    partitioner,
-                    partitions.get(0),
-                    plan.rounds().get(0).combiner().isPresent(),
-                    resources.memoryBytes());
-            JobRunner.map(
-                    plan,
-                    dataset,
-                    List.of(split),
-                    first -> LineReader.UNKNOWN_LENGTH,
-                    collector,
-                    new AdapterRun.Place(taskNumber, partitions.get(0)));
-            SegmentWriter.Origin origin =
-                    new SegmentWriter.Origin(taskNumber, Tamper.Point.MAP_OUTPUT, collector.counters());
-            Slicer slicer = slicer(task, collector, 1);
-            if (slicer.cutsAnySegment()) {
-                slicer.cutAt(sliceBounds(dataset, partitioner, resources));
+            long memoryBytes = task.mergeBytes() + (resources.memoryBytes() - task.mergeBytes()) / scanned.size();
+            SortedMap<Integer, Collector> collectors = new TreeMap<>();
+            for (int stripe : scanned) {
+                Partitioner partitioner = checked(task, sample, stripe, 1, sample.partitioners().get(stripe));
+                collectors.put(stripe, collector(task, 1, partitioner, memoryBytes));
             }
-            return new SegmentWriter(
-                    task, origin, slicer, combiner(task, plan.rounds().get(0)));
+            JobRunner.map(
+                    stripes == 1 ? plan : plan.mappedBy(() -> new StripedMapper(plan, sample.ranges(), collectors)),
+                    dataset,
+                    splits,
+                    first -> LineReader.UNKNOWN_LENGTH,
+                    collectors.get(scanned.get(0)),
+                    new AdapterRun.Place(taskNumber, partitions.get(0)));
+            return new CollectedOutput(task, taskNumber, Tamper.Point.MAP_OUTPUT, plan.rounds().get(0), collectors, stripe -> {
+                Slicer slicer = slicer(task, collectors.get(stripe), 1);
+                if (slicer.cutsAnySegment()) {
+                    Slicer.Bounds bounds = sliceBounds(dataset, sample, resources);
+                    slicer.cutAt(partition -> bounds.of(stripe * partitions.get(0) + partition));
+                }
+                return slicer;
+            });
         } catch (Throwable thrown) {
             task.close();
             throw thrown;
         }
     }
 
-    /** Runs a reduce of any round but the last. Rounds count from 1. */
+    /** Runs a reduce of a job that has one stripe, and so needs no dataset. */
     public TaskOutput reduce(int taskNumber, int round, int partition, PieceSource input, Resources resources)
             throws IOException, JobFailure {
+        return reduce(taskNumber, round, partition, input, null, resources);
+    }
+
+    /** Runs a reduce of any round but the last. Rounds count from 1. The dataset is read only to cut the stripes. */
+    public TaskOutput reduce(
+            int taskNumber, int round, int partition, PieceSource input, Dataset dataset, Resources resources)
+            throws IOException, JobFailure {
         checkIndex(round - 1, partitions.size() - 1);
-        checkIndex(partition, partitions.get(round - 1));
+        int size = partitions.get(round - 1);
+        int stripe = checkIndex(partition, stripes * size) / size;
         Round next = plan.rounds().get(round);
         Task task = new Task(resources, files);
         try {
+            Partitioner partitioner = stripes == 1
+                    ? next.partitioner()
+                    : checked(task, sample(dataset, resources), stripe, round + 1, next.partitioner());
             SegmentReader reader = new SegmentReader(task, partition, input, inputBytes(round, resources));
             Run records = reader.open();
             long leftBytes = resources.memoryBytes() - reader.heldBytes() - task.mergeBytes();
-            Collector collector = new Collector(
-                    task,
-                    next.partitioner(),
-                    partitions.get(round),
-                    next.combiner().isPresent(),
-                    leftBytes);
+            Collector collector = collector(task, round + 1, partitioner, leftBytes);
             JobRunner.reduce(
-                    plan.rounds().get(round - 1),
+                    plan.rounds().get(round - 1).reducer(),
                     records,
                     collector,
-                    new AdapterRun.Place(partition, partitions.get(round - 1)));
+                    new AdapterRun.Place(partition % size, size));
             reader.finish();
-            SegmentWriter.Origin origin =
-                    new SegmentWriter.Origin(taskNumber, Tamper.Point.REDUCE_OUTPUT, collector.counters());
-            return new SegmentWriter(task, origin, slicer(task, collector, round + 1), combiner(task, next));
+            return new CollectedOutput(
+                    task, taskNumber, Tamper.Point.REDUCE_OUTPUT, next, new TreeMap<>(Map.of(stripe, collector)), only -> slicer(task, collector, round + 1));
         } catch (Throwable thrown) {
             task.close();
             throw thrown;
@@ -147,12 +175,13 @@ public final class LoadedJob {
     public TaskOutcome reduceLast(int partition, PieceSource input, OutputStream part, Resources resources)
             throws IOException, JobFailure {
         int last = partitions.size() - 1;
-        checkIndex(partition, partitions.get(last));
+        checkIndex(partition, stripes * partitions.get(last));
+        Supplier<? extends Reducer> reducers = plan.rounds().get(last).reducer();
         try (Task task = new Task(resources, files)) {
             SegmentReader reader = new SegmentReader(task, partition, input, inputBytes(last + 1, resources));
             PartWriter writer = new PartWriter(task, plan.format(), part);
             JobRunner.reduce(
-                    plan.rounds().get(last),
+                    plan.stripeKey().isPresent() ? () -> new ReducerPerKey(reducers, writer) : reducers,
                     reader.open(),
                     writer,
                     new AdapterRun.Place(partition, partitions.get(last)));
@@ -161,9 +190,9 @@ public final class LoadedJob {
         }
     }
 
-    /** Call before running a map again: a sample that was computed wrongly would spoil that attempt too. */
+    /** Call before running a task again: a sample that was computed wrongly would spoil that attempt too. */
     public void forgetSample() {
-        sampledRanges = new AtomicReference<>();
+        keptSample = new AtomicReference<>();
     }
 
     /** The memory for a reduce's input. An output that feeds a round gets a quarter, and whatever the input leaves. */
@@ -178,44 +207,47 @@ public final class LoadedJob {
         return new Slicer(collector, slicing.slices(), sliceBytes / slicing.tasks());
     }
 
-    private Slicer.Bounds sliceBounds(Dataset dataset, Partitioner partitioner, Resources resources) {
+    private Slicer.Bounds sliceBounds(Dataset dataset, JobSample sample, Resources resources) {
+        int size = partitions.get(0);
+        BytesBuilder scratch = new BytesBuilder();
+        Partitioner throughAllStripes = (key, all) -> {
+            int stripe = sample.ranges().stripeOf(plan.rounds().get(0).stripeKey().of(key, scratch.clear()));
+            return stripe * size + sample.partitioners().get(stripe).partition(key, size);
+        };
         synchronized (sliceBounds) {
             return sliceBounds.computeIfAbsent(
                     resources.slicing().slices(),
-                    slices -> SliceSample.take(plan, dataset, partitioner, partitions.get(0), resources, files));
+                    slices -> SliceSample.take(plan, dataset, throughAllStripes, stripes * size, resources, files));
         }
     }
 
-    private Partitioner firstPartitioner(Dataset dataset, Resources resources) throws IOException, JobFailure {
-        Round first = plan.rounds().get(0);
-        if (!first.sorted()) {
-            return first.partitioner();
-        }
-        if (partitions.get(0) == 1) {
-            return (key, count) -> 0;
-        }
-        AtomicReference<Partitioner> ranges = sampledRanges;
-        synchronized (ranges) {
-            if (ranges.get() == null) {
+    private JobSample sample(Dataset dataset, Resources resources) throws IOException, JobFailure {
+        AtomicReference<JobSample> sample = keptSample;
+        synchronized (sample) {
+            if (sample.get() == null) {
                 try (Task task = new Task(resources, files)) {
-                    ranges.set(new RangePartitioner(
-                            KeySample.take(task, plan, dataset, partitions.get(0)), partitions.get(0)));
+                    sample.set(JobSample.take(task, plan, dataset, stripes, partitions.get(0)));
                 }
             }
-            return ranges.get();
+            return sample.get();
         }
     }
 
-    /** Null if the round has none. */
-    private static Combiner combiner(Task task, Round round) throws IOException, JobFailure {
-        if (round.combiner().isEmpty()) {
-            return null;
-        }
-        return task.blame().call(() -> requireNonNull(round.combiner().get().get(), "the plan supplied no combiner"));
+    private Partitioner checked(Task task, JobSample sample, int stripe, int round, Partitioner partitioner) {
+        StripeKey stripeKey = plan.rounds().get(round - 1).stripeKey();
+        return stripes == 1
+                ? partitioner
+                : new StripeCheck(task.blame(), sample.ranges(), stripe, round, stripeKey, partitioner);
     }
 
-    private static boolean fits(Plan plan, List<Integer> partitions) {
-        if (partitions.isEmpty()) {
+    /** For the pairs that go to this round. */
+    private Collector collector(Task task, int round, Partitioner partitioner, long memoryBytes) {
+        boolean combined = plan.rounds().get(round - 1).combiner().isPresent();
+        return new Collector(task, partitioner, partitions.get(round - 1), combined, memoryBytes);
+    }
+
+    private static boolean fits(Plan plan, List<Integer> partitions, int stripes) {
+        if (partitions.isEmpty() || (stripes > 1 && plan.stripeKey().isEmpty())) {
             return false;
         }
         List<Round> rounds = plan.sizedFor(partitions.get(0)).rounds();

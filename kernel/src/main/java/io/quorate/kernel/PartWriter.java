@@ -20,6 +20,7 @@ final class PartWriter extends TaskContext {
     private final Buffer buffer = new Buffer();
     private final MessageDigest hash = CanonicalDigests.sha256();
     private long lengthBytes;
+    private boolean acceptsPairs = true;
 
     PartWriter(Task task, Format format, OutputStream part) {
         super(task);
@@ -27,8 +28,16 @@ final class PartWriter extends TaskContext {
         this.part = part;
     }
 
+    /** See {@link ReducerPerKey}. */
+    void acceptPairs(boolean accepts) {
+        acceptsPairs = accepts;
+    }
+
     @Override
     public void emit(Bytes key, Bytes value) {
+        if (!acceptsPairs) {
+            throw task.blame().insistOn(new IllegalStateException("the last round of a striped job cannot emit from start or finish, since no reducer sees all keys: emit from reduce, or leave out Plan.stripedBy"));
+        }
         try {
             format.write(key, value, buffer);
         } catch (IOException e) {

@@ -10,12 +10,12 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 
 /**
- * Turns all of a task's records, in canonical order, into pieces and digests. The combiner runs here and
+ * Turns all of a task's records for one stripe, in canonical order, into pieces and digests. The combiner runs here and
  * nowhere else: only here are a key's values the same wherever the spills fell.
  */
-final class SegmentWriter implements TaskOutput {
-    /** Who made the records. */
-    record Origin(int task, Tamper.Point point, SortedMap<String, Long> counters) {}
+final class SegmentWriter {
+    /** Who made the records, and the number in the whole job of their stripe's first partition. */
+    record Origin(int task, Tamper.Point point, int firstPartition, SortedMap<String, Long> counters) {}
 
     private final Task task;
     private final Origin origin;
@@ -24,6 +24,7 @@ final class SegmentWriter implements TaskOutput {
     /** Null if the round has none. */
     private final Combiner combiner;
 
+    private final Tampering tampering;
     private final KeyGroups groups;
     private final PieceBuilder builder;
     private final Cursor added = new Cursor();
@@ -45,13 +46,14 @@ final class SegmentWriter implements TaskOutput {
         this.slicer = slicer;
         this.run = slicer.records();
         this.combiner = combiner;
+        tampering = new Tampering(task.resources().tamper());
         groups = new KeyGroups(run, task.blame());
         builder = new PieceBuilder(task.resources().compress());
         record = run.next();
     }
 
-    @Override
-    public Piece next() throws IOException, JobFailure {
+    /** Null after the last. */
+    Piece next() throws IOException, JobFailure {
         if (failed || (record != null && task.isClosed())) {
             throw new IllegalStateException("the task has failed or was closed");
         }
@@ -62,10 +64,10 @@ final class SegmentWriter implements TaskOutput {
         int partition = record.partition;
         int pieceSlice = pieceIndex == 0 ? 0 : slice;
         fill(partition, pieceSlice);
-        Piece piece = seal(partition, record == null || record.partition != partition);
+        Piece piece = seal(origin.firstPartition() + partition, record == null || record.partition != partition);
         task.resources().progress().run();
         failed = false;
-        return new Piece(piece.task(), partition, pieceSlice, piece.bytes(), piece.offset(), piece.length());
+        return new Piece(piece.task(), piece.partition(), pieceSlice, piece.bytes(), piece.offset(), piece.length());
     }
 
     /** A slice ends with the first record of a later one, which tells the reduce that nothing less will follow. */
@@ -112,7 +114,7 @@ final class SegmentWriter implements TaskOutput {
     }
 
     private Piece seal(int partition, boolean last) {
-        task.tampering().offerRecords(origin.point(), builder.records(), builder.length());
+        tampering.offerRecords(origin.point(), builder.records(), builder.length());
         // In this order no flip goes unseen: one before the checksum changes the hash and loses the vote, and
         // one after it fails the reducer's check. Hashing first would leave a gap between the two.
         int checksum = builder.checksum();
@@ -123,12 +125,11 @@ final class SegmentWriter implements TaskOutput {
         }
         Piece piece = builder.build(origin.task(), partition, pieceIndex, checksum, last);
         pieceIndex = last ? 0 : pieceIndex + 1;
-        task.tampering().offerBytes(Tamper.Point.SEGMENT, piece.bytes(), piece.length());
+        tampering.offerBytes(Tamper.Point.SEGMENT, piece.bytes(), piece.length());
         return piece;
     }
 
-    @Override
-    public TaskOutcome outcome() {
+    TaskOutcome outcome() {
         if (failed || record != null) {
             throw new IllegalStateException("the task has not made all of its pieces");
         }
@@ -138,10 +139,5 @@ final class SegmentWriter implements TaskOutput {
                 origin.counters(),
                 Collections.unmodifiableSortedMap(segments),
                 Optional.empty());
-    }
-
-    @Override
-    public void close() {
-        task.close();
     }
 }

@@ -28,7 +28,7 @@ public interface Tamper {
         REDUCE_OUTPUT
     }
 
-    /** Asked at most once for each task and point, and only if there are bytes to change. */
+    /** Asked at most once for each task, stripe and point, and only if there are bytes to change. */
     boolean wants(Point point);
 
     /**

@@ -1,5 +1,6 @@
 package io.quorate.kernel;
 
+import java.util.List;
 import java.io.Closeable;
 import java.io.IOException;
 
@@ -12,8 +13,13 @@ public interface TaskOutput extends Closeable {
      */
     Piece next() throws IOException, JobFailure;
 
-    /** Only after {@link #next} has returned null. */
-    TaskOutcome outcome();
+    /** One for each of the task's stripes, in order. Only after {@link #next} has returned null. */
+    List<TaskOutcome> outcomes();
+
+    /** For a task of one stripe. */
+    default TaskOutcome outcome() {
+        return outcomes().get(0);
+    }
 
     /** Deletes the spills and gives the memory back. May be called again. */
     @Override

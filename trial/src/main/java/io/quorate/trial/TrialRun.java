@@ -30,14 +30,7 @@ final class TrialRun {
     private String current = "the plan";
 
     TrialRun(Plan plan, List<Integer> partitions, Map<String, Path> files, Resources resources, boolean reversed) {
-        Plan varied = reversed
-                ? new Plan(
-                        () -> ReversedMapper.of(plan.mapper().get()),
-                        plan.longestLineBytes(),
-                        plan.rounds(),
-                        plan.format(),
-                        plan.raw())
-                : plan;
+        Plan varied = reversed ? plan.mappedBy(() -> ReversedMapper.of(plan.mapper().get())) : plan;
         this.job = new LoadedJob(varied, partitions, files);
         this.partitions = partitions;
         this.resources = resources;

@@ -1,0 +1,25 @@
+package io.quorate.api;
+
+/**
+ * A mapper that accounts for the lines that it cannot use. In a {@link Plan#stripedBy striped} job an invalid line
+ * belongs to the last stripe, whatever its stripe key. So only the sites of that stripe have to validate every line.
+ */
+public interface ValidatingMapper extends Mapper {
+    /** The answer must follow from the line alone. What was parsed may be kept for {@link #mapValid}. */
+    boolean isValid(Bytes line) throws Exception;
+
+    /** Follows a call of {@link #isValid} with the same line. */
+    void mapValid(Bytes line, Context context) throws Exception;
+
+    /** Any stripe key that is emitted for such a line must sort after those of all valid lines. */
+    void mapInvalid(Bytes line, Context context) throws Exception;
+
+    @Override
+    default void map(Bytes line, Context context) throws Exception {
+        if (isValid(line)) {
+            mapValid(line, context);
+        } else {
+            mapInvalid(line, context);
+        }
+    }
+}

@@ -1,0 +1,87 @@
+package io.quorate.kernel;
+
+import io.quorate.api.Bytes;
+import io.quorate.api.BytesBuilder;
+import io.quorate.api.Context;
+import io.quorate.api.Mapper;
+import io.quorate.api.Partitioner;
+import io.quorate.api.Plan;
+import io.quorate.api.Round;
+import io.quorate.api.StripeKey;
+import io.quorate.api.ValidatingMapper;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * All that a job takes from samples of its input. Every machine finds the same.
+ *
+ * @param partitioners of the first round, by stripe
+ */
+record JobSample(StripeRanges ranges, List<Partitioner> partitioners) {
+    /** What validating a line costs, beside all other work on it. It is from the settlement job's profile. */
+    private static final int VALIDATION_PERCENT = 12;
+
+    /** Reads nothing for a job that has one stripe and does not sort. */
+    static JobSample take(Task task, Plan plan, Dataset dataset, int stripes, int partitions)
+            throws IOException, JobFailure {
+        StripeRanges ranges = new StripeRanges(stripes == 1 ? List.of() : cut(task, plan, dataset, stripes));
+        Round first = plan.rounds().get(0);
+        List<byte[]> keys =
+                first.sorted() && partitions > 1 ? KeySample.take(task, plan, dataset, stripes * partitions) : List.of();
+        List<Partitioner> partitioners = new ArrayList<>();
+        for (int start = 0, end = 0; partitioners.size() < stripes; start = end) {
+            while (end < keys.size() && ranges.holds(partitioners.size(), Bytes.of(keys.get(end)))) {
+                end++;
+            }
+            partitioners.add(
+                    first.sorted() ? new RangePartitioner(keys.subList(start, end), partitions) : first.partitioner());
+        }
+        return new JobSample(ranges, partitioners);
+    }
+
+    private static List<byte[]> cut(Task task, Plan plan, Dataset dataset, int stripes) throws IOException, JobFailure {
+        Mapper mapper = task.blame().call(() -> StripedMapper.newMapper(plan));
+        LineKeys lineKeys = new LineKeys(plan.stripeKey().orElseThrow(), mapper);
+        List<byte[]> keys = KeySample.takeByCount(task, plan.mappedBy(() -> lineKeys), dataset);
+        return StripeCuts.of(keys, stripes, mapper instanceof ValidatingMapper ? VALIDATION_PERCENT : 0);
+    }
+
+    /** Emits the stripe key of each valid line. The job's mapper is only asked which those are. */
+    private static final class LineKeys implements Mapper {
+        private final StripeKey stripeKey;
+        /** Null if all lines are valid. */
+        private final ValidatingMapper validator;
+
+        private final BytesBuilder scratch = new BytesBuilder();
+
+        LineKeys(StripeKey stripeKey, Mapper mapper) {
+            this.stripeKey = stripeKey;
+            this.validator = mapper instanceof ValidatingMapper validating ? validating : null;
+        }
+
+        @Override
+        public void start(Context context) throws Exception {
+            if (validator != null) {
+                validator.start(context);
+            }
+        }
+
+        @Override
+        public void map(Bytes line, Context context) throws Exception {
+            if (validator == null || validator.isValid(line)) {
+                context.emit(stripeKey.of(line, scratch.clear()), scratch);
+            }
+        }
+
+        @Override
+        public void skipLongLine(Context context) {}
+
+        @Override
+        public void close() throws Exception {
+            if (validator != null) {
+                validator.close();
+            }
+        }
+    }
+}

@@ -1,0 +1,107 @@
+package io.quorate.kernel;
+
+import static java.util.Objects.requireNonNull;
+
+import io.quorate.api.Bytes;
+import io.quorate.api.BytesBuilder;
+import io.quorate.api.Context;
+import io.quorate.api.Mapper;
+import io.quorate.api.Plan;
+import io.quorate.api.SplitMapper;
+import io.quorate.api.StripeKey;
+import io.quorate.api.ValidatingMapper;
+import java.util.Map;
+
+/**
+ * Deals the lines of one scan out to the stripes that share it, and skips the others. Each stripe has a mapper and a
+ * context of its own, so what it yields does not depend on its company. Invalid and over-long lines go to the last.
+ */
+final class StripedMapper implements Mapper {
+    private final Plan plan;
+    private final StripeKey stripeKey;
+    private final StripeRanges ranges;
+    private final BytesBuilder scratch = new BytesBuilder();
+    private final int last;
+    // By stripe, and null for those that are skipped.
+    private final Context[] contexts;
+    private final Mapper[] mappers;
+    private final ValidatingMapper[] validators;
+
+    StripedMapper(Plan plan, StripeRanges ranges, Map<Integer, ? extends Context> byStripe) {
+        this.plan = plan;
+        this.stripeKey = plan.stripeKey().orElseThrow();
+        this.ranges = ranges;
+        this.last = ranges.count() - 1;
+        this.contexts = new Context[ranges.count()];
+        this.mappers = new Mapper[ranges.count()];
+        this.validators = new ValidatingMapper[ranges.count()];
+        byStripe.forEach((stripe, context) -> contexts[stripe] = context);
+    }
+
+    static Mapper newMapper(Plan plan) {
+        Mapper mapper = requireNonNull(plan.mapper().get(), "the plan supplied no mapper");
+        if (mapper instanceof SplitMapper) {
+            throw new IllegalArgumentException("a SplitMapper has no lines to stripe: leave out Plan.stripedBy");
+        }
+        return mapper;
+    }
+
+    @Override
+    public void start(Context unused) throws Exception {
+        for (int stripe = 0; stripe <= last; stripe++) {
+            if (contexts[stripe] != null) {
+                mappers[stripe] = newMapper(plan);
+                validators[stripe] = mappers[stripe] instanceof ValidatingMapper validator ? validator : null;
+                mappers[stripe].start(contexts[stripe]);
+            }
+        }
+    }
+
+    @Override
+    public void map(Bytes line, Context unused) throws Exception {
+        int stripe = ranges.stripeOf(stripeKey.of(line, scratch.clear()));
+        ValidatingMapper validator = validators[mappers[stripe] != null ? stripe : last];
+        if (validator == null) {
+            if (mappers[stripe] != null) {
+                mappers[stripe].map(line, contexts[stripe]);
+            }
+        } else if (validator.isValid(line)) {
+            if (mappers[stripe] != null) {
+                validator.mapValid(line, contexts[stripe]);
+            }
+        } else if (validators[last] != null) {
+            validators[last].mapInvalid(line, contexts[last]);
+        }
+    }
+
+    @Override
+    public void skipLongLine(Context unused) throws Exception {
+        if (mappers[last] != null) {
+            mappers[last].skipLongLine(contexts[last]);
+        }
+    }
+
+    @Override
+    public void finish(Context unused) throws Exception {
+        for (int stripe = 0; stripe <= last; stripe++) {
+            if (mappers[stripe] != null) {
+                mappers[stripe].finish(contexts[stripe]);
+            }
+        }
+    }
+
+    @Override
+    public void close() throws Exception {
+        closeFrom(0);
+    }
+
+    private void closeFrom(int stripe) throws Exception {
+        if (stripe <= last) {
+            try (AutoCloseable unused = () -> closeFrom(stripe + 1)) {
+                if (mappers[stripe] != null) {
+                    mappers[stripe].close();
+                }
+            }
+        }
+    }
+}
