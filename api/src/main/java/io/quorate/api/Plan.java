@@ -2,9 +2,9 @@ package io.quorate.api;
 
 import static java.util.Objects.requireNonNull;
 
-import java.util.Optional;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Supplier;
 
 /**
@@ -17,7 +17,12 @@ import java.util.function.Supplier;
  * @param stripeKey see {@link #stripedBy}
  */
 public record Plan(
-        Supplier<? extends Mapper> mapper, int longestLineBytes, List<Round> rounds, Format format, boolean raw, Optional<StripeKey> stripeKey) {
+        Supplier<? extends Mapper> mapper,
+        int longestLineBytes,
+        List<Round> rounds,
+        Format format,
+        boolean raw,
+        Optional<StripeKey> stripeKey) {
     /** Far beyond ordinary text, yet small enough for every core of a machine to hold a few copies. */
     public static final int DEFAULT_LONGEST_LINE_BYTES = 16 << 20;
 

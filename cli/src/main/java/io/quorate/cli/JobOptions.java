@@ -43,6 +43,9 @@ final class JobOptions {
     @Option(names = "--partitions", paramLabel = "N", description = "Sizes the first reduce round.")
     Optional<Integer> partitions = Optional.empty();
 
+    @Option(names = "--stripes", paramLabel = "N", description = "Cuts a job that declares a stripe key into so many.")
+    Optional<Integer> stripes = Optional.empty();
+
     @Option(
             names = "--split-size",
             paramLabel = "SIZE",

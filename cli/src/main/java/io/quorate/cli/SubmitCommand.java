@@ -94,6 +94,7 @@ final class SubmitCommand extends Subcommand {
     private JobRequest request() {
         JobRequest request = JobRequest.of(id, dataset, job.code());
         job.partitions.ifPresent(request::partitions);
+        job.stripes.ifPresent(request::stripes);
         job.splitBytes.ifPresent(request::splitBytes);
         job.parameters().forEach(request::parameter);
         job.files.forEach(request::file);

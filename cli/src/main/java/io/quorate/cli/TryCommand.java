@@ -84,6 +84,7 @@ final class TryCommand implements Callable<Integer> {
                 trial.file(String.valueOf(file.getFileName()), existing(file));
             }
             job.partitions.ifPresent(trial::partitions);
+            job.stripes.ifPresent(trial::stripes);
             trial.input(existing(input.get()));
             try (Stream<Path> inputs = Files.walk(input.get(), FileVisitOption.FOLLOW_LINKS)) {
                 List<String> paths = inputs.map(Path::toString).toList();

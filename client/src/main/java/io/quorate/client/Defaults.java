@@ -1,8 +1,15 @@
 package io.quorate.client;
 
+import com.google.common.math.IntMath;
+import com.google.common.math.LongMath;
+import io.quorate.protocol.model.Federation;
+import io.quorate.protocol.model.StripeOrders;
+import java.math.RoundingMode;
+import java.util.function.IntPredicate;
+
 /**
  * Sizes that the submitter left open. They are part of a job's identity, so they follow from the dataset's
- * size alone, and changing them makes old submissions conflict with their own repeats.
+ * size, the plan and the federation's n and f alone, and changing them makes old submissions conflict with their own repeats.
  */
 final class Defaults {
     private static final long MIB = 1 << 20;
@@ -20,6 +27,15 @@ final class Defaults {
 
     private static final long MOST_PARTITIONS = 4_000;
 
+    /** A smaller job takes a site less time than a takeover's fixed costs. */
+    private static final long SMALLEST_STRIPED_BYTES = 256 * MIB;
+    /** A site that takes over one stripe can then still use a machine's cores. */
+    private static final int LEAST_PARTITIONS_IN_A_STRIPE = 16;
+    /** Each map is voted on once for each stripe. Beyond this many votes a map reads several splits, up to a size. */
+    private static final long MOST_MAP_VOTES = 100_000;
+
+    private static final long LARGEST_JOINED_MAP_BYTES = 1024 * MIB;
+
     private Defaults() {}
 
     static long splitBytes(long totalBytes) {
@@ -28,6 +44,21 @@ final class Defaults {
 
     static int partitions(long totalBytes) {
         return (int) Math.max(1, Math.min(MOST_PARTITIONS, totalBytes / taskBytes(totalBytes)));
+    }
+
+    static int stripes(long totalBytes, Federation federation, IntPredicate allowed) {
+        return totalBytes < SMALLEST_STRIPED_BYTES ? 1 : StripeOrders.bestCount(federation, allowed);
+    }
+
+    static int partitionsInEachStripe(long totalBytes, int stripes) {
+        int all = partitions(totalBytes);
+        return Math.max(
+                IntMath.divide(all, stripes, RoundingMode.CEILING), Math.min(all, LEAST_PARTITIONS_IN_A_STRIPE));
+    }
+
+    static int splitsPerMap(long splits, long splitBytes, int stripes) {
+        long wanted = LongMath.divide(splits * stripes, MOST_MAP_VOTES, RoundingMode.CEILING);
+        return stripes == 1 ? 1 : (int) Math.max(1, Math.min(wanted, LARGEST_JOINED_MAP_BYTES / splitBytes));
     }
 
     private static long taskBytes(long totalBytes) {

@@ -24,6 +24,7 @@ public final class JobRequest {
     final Map<Path, HashedFile> hashed = new HashMap<>();
     final SubmitJob.Builder options = SubmitJob.newBuilder();
     OptionalInt partitions = OptionalInt.empty();
+    OptionalInt stripes = OptionalInt.empty();
     OptionalLong splitBytes = OptionalLong.empty();
     Optional<String> via = Optional.empty();
 
@@ -44,6 +45,16 @@ public final class JobRequest {
             throw QuorateException.refused("partitions must be from 1 to " + Limits.MAX_PARTITIONS + ", not " + count);
         }
         partitions = OptionalInt.of(count);
+        return this;
+    }
+
+    /** For a job that declares a stripe key. By default it follows from the dataset's size and the number of sites. */
+    @CanIgnoreReturnValue
+    public JobRequest stripes(int count) {
+        if (count < 1 || count > Limits.MAX_STRIPES) {
+            throw QuorateException.refused("stripes must be from 1 to " + Limits.MAX_STRIPES + ", not " + count);
+        }
+        stripes = OptionalInt.of(count);
         return this;
     }
 

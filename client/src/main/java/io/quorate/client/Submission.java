@@ -1,5 +1,8 @@
 package io.quorate.client;
 
+import com.google.common.collect.Iterables;
+import com.google.common.math.IntMath;
+import com.google.common.math.LongMath;
 import com.google.common.primitives.Ints;
 import com.google.protobuf.ByteString;
 import io.grpc.Deadline;
@@ -23,6 +26,7 @@ import io.quorate.protocol.wire.SubmitJob;
 import io.quorate.transport.wire.BlobDigests;
 import io.quorate.transport.wire.Nothing;
 import io.quorate.transport.wire.UploadPiece;
+import java.math.RoundingMode;
 import java.nio.file.Path;
 import java.util.Collection;
 import java.util.LinkedHashMap;
@@ -36,6 +40,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import java.util.function.IntPredicate;
 import java.util.stream.Stream;
 
 /** One attempt to bind a job's ID. All that can be wrong with the job is found before anything is sent. */
@@ -86,16 +91,15 @@ final class Submission {
             }
             if (bound.isPresent()) {
                 // The number of maps follows from the other fields, so a repeat needs no manifest, which may be gone.
+                Specification theirs = bound.get().getSpecification();
                 requireSame(
                         bound.get(),
-                        checked(specification.setMaps(
-                                bound.get().getSpecification().getMaps())));
+                        checked(specification.setMaps(theirs.getMaps()).setSplitsPerMap(theirs.getSplitsPerMap())));
                 return new Accepted(bound.get(), true, List.of());
             }
             Manifest manifest = datasets.manifestOf(dataset, deadline);
             Optional<String> hiddenFiles = describeHiddenFiles(manifest);
-            long maps = Manifests.countSplits(manifest, specification.getSplitBytes());
-            SubmitJob job = checked(specification.setMaps(Ints.saturatedCast(maps)));
+            SubmitJob job = checked(describeMaps(specification, manifest));
             SubmitJob winner =
                     offer(signer.sign(Request.newBuilder().setSubmitJob(job).build()), through, missing);
             requireSame(winner, job);
@@ -134,12 +138,45 @@ final class Submission {
     }
 
     private void describeInput(Specification.Builder specification, Plan plan, BindDataset dataset) {
+        int stripes = chooseStripes(plan, dataset.getTotalBytes());
+        int partitions = request.partitions.isPresent()
+                ? IntMath.divide(request.partitions.getAsInt(), stripes, RoundingMode.CEILING)
+                : Defaults.partitionsInEachStripe(dataset.getTotalBytes(), stripes);
         specification
                 .setDataset(dataset.getName())
                 .setManifestDigest(dataset.getManifestDigest())
                 .setSplitBytes(request.splitBytes.orElse(Defaults.splitBytes(dataset.getTotalBytes())))
-                .addAllPartitions(
-                        plan.partitions(request.partitions.orElse(Defaults.partitions(dataset.getTotalBytes()))));
+                .setStripes(stripes == 1 ? 0 : stripes)
+                .addAllPartitions(plan.partitions(partitions));
+    }
+
+    private int chooseStripes(Plan plan, long totalBytes) {
+        if (plan.stripeKey().isEmpty()) {
+            if (request.stripes.orElse(1) > 1) {
+                throw QuorateException.refused(
+                        request.code.className() + " declares no stripe key, so it has one stripe: see Plan.stripedBy");
+            }
+            return 1;
+        }
+        // Whoever names the number of parts gets exactly so many.
+        boolean namesParts = request.partitions.isPresent()
+                && Iterables.getLast(plan.rounds()).fixedPartitions().isEmpty();
+        IntPredicate allowed = count -> !namesParts || request.partitions.getAsInt() % count == 0;
+        int stripes = request.stripes.orElseGet(() -> Defaults.stripes(totalBytes, sites.federation(), allowed));
+        if (!allowed.test(stripes)) {
+            throw QuorateException.refused(
+                    "the number of stripes must divide the number of partitions, since each partition of this job is a part");
+        }
+        return stripes;
+    }
+
+    private static Specification.Builder describeMaps(Specification.Builder specification, Manifest manifest) {
+        long splits = Manifests.countSplits(manifest, specification.getSplitBytes());
+        int splitsPerMap =
+                Defaults.splitsPerMap(splits, specification.getSplitBytes(), Math.max(1, specification.getStripes()));
+        return specification
+                .setSplitsPerMap(splitsPerMap == 1 ? 0 : splitsPerMap)
+                .setMaps(Ints.saturatedCast(LongMath.divide(splits, splitsPerMap, RoundingMode.CEILING)));
     }
 
     private ByteString addBlob(Path file) {
@@ -225,6 +262,7 @@ final class Submission {
         aspects.put("parameters", Specification::getParametersList);
         aspects.put("shipped files", Specification::getFilesList);
         aspects.put("split size", Specification::getSplitBytes);
+        aspects.put("stripes", Specification::getStripes);
         aspects.put("partitions", Specification::getPartitionsList);
         aspects.values().removeIf(aspect -> aspect.apply(theirs).equals(aspect.apply(ours)));
         throw conflict(bound, aspects.keySet());

@@ -10,6 +10,7 @@ import io.quorate.engine.plan.PlannerEffects;
 import io.quorate.engine.plan.Stage;
 import io.quorate.engine.spark.DynamicAllocation;
 import io.quorate.engine.spark.SparkDriver;
+import io.quorate.protocol.model.Stripes;
 import io.quorate.protocol.wire.EngineCommand;
 import io.quorate.protocol.wire.EngineEvent;
 import io.quorate.protocol.wire.RunTasks;
@@ -131,10 +132,14 @@ final class Engine implements ControlServer.Listener, SparkDriver.Owner {
     }
 
     private void locate(JobStages job, List<Integer> tasks) {
-        int maps = job.job().layout().size(0);
+        Stripes stripes = job.job().stripes();
         List<Integer> unknown = job.batching()
-                .startLocating(
-                        tasks.stream().filter(task -> task >= 0 && task < maps).toList());
+                .startLocating(tasks.stream()
+                        .filter(stripes::contains)
+                        .map(stripes::taskInStripe)
+                        .filter(task -> task < stripes.layout().maps())
+                        .distinct()
+                        .toList());
         if (unknown.isEmpty()) {
             return;
         }

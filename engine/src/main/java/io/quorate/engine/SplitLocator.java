@@ -59,8 +59,7 @@ final class SplitLocator {
             try {
                 Manifest manifest =
                         store().blobs().readManifest(job.specification().getManifestDigest());
-                List<Manifests.Split> splits =
-                        Manifests.splits(manifest, job.specification().getSplitBytes());
+                List<Manifests.Split> splits = Lists.transform(job.splitsByMap(manifest), ofMap -> ofMap.get(0));
                 for (List<Integer> some : Lists.partition(maps, MAPS_PER_ANSWER)) {
                     threads.execute(() -> answer.accept(hostsOf(job, manifest, splits, some)));
                 }
@@ -74,10 +73,12 @@ final class SplitLocator {
     /** The size of the maps' splits. No result depends on it, so it is empty if the store fails or is slow. */
     Optional<Long> bytesOf(JobHandle job, List<Integer> maps) {
         Future<Long> sum = threads.submit(() -> {
-            List<Manifests.Split> splits = Manifests.splits(
-                    store().blobs().readManifest(job.specification().getManifestDigest()),
-                    job.specification().getSplitBytes());
-            return maps.stream().mapToLong(map -> splits.get(map).lengthBytes()).sum();
+            List<List<Manifests.Split>> splits = job.splitsByMap(
+                    store().blobs().readManifest(job.specification().getManifestDigest()));
+            return maps.stream()
+                    .flatMap(map -> splits.get(map).stream())
+                    .mapToLong(Manifests.Split::lengthBytes)
+                    .sum();
         });
         try {
             return Optional.of(Uninterruptibles.getUninterruptibly(sum, SIZING_SECONDS, TimeUnit.SECONDS));

@@ -64,7 +64,7 @@ final class TestJob {
                 .setCodeDigest(rig.blob(jar(className)))
                 .setClassName(className)
                 .setSplitBytes(1L << 40)
-                .setMaps(files.size())
+                .setMaps((files.size() - 1) / Math.max(1, extras.getSplitsPerMap()) + 1)
                 .addPartitions(partitions)
                 .addPartitions(1)
                 .build();
@@ -204,7 +204,11 @@ final class TestJob {
     }
 
     String result() throws IOException {
-        ByteString sha256 = latest.get(layout.tasks() - 1).getResult().getPartSha256();
+        return part(layout.tasks() - 1);
+    }
+
+    String part(int task) throws IOException {
+        ByteString sha256 = latest.get(task).getResult().getPartSha256();
         Outputs.Copy copy = rig.store.outputs().list(id).stream()
                 .filter(each -> each.sha256().equals(sha256))
                 .findFirst()

@@ -2,8 +2,8 @@ package io.quorate.jobs;
 
 import static io.quorate.jobs.Words.ALL;
 
-import io.quorate.api.BytesBuilder;
 import io.quorate.api.Bytes;
+import io.quorate.api.BytesBuilder;
 import java.time.Month;
 import java.time.Year;
 
@@ -56,12 +56,14 @@ final class ReportParser {
         }
         int amountEnd = Math.min(AMOUNT + digits, line.length() - DATE_AND_STATUS_BYTES);
         long pairs = Words.parseDecimalPairs(dateDigits(line.longAt(amountEnd), line.longAt(amountEnd + Long.BYTES)));
-        int date = NettingSet.date((int) (pairs >>> 48) * 100 + (short) (pairs >>> 32), (short) (pairs >>> 16), (short) pairs);
+        int date = NettingSet.date(
+                (int) (pairs >>> 48) * 100 + (short) (pairs >>> 32), (short) (pairs >>> 16), (short) pairs);
         long debtor = Words.parseBase36(line.longAt(DEBTOR));
         long creditor = Words.parseBase36(line.longAt(CREDITOR));
         long bankA = creditor ^ ((debtor ^ creditor) & ((debtor - creditor) >> 63));
         int currency = NettingSet.currency((int) (line.longAt(CURRENCY) >>> 40));
-        return set.appendLong(NettingSet.high(date, currency, bankA)).appendLong(NettingSet.low(bankA, debtor ^ creditor ^ bankA));
+        return set.appendLong(NettingSet.high(date, currency, bankA))
+                .appendLong(NettingSet.low(bankA, debtor ^ creditor ^ bankA));
     }
 
     /** False if the line is to be rejected. Otherwise the accessors describe it. */

@@ -5,11 +5,11 @@ import io.quorate.api.BytesBuilder;
 import io.quorate.api.Context;
 import io.quorate.api.Format;
 import io.quorate.api.Job;
-import io.quorate.api.ValidatingMapper;
 import io.quorate.api.Parameters;
 import io.quorate.api.Plan;
 import io.quorate.api.Reducer;
 import io.quorate.api.Round;
+import io.quorate.api.ValidatingMapper;
 import io.quorate.api.Values;
 
 /**
@@ -64,7 +64,9 @@ public final class Settlement implements Job {
     }
 
     private static Bytes setOfPayment(Bytes key, BytesBuilder set) {
-        return isRejectedKey(key) ? key : set.appendLong(key.longAt(SET_OFFSET)).appendLong(key.longAt(SET_OFFSET + Long.BYTES));
+        return isRejectedKey(key)
+                ? key
+                : set.appendLong(key.longAt(SET_OFFSET)).appendLong(key.longAt(SET_OFFSET + Long.BYTES));
     }
 
     /** A key's first word already depends on all the others, so one more product spreads it as well as a hash. */

@@ -1,15 +1,15 @@
 package io.quorate.jobs;
 
-import io.quorate.api.Context;
-import io.quorate.api.Values;
-import io.quorate.api.StripeKey;
 import io.quorate.api.Bytes;
+import io.quorate.api.Context;
 import io.quorate.api.Format;
 import io.quorate.api.Job;
 import io.quorate.api.Mapper;
 import io.quorate.api.Parameters;
 import io.quorate.api.Plan;
 import io.quorate.api.Round;
+import io.quorate.api.StripeKey;
+import io.quorate.api.Values;
 
 /** The parts, joined in name order, are the input's lines in byte order, each ended by LF. */
 public final class Sort implements Job {

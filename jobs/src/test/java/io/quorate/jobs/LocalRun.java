@@ -53,15 +53,27 @@ final class LocalRun {
 
     LocalRun(Job job, List<byte[]> files, int partitions, int splitBytes, long memoryBytes)
             throws IOException, JobFailure {
+        this(job, files, partitions, splitBytes, memoryBytes, List.of(List.of(0)));
+    }
+
+    /** Each scan lists the stripes that share it. The maps' outcomes are ordered by split, then by scan. */
+    LocalRun(Job job, List<byte[]> files, int partitions, int splitBytes, long memoryBytes, List<List<Integer>> scans)
+            throws IOException, JobFailure {
         Plan plan = job.plan(new Parameters(Map.of()));
         List<Integer> sizes = plan.partitions(partitions);
-        LoadedJob loaded = new LoadedJob(plan, sizes, Map.of());
+        int stripes = scans.stream().mapToInt(List::size).sum();
+        LoadedJob loaded = new LoadedJob(plan, sizes, stripes, Map.of());
         Path scratch = Path.of(System.getProperty("java.io.tmpdir"));
         Resources resources = new Resources(memoryBytes, scratch, false, Tamper.NONE, () -> {});
+        Dataset dataset = new MemoryDataset(files);
+
         outcomes.add(new ArrayList<>());
         for (int file = 0; file < files.size(); file++) {
             for (long offset = 0; offset == 0 || offset < files.get(file).length; offset += splitBytes) {
-                keep(0, loaded.map(tasks++, new MemoryDataset(files), new Split(file, offset, splitBytes), resources));
+                for (List<Integer> scan : scans) {
+                    keep(0, loaded.map(tasks, dataset, List.of(new Split(file, offset, splitBytes)), scan, resources));
+                }
+                tasks++;
             }
         }
         for (int round = 1; round <= sizes.size(); round++) {
@@ -69,12 +81,12 @@ final class LocalRun {
             inputs.add(input);
             shuffle = new HashMap<>();
             outcomes.add(new ArrayList<>());
-            for (int partition = 0; partition < sizes.get(round - 1); partition++) {
+            for (int partition = 0; partition < stripes * sizes.get(round - 1); partition++) {
                 Iterator<Piece> pieces =
                         input.getOrDefault(partition, List.of()).iterator();
                 PieceSource source = () -> pieces.hasNext() ? pieces.next() : null;
                 if (round < sizes.size()) {
-                    keep(round, loaded.reduce(tasks++, round, partition, source, resources));
+                    keep(round, loaded.reduce(tasks++, round, partition, source, dataset, resources));
                 } else {
                     ByteArrayOutputStream part = new ByteArrayOutputStream();
                     outcomes.get(round).add(loaded.reduceLast(partition, source, part, resources));
@@ -115,7 +127,7 @@ final class LocalRun {
                 shuffle.computeIfAbsent(piece.partition(), partition -> new ArrayList<>())
                         .add(new Piece(piece.task(), piece.partition(), piece.toArray(), 0, piece.length()));
             }
-            outcomes.get(round).add(output.outcome());
+            outcomes.get(round).addAll(output.outcomes());
         }
     }
 }

@@ -61,6 +61,26 @@ class SettlementTest {
         }
     }
 
+    @ParameterizedTest
+    @EnumSource(NightKind.class)
+    void settlesEveryKindOfNightInStripesAlikeWhicheverShareAScan(NightKind kind) throws Exception {
+        Night night = Night.of(kind, NIGHT_BYTES, 7);
+        List<byte[]> files = files(night);
+        LocalRun together =
+                new LocalRun(new Settlement(), files, 3, 1 << 20, 200_000, List.of(List.of(0, 1, 2, 3, 4, 5)));
+        LocalRun apart = new LocalRun(
+                new Settlement(),
+                files,
+                3,
+                1 << 20,
+                64 << 20,
+                List.of(List.of(0), List.of(1, 2), List.of(3, 4), List.of(5)));
+        assertThat(Arrays.mismatch(together.result(), night.answer())).isEqualTo(-1);
+        for (int round = 0; round <= 2; round++) {
+            assertThat(apart.outcomes(round)).isEqualTo(together.outcomes(round));
+        }
+    }
+
     @Test
     void aRoundOfSubtotalsLeavesTheLastTaskLessToReadAndChangesNoResult() throws Exception {
         Night night = Night.of(NightKind.DIRTY, NIGHT_BYTES, 7);

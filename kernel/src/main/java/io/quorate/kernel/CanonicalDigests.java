@@ -25,8 +25,11 @@ final class CanonicalDigests {
     private static final int MAX_FRAMES = 32;
 
     private static final String KERNEL_PACKAGE = "io.quorate.kernel.";
-    private static final List<String> CALLERS_OF_JOB =
-            List.of(JobRunner.class.getName(), SegmentWriter.class.getName(), CollectedOutput.class.getName(), LoadedJob.class.getName());
+    private static final List<String> CALLERS_OF_JOB = List.of(
+            JobRunner.class.getName(),
+            SegmentWriter.class.getName(),
+            CollectedOutput.class.getName(),
+            LoadedJob.class.getName());
 
     private final MessageDigest sha256 = sha256();
 

@@ -28,7 +28,13 @@ final class CollectedOutput implements TaskOutput {
     private final List<SegmentWriter> writers = new ArrayList<>();
 
     /** @param round the one that reads the output */
-    CollectedOutput(Task task, int taskNumber, Tamper.Point point, Round round, SortedMap<Integer, Collector> byStripe, Sorter sorter)
+    CollectedOutput(
+            Task task,
+            int taskNumber,
+            Tamper.Point point,
+            Round round,
+            SortedMap<Integer, Collector> byStripe,
+            Sorter sorter)
             throws IOException, JobFailure {
         this.task = task;
         this.taskNumber = taskNumber;

@@ -27,8 +27,9 @@ record JobSample(StripeRanges ranges, List<Partitioner> partitioners) {
             throws IOException, JobFailure {
         StripeRanges ranges = new StripeRanges(stripes == 1 ? List.of() : cut(task, plan, dataset, stripes));
         Round first = plan.rounds().get(0);
-        List<byte[]> keys =
-                first.sorted() && partitions > 1 ? KeySample.take(task, plan, dataset, stripes * partitions) : List.of();
+        List<byte[]> keys = first.sorted() && partitions > 1
+                ? KeySample.take(task, plan, dataset, stripes * partitions)
+                : List.of();
         List<Partitioner> partitioners = new ArrayList<>();
         for (int start = 0, end = 0; partitioners.size() < stripes; start = end) {
             while (end < keys.size() && ranges.holds(partitioners.size(), Bytes.of(keys.get(end)))) {

@@ -53,7 +53,8 @@ final class KeySample extends TaskContext {
         return take(new KeySample(task, false), plan, dataset, 1);
     }
 
-    private static List<byte[]> take(KeySample sample, Plan plan, Dataset dataset, int partitions) throws IOException, JobFailure {
+    private static List<byte[]> take(KeySample sample, Plan plan, Dataset dataset, int partitions)
+            throws IOException, JobFailure {
         long count = Math.max(MIN_WINDOWS, Math.min(MAX_WINDOWS, (long) WINDOWS_PER_PARTITION * partitions));
         List<Split> windows = windows(dataset, count, WINDOW_BYTES);
         JobRunner.map(

@@ -3,24 +3,24 @@ package io.quorate.kernel;
 import static java.util.Objects.checkIndex;
 
 import io.quorate.api.BytesBuilder;
-import java.util.function.Supplier;
-import java.util.TreeMap;
-import java.util.SortedMap;
-import io.quorate.api.StripeKey;
-import io.quorate.api.Reducer;
 import io.quorate.api.InvalidJobException;
 import io.quorate.api.Jobs;
 import io.quorate.api.Parameters;
 import io.quorate.api.Partitioner;
 import io.quorate.api.Plan;
+import io.quorate.api.Reducer;
 import io.quorate.api.Round;
+import io.quorate.api.StripeKey;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Supplier;
 
 /**
  * The kernel's entry: runs one task of a job at a time on each thread that calls it. Keep one for each job
@@ -51,7 +51,8 @@ public final class LoadedJob {
     /** See {@link #load}. There is a number of partitions for each round that runs. */
     public LoadedJob(Plan plan, List<Integer> partitions, int stripes, Map<String, Path> files) {
         if (!fits(plan, partitions, stripes)) {
-            throw new IllegalArgumentException("the plan's rounds cannot have the partitions " + partitions + (stripes > 1 ? " in several stripes" : ""));
+            throw new IllegalArgumentException("the plan's rounds cannot have the partitions " + partitions
+                    + (stripes > 1 ? " in several stripes" : ""));
         }
         this.plan = plan.sizedFor(partitions.get(0));
         this.partitions = List.copyOf(partitions);
@@ -82,7 +83,9 @@ public final class LoadedJob {
         }
         if (!fits(plan, partitions, stripes)) {
             throw new JobFailure(
-                    new IllegalArgumentException(className + " cannot run with the partitions " + partitions + (stripes > 1 ? " in several stripes" : "")), "");
+                    new IllegalArgumentException(className + " cannot run with the partitions " + partitions
+                            + (stripes > 1 ? " in several stripes" : "")),
+                    "");
         }
         return new LoadedJob(plan, partitions, stripes, files);
     }
@@ -102,7 +105,8 @@ public final class LoadedJob {
      * Runs a map for some of the job's stripes, which share one scan of its splits. The task's number names it in its
      * pieces, and only a {@code SplitMapper} can see it.
      */
-    public TaskOutput map(int taskNumber, Dataset dataset, List<Split> splits, List<Integer> scanned, Resources resources)
+    public TaskOutput map(
+            int taskNumber, Dataset dataset, List<Split> splits, List<Integer> scanned, Resources resources)
             throws IOException, JobFailure {
         JobSample sample = sample(dataset, resources);
         Task task = new Task(resources, files);
@@ -110,7 +114,8 @@ public final class LoadedJob {
             long memoryBytes = task.mergeBytes() + (resources.memoryBytes() - task.mergeBytes()) / scanned.size();
             SortedMap<Integer, Collector> collectors = new TreeMap<>();
             for (int stripe : scanned) {
-                Partitioner partitioner = checked(task, sample, stripe, 1, sample.partitioners().get(stripe));
+                Partitioner partitioner =
+                        checked(task, sample, stripe, 1, sample.partitioners().get(stripe));
                 collectors.put(stripe, collector(task, 1, partitioner, memoryBytes));
             }
             JobRunner.map(
@@ -120,14 +125,15 @@ public final class LoadedJob {
                     first -> LineReader.UNKNOWN_LENGTH,
                     collectors.get(scanned.get(0)),
                     new AdapterRun.Place(taskNumber, partitions.get(0)));
-            return new CollectedOutput(task, taskNumber, Tamper.Point.MAP_OUTPUT, plan.rounds().get(0), collectors, stripe -> {
-                Slicer slicer = slicer(task, collectors.get(stripe), 1);
-                if (slicer.cutsAnySegment()) {
-                    Slicer.Bounds bounds = sliceBounds(dataset, sample, resources);
-                    slicer.cutAt(partition -> bounds.of(stripe * partitions.get(0) + partition));
-                }
-                return slicer;
-            });
+            return new CollectedOutput(
+                    task, taskNumber, Tamper.Point.MAP_OUTPUT, plan.rounds().get(0), collectors, stripe -> {
+                        Slicer slicer = slicer(task, collectors.get(stripe), 1);
+                        if (slicer.cutsAnySegment()) {
+                            Slicer.Bounds bounds = sliceBounds(dataset, sample, resources);
+                            slicer.cutAt(partition -> bounds.of(stripe * partitions.get(0) + partition));
+                        }
+                        return slicer;
+                    });
         } catch (Throwable thrown) {
             task.close();
             throw thrown;
@@ -164,7 +170,12 @@ public final class LoadedJob {
                     new AdapterRun.Place(partition % size, size));
             reader.finish();
             return new CollectedOutput(
-                    task, taskNumber, Tamper.Point.REDUCE_OUTPUT, next, new TreeMap<>(Map.of(stripe, collector)), only -> slicer(task, collector, round + 1));
+                    task,
+                    taskNumber,
+                    Tamper.Point.REDUCE_OUTPUT,
+                    next,
+                    new TreeMap<>(Map.of(stripe, collector)),
+                    only -> slicer(task, collector, round + 1));
         } catch (Throwable thrown) {
             task.close();
             throw thrown;
@@ -211,7 +222,8 @@ public final class LoadedJob {
         int size = partitions.get(0);
         BytesBuilder scratch = new BytesBuilder();
         Partitioner throughAllStripes = (key, all) -> {
-            int stripe = sample.ranges().stripeOf(plan.rounds().get(0).stripeKey().of(key, scratch.clear()));
+            int stripe =
+                    sample.ranges().stripeOf(plan.rounds().get(0).stripeKey().of(key, scratch.clear()));
             return stripe * size + sample.partitioners().get(stripe).partition(key, size);
         };
         synchronized (sliceBounds) {

@@ -36,7 +36,10 @@ final class PartWriter extends TaskContext {
     @Override
     public void emit(Bytes key, Bytes value) {
         if (!acceptsPairs) {
-            throw task.blame().insistOn(new IllegalStateException("the last round of a striped job cannot emit from start or finish, since no reducer sees all keys: emit from reduce, or leave out Plan.stripedBy"));
+            throw task.blame()
+                    .insistOn(
+                            new IllegalStateException(
+                                    "the last round of a striped job cannot emit from start or finish, since no reducer sees all keys: emit from reduce, or leave out Plan.stripedBy"));
         }
         try {
             format.write(key, value, buffer);

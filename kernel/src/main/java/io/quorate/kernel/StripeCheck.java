@@ -45,9 +45,10 @@ final class StripeCheck implements Partitioner {
 
     private RuntimeException leaves(Bytes key) {
         String shown = HexFormat.of().formatHex(key.toArray(), 0, Math.min(SHOWN_BYTES, key.length()));
-        return new IllegalStateException("the job's stripes are declared wrongly: stripe " + stripe + " emitted the key 0x"
-                + shown + " to round " + round + ", but that key belongs to stripe "
-                + ranges.stripeOf(stripeKey.of(key, scratch.clear()))
-                + ". A pair must keep the stripe key of its line: correct stripedBy, or leave it out");
+        return new IllegalStateException(
+                "the job's stripes are declared wrongly: stripe " + stripe + " emitted the key 0x"
+                        + shown + " to round " + round + ", but that key belongs to stripe "
+                        + ranges.stripeOf(stripeKey.of(key, scratch.clear()))
+                        + ". A pair must keep the stripe key of its line: correct stripedBy, or leave it out");
     }
 }

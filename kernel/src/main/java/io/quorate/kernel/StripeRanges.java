@@ -48,7 +48,8 @@ final class StripeRanges {
     private int search(Bytes key, int first, int last) {
         int length = key.length();
         long high = Records.prefix(key.array(), key.offset(), length);
-        long low = length > Long.BYTES ? Records.prefix(key.array(), key.offset() + Long.BYTES, length - Long.BYTES) : 0;
+        long low =
+                length > Long.BYTES ? Records.prefix(key.array(), key.offset() + Long.BYTES, length - Long.BYTES) : 0;
         long start = high >>> 8;
         long middle = middle(high, low);
         long end = end(low, length);

@@ -1,8 +1,8 @@
 package io.quorate.kernel;
 
-import java.util.List;
 import java.io.Closeable;
 import java.io.IOException;
+import java.util.List;
 
 /** The segments of a map or of a middle reduce, made as they are asked for. Always close it. */
 public interface TaskOutput extends Closeable {

@@ -1,11 +1,17 @@
 package io.quorate.trial;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.util.stream.Collectors.joining;
+
+import io.quorate.api.Bytes;
+import io.quorate.api.BytesBuilder;
 import io.quorate.api.HiddenFiles;
 import io.quorate.api.InvalidJobException;
 import io.quorate.api.Job;
 import io.quorate.api.Jobs;
 import io.quorate.api.Parameters;
 import io.quorate.api.Plan;
+import io.quorate.api.Round;
 import io.quorate.kernel.JobFailure;
 import io.quorate.kernel.Resources;
 import io.quorate.kernel.Split;
@@ -19,12 +25,14 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
@@ -58,6 +66,7 @@ public final class Trial {
     private final NavigableMap<String, Path> files = new TreeMap<>();
     private final SortedMap<String, Path> input = new TreeMap<>();
     private int partitions = 2;
+    private int stripes = 6;
     private long sampleBytes = DEFAULT_SAMPLE_BYTES;
     private OptionalLong splitBytes = OptionalLong.empty();
     private Optional<Path> output = Optional.empty();
@@ -114,6 +123,12 @@ public final class Trial {
     /** Two by default. */
     public Trial partitions(int count) {
         partitions = (int) positive(count, "the number of partitions");
+        return this;
+    }
+
+    /** A job that declares a stripe key also runs in so many stripes, six by default, and must give the same result. */
+    public Trial stripes(int count) {
+        stripes = (int) positive(count, "the number of stripes");
         return this;
     }
 
@@ -175,7 +190,7 @@ public final class Trial {
     }
 
     /** The tasks of a run that ended, the last of which wrote so many parts; or else its failure. */
-    private record Ending(List<TaskRecord> tasks, int parts, Optional<Verdict.Fails> failure) {}
+    private record Ending(List<TaskRecord> tasks, int parts, Plan plan, Optional<Verdict.Fails> failure) {}
 
     private final class Runs {
         private final Path scratch;
@@ -205,7 +220,11 @@ public final class Trial {
             if (output.isPresent()) {
                 writeParts(first, output.get());
             }
-            for (Variation variation : Variation.values()) {
+            Set<Variation> variations = EnumSet.allOf(Variation.class);
+            if (first.plan().stripeKey().isEmpty()) {
+                variations.remove(Variation.STRIPES);
+            }
+            for (Variation variation : variations) {
                 if (variation == Variation.CLOCK) {
                     letASecondPass(firstEndedNanos);
                 }
@@ -219,8 +238,7 @@ public final class Trial {
                     .forEach(task ->
                             task.outcome().counters().forEach((name, value) -> counters.merge(name, value, Long::sum)));
             long bytes = splits.stream().mapToLong(Split::lengthBytes).sum();
-            return new Verdict.Repeats(
-                    1 + Variation.values().length, first.tasks().size(), bytes, counters);
+            return new Verdict.Repeats(1 + variations.size(), first.tasks().size(), bytes, counters);
         }
 
         private Optional<Verdict.Differs> difference(Ending first, Ending later, Variation variation)
@@ -228,6 +246,13 @@ public final class Trial {
             if (later.failure().isPresent()) {
                 Verdict.Fails failure = later.failure().get();
                 return Optional.of(new Verdict.Differs(variation, failure.task(), "(no failure)", failure.detail()));
+            }
+            if (variation == Variation.STRIPES) {
+                TaskRecord whole = joinedParts(first);
+                TaskRecord striped = joinedParts(later);
+                return whole.part().equals(striped.part())
+                        ? Optional.empty()
+                        : Optional.of(whole.firstDifference(striped, variation, resources(Variation.NONE)));
             }
             if (later.tasks().size() != first.tasks().size()) {
                 return Optional.of(new Verdict.Differs(
@@ -265,14 +290,16 @@ public final class Trial {
 
         private Ending runPlan(Plan plan, Program program, Variation variation) throws IOException {
             List<Integer> sizes = plan.partitions(partitions);
-            TrialRun run =
-                    new TrialRun(plan, sizes, program.files(), resources(variation), variation == Variation.ORDER);
+            int count = variation == Variation.STRIPES ? stripes : 1;
+            TrialRun run = new TrialRun(
+                    plan, sizes, count, program.files(), resources(variation), variation == Variation.ORDER);
             try {
-                return new Ending(run.run(sample, splits), sizes.get(sizes.size() - 1), Optional.empty());
+                return new Ending(run.run(sample, splits), count * sizes.get(sizes.size() - 1), plan, Optional.empty());
             } catch (JobFailure failure) {
                 return new Ending(
                         List.of(),
                         0,
+                        plan,
                         Optional.of(new Verdict.Fails(
                                 run.current(), failure.detail().stripTrailing())));
             }
@@ -292,6 +319,18 @@ public final class Trial {
             Thread.currentThread().interrupt();
             throw new InterruptedIOException("the trial was interrupted");
         }
+    }
+
+    /** The parts' lines in order. They are sorted first if the job deals its keys out to parts by their hash. */
+    private static TaskRecord joinedParts(Ending run) {
+        BytesBuilder joined = new BytesBuilder();
+        run.tasks().stream().skip(run.tasks().size() - run.parts()).forEach(task -> joined.append(task.part()));
+        Round last = run.plan().rounds().get(run.plan().rounds().size() - 1);
+        Stream<String> lines = Stream.of(new String(joined.toArray(), ISO_8859_1).split("\n", -1));
+        String text =
+                (last.sorted() || last.fixedPartitions().isPresent() ? lines : lines.sorted()).collect(joining("\n"));
+        return new TaskRecord(
+                "the result", run.tasks().get(0).outcome(), new TreeMap<>(), Bytes.of(text.getBytes(ISO_8859_1)));
     }
 
     private static void writeParts(Ending run, Path folder) throws IOException {

@@ -19,20 +19,30 @@ import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 
 /** One run of a job's tasks by the kernel, one after another, with the segments in memory. */
 final class TrialRun {
     private final LoadedJob job;
     private final List<Integer> partitions;
+    private final int stripes;
     private final Resources resources;
     private final boolean reversed;
     private final List<TaskRecord> done = new ArrayList<>();
     private String current = "the plan";
 
-    TrialRun(Plan plan, List<Integer> partitions, Map<String, Path> files, Resources resources, boolean reversed) {
-        Plan varied = reversed ? plan.mappedBy(() -> ReversedMapper.of(plan.mapper().get())) : plan;
-        this.job = new LoadedJob(varied, partitions, files);
+    TrialRun(
+            Plan plan,
+            List<Integer> partitions,
+            int stripes,
+            Map<String, Path> files,
+            Resources resources,
+            boolean reversed) {
+        Plan varied =
+                reversed ? plan.mappedBy(() -> ReversedMapper.of(plan.mapper().get())) : plan;
+        this.job = new LoadedJob(varied, partitions, stripes, files);
         this.partitions = partitions;
+        this.stripes = stripes;
         this.resources = resources;
         this.reversed = reversed;
     }
@@ -46,10 +56,15 @@ final class TrialRun {
         List<TaskRecord> upstream = round(splits.size(), index -> {
             Split split = splits.get(index);
             current = "the map of " + sample.path(split.file()) + " from byte " + split.offsetBytes();
-            return drain(job.map(index, sample, split, resources));
+            return drain(job.map(
+                    index,
+                    sample,
+                    List.of(split),
+                    IntStream.range(0, stripes).boxed().toList(),
+                    resources));
         });
         for (int round = 1; round <= partitions.size(); round++) {
-            upstream = reduce(round, upstream);
+            upstream = reduce(round, upstream, sample);
         }
         return done;
     }
@@ -59,14 +74,15 @@ final class TrialRun {
         return current;
     }
 
-    private List<TaskRecord> reduce(int round, List<TaskRecord> upstream) throws IOException, JobFailure {
-        return round(partitions.get(round - 1), partition -> {
+    private List<TaskRecord> reduce(int round, List<TaskRecord> upstream, Sample sample)
+            throws IOException, JobFailure {
+        return round(stripes * partitions.get(round - 1), partition -> {
             current = "reduce " + partition + " of round " + round;
             PieceSource input = TaskRecord.source(upstream.stream()
                     .flatMap(task -> task.pieces().getOrDefault(partition, List.of()).stream())
                     .toList());
             if (round < partitions.size()) {
-                return drain(job.reduce(done.size() + partition, round, partition, input, resources));
+                return drain(job.reduce(done.size() + partition, round, partition, input, sample, resources));
             }
             ByteArrayOutputStream part = new ByteArrayOutputStream();
             TaskOutcome outcome = job.reduceLast(partition, input, part, resources);

@@ -12,7 +12,10 @@ public enum Variation {
     LOCALE(
             "the locale was tr-TR and the time zone far from UTC",
             "today's date, and for formatting or changes of case that name no locale or zone (sites pin en-US and UTC,"
-                    + " so those alone cause no dispute)");
+                    + " so those alone cause no dispute)"),
+    STRIPES(
+            "it ran in several stripes",
+            "a stripe key that the pairs do not keep, and state that joins different keys");
 
     final String change;
     final String suspects;

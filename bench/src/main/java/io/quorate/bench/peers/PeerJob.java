@@ -72,7 +72,8 @@ record PeerJob(String name, boolean bySet, int partitions, List<byte[]> boundari
     }
 
     private static Plan withRounds(Plan plan, Round... rounds) {
-        return new Plan(plan.mapper(), plan.longestLineBytes(), List.of(rounds), plan.format(), plan.raw(), plan.stripeKey());
+        return new Plan(
+                plan.mapper(), plan.longestLineBytes(), List.of(rounds), plan.format(), plan.raw(), plan.stripeKey());
     }
 
     private Partitioner ranges() {

@@ -2,11 +2,12 @@ package io.quorate.engine.model;
 
 import io.quorate.protocol.wire.Attempt;
 import java.io.Serializable;
+import java.util.List;
 
 /** How one attempt at a task ended. */
 public sealed interface AttemptOutcome extends Serializable {
-    /** The task has an output. */
-    record Computed(Attempt attempt, SegmentTable segments) implements AttemptOutcome {}
+    /** The task has an output, and an attempt for each of its stripes. */
+    record Computed(List<Attempt> attempts, SegmentTable segments) implements AttemptOutcome {}
 
     /** A failure or trouble: an answer for the coordinator, but no output. */
     record Failed(Attempt attempt) implements AttemptOutcome {}

@@ -1,8 +1,13 @@
 package io.quorate.engine.model;
 
+import com.google.common.collect.Lists;
+import io.quorate.protocol.model.Manifests;
+import io.quorate.protocol.model.Stripes;
 import io.quorate.protocol.model.TaskLayout;
+import io.quorate.protocol.wire.Manifest;
 import io.quorate.protocol.wire.Specification;
 import java.io.Serializable;
+import java.util.List;
 
 /**
  * A job, from its opening to its closing.
@@ -11,7 +16,48 @@ import java.io.Serializable;
  */
 public record JobHandle(int serial, String id, Specification specification, String datasetRoot)
         implements Serializable {
+    /**
+     * The engine's own numbers for the tasks. Stripes share their maps, so each map has one number, and each round's
+     * partitions go through all stripes. The coordinator's numbers are those of {@link #stripes}.
+     */
     public TaskLayout layout() {
-        return new TaskLayout(specification);
+        Specification.Builder sizes = Specification.newBuilder().setMaps(specification.getMaps());
+        specification
+                .getPartitionsList()
+                .forEach(each -> sizes.addPartitions(each * Math.max(1, specification.getStripes())));
+        return new TaskLayout(sizes.build());
+    }
+
+    public Stripes stripes() {
+        return new Stripes(specification);
+    }
+
+    /** The engine's number for a task that the coordinator names. */
+    public int ownTask(int jobTask) {
+        Stripes stripes = stripes();
+        int task = stripes.taskInStripe(jobTask);
+        int round = stripes.layout().roundOf(task);
+        int before = stripes.stripeOf(jobTask) * stripes.layout().size(round);
+        return round == 0
+                ? task
+                : layout().first(round) + before + stripes.layout().indexOf(task);
+    }
+
+    /** The coordinator's number for one of the engine's tasks, as it was computed for this stripe. */
+    public int jobTask(int ownTask, int stripe) {
+        Stripes stripes = stripes();
+        TaskLayout own = layout();
+        int round = own.roundOf(ownTask);
+        return stripes.jobTask(
+                stripe,
+                stripes.layout().first(round)
+                        + own.indexOf(ownTask) % stripes.layout().size(round));
+    }
+
+    /** For each map, the splits that it reads. */
+    public List<List<Manifests.Split>> splitsByMap(Manifest manifest) {
+        return Lists.partition(
+                Manifests.splits(manifest, specification.getSplitBytes()),
+                Math.max(1, specification.getSplitsPerMap()));
     }
 }

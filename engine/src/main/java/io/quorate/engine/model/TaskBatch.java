@@ -6,8 +6,10 @@ import java.util.List;
 /**
  * Tasks of one round that run one after another, in one Spark task.
  *
+ * @param stripes those that the maps are computed for, or the one of the reduce
  * @param afresh whether an earlier attempt is in doubt, so that nothing kept from it may be used
  * @param isolated whether they run in a fresh child JVM, because one of them failed or may have killed a JVM before
  */
-public record TaskBatch(JobHandle job, int round, List<Integer> tasks, boolean afresh, boolean isolated)
+public record TaskBatch(
+        JobHandle job, int round, List<Integer> stripes, List<Integer> tasks, boolean afresh, boolean isolated)
         implements Serializable {}

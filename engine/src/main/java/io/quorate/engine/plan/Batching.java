@@ -45,7 +45,7 @@ public final class Batching {
 
     Batching(Specification job) {
         mapBytes = job.getSplitBytes() * Math.max(1, job.getSplitsPerMap());
-        long wantedBytes = INPUT_BYTES_FOR_EACH_BLOCK * job.getPartitions(0);
+        long wantedBytes = INPUT_BYTES_FOR_EACH_BLOCK * job.getPartitions(0) * Math.max(1, job.getStripes());
         mostMaps = (int) Math.min(MOST_MAPS, 1 + wantedBytes / Math.max(1, mapBytes));
     }
 

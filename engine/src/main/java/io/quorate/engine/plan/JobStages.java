@@ -9,6 +9,7 @@ import io.quorate.engine.model.MachineInfo;
 import io.quorate.engine.model.OutputSnapshot;
 import io.quorate.engine.model.TaskBatch;
 import io.quorate.engine.plan.RunState.BatchId;
+import io.quorate.protocol.model.Stripes;
 import io.quorate.protocol.model.TaskLayout;
 import io.quorate.protocol.wire.Attempt;
 import io.quorate.protocol.wire.EngineEvent;
@@ -17,15 +18,18 @@ import io.quorate.protocol.wire.RunTasks;
 import io.quorate.protocol.wire.Trouble;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 
 /**
@@ -52,10 +56,14 @@ public final class JobStages {
     private final TaskLayout layout;
     private final ExecutorRegistry executors;
     private final PlannerEffects effects;
-    private final List<RoundState> rounds = new ArrayList<>();
-    private final List<Speculation> speculations = new ArrayList<>();
+    private final JobRounds rounds;
+    private final Function<RoundState, Speculation> newSpeculation;
+    private final Map<RoundState, Speculation> speculations = new HashMap<>();
     private final List<Stage> stages = new ArrayList<>();
     private final List<BatchQueue> batchQueues = new ArrayList<>();
+    /** By stage number. */
+    private final List<RoundState> roundsOfStages = new ArrayList<>();
+
     private final Set<Integer> unfinishedStages = new HashSet<>();
 
     /** The unfinished stages that name their machines, until they are withdrawn. */
@@ -72,6 +80,8 @@ public final class JobStages {
     private final Placement placement;
 
     private long ticks;
+    /** A stage of the first round that Spark has not started. The next stripe's waits, so that stripes end in turn. */
+    private OptionalInt stageInFront = OptionalInt.empty();
 
     JobStages(
             JobHandle job,
@@ -87,11 +97,8 @@ public final class JobStages {
         this.placement = new Placement(executors);
         Set<String> overtaken = new HashSet<>();
         this.readFailures = new ReadFailures(job, effects);
-        for (int round = 0; round <= layout.lastRound(); round++) {
-            rounds.add(new RoundState(layout, round));
-            speculations.add(
-                    new Speculation(rounds.get(round), executors, placement, machinesPerSpeculation, overtaken));
-        }
+        this.rounds = new JobRounds(job);
+        this.newSpeculation = round -> new Speculation(round, executors, placement, machinesPerSpeculation, overtaken);
         suspects.forEach(isolatedRetries::suspect);
     }
 
@@ -105,21 +112,44 @@ public final class JobStages {
 
     void ask(RunTasks request) {
         Stage.Request how = new Stage.Request(request.getAgain(), Set.copyOf(request.getAvoidMachinesList()));
-        for (int task : request.getTasksList()) {
-            if (layout.contains(task)) {
-                rounds.get(layout.roundOf(task)).ask(task, how);
+        List<Integer> started = rounds.startedBy(request.getTasksList());
+        if (started.size() > 1) {
+            List<RoundState> separate =
+                    started.stream().map(stripe -> rounds.of(0, stripe)).toList();
+            rounds.newScan(started);
+            separate.forEach(this::retire);
+        }
+        Stripes stripes = job.stripes();
+        for (int jobTask : request.getTasksList()) {
+            if (stripes.contains(jobTask)) {
+                int task = job.ownTask(jobTask);
+                rounds.of(layout.roundOf(task), stripes.stripeOf(jobTask)).ask(task, how);
             } else {
-                report(trouble(job.id(), task, "", "job " + job.id() + " has no task " + task));
+                send(trouble(job.id(), jobTask, "", "job " + job.id() + " has no task " + jobTask));
             }
         }
     }
 
+    /** Ends a scan that another has replaced. */
+    private void retire(RoundState scan) {
+        scan.clear();
+        runs.values().stream().filter(run -> roundOf(run.stage).equals(scan)).forEach(RunState::stop);
+    }
+
+    private RoundState roundOf(Stage stage) {
+        return roundsOfStages.get(stage.number());
+    }
+
+    private Speculation speculationOf(Stage stage) {
+        return speculations.computeIfAbsent(roundOf(stage), newSpeculation);
+    }
+
     void tick() {
         for (RunState run : runs.values()) {
-            if (++run.ticks >= batching.slowTicks(speculations.get(0).meanTicks()) && run.tasks.size() > 1) {
+            if (++run.ticks >= batching.slowTicks(speculationOf(run.stage).meanTicks()) && run.tasks.size() > 1) {
                 relieve(run);
             }
-            speculations.get(run.stage.round()).tick(run);
+            speculationOf(run.stage).tick(run);
         }
         placement.tick();
         for (int number : List.copyOf(restrictedStages)) {
@@ -128,14 +158,14 @@ public final class JobStages {
             }
         }
         if (++ticks % RETRY_TICKS == 0) {
-            for (int round = 1; round < rounds.size(); round++) {
-                RoundState upstream = rounds.get(round - 1);
-                if (rounds.get(round).hasWaiting()) {
+            for (RoundState round : rounds.all()) {
+                if (round.round() > 0 && round.hasWaiting()) {
+                    RoundState upstream = rounds.before(round);
                     upstream.lost().forEach(task -> upstream.ask(task, Stage.Request.PLAIN));
                 }
             }
         }
-        submitWaiting();
+        submitWaiting(false);
     }
 
     /** While few machines are slow, only their runs give tasks up, so that the others keep their large batches. */
@@ -147,7 +177,7 @@ public final class JobStages {
             return;
         }
         while (slow.tasks.size() > 1) {
-            rounds.get(slow.stage.round()).putBackFirst(slow.tasks.removeLast());
+            roundOf(slow.stage).putBackFirst(slow.tasks.removeLast());
         }
     }
 
@@ -171,32 +201,36 @@ public final class JobStages {
 
     /** Whether a task waits because it must avoid every executor that there is. */
     boolean needsReleasedMachine() {
-        return rounds.stream()
+        return rounds.all().stream()
                 .flatMap(round -> round.waitingRequests().stream())
                 .anyMatch(placement::needsReleasedMachine);
     }
 
     void step() {
-        if (unfinishedStages.size() < MOST_STAGES_AT_ONCE) {
-            submitWaiting();
+        if (unfinishedStages.size()
+                < MOST_STAGES_AT_ONCE + 2 * job.specification().getStripes()) {
+            submitWaiting(true);
         }
     }
 
-    private void submitWaiting() {
-        for (int round = 0; round < rounds.size(); round++) {
-            if (rounds.get(round).hasWaiting()
-                    && (round == 0
+    private void submitWaiting(boolean inTurn) {
+        for (RoundState round : rounds.all()) {
+            boolean waitsForTurn = inTurn && round.round() == 1 && stageInFront.isPresent();
+            if (round.hasWaiting()
+                    && !waitsForTurn
+                    && (round.round() == 0
                             ? !batching.isLocating()
-                            : rounds.get(round - 1).isComplete())) {
+                            : rounds.before(round).isComplete())) {
                 submitWaiting(round);
             }
         }
     }
 
     /** Answers from the outputs that are still good, and makes stages of the other tasks. */
-    private void submitWaiting(int round) {
-        RoundState state = rounds.get(round);
-        RoundInput input = round == 0 ? RoundInput.NONE : rounds.get(round - 1).asInput();
+    private void submitWaiting(RoundState state) {
+        int round = state.round();
+        int stripe = state.stripes().get(0);
+        RoundInput input = round == 0 ? RoundInput.NONE : rounds.before(state).asInput(stripe);
         Map<Stage.Request, List<Integer>> alike = new LinkedHashMap<>();
         Set<Stage.Request> placeable = state.waitingRequests();
         placeable.removeIf(placement::needsReleasedMachine);
@@ -205,19 +239,23 @@ public final class JobStages {
         }
         state.takeWaiting(placeable).forEach((task, request) -> {
             Optional<RoundState.Output> good = state.output(task)
-                    .filter(output -> !request.again() && output.inputFingerprint() == inputFingerprint(task));
+                    .filter(output -> !request.again() && output.inputFingerprint() == inputFingerprint(state, task));
             if (good.isPresent()) {
-                report(consuming(good.get().attempt(), input).toBuilder()
-                        .setRepeated(true)
-                        .build());
+                report(state, good.get().attempts(), input, true);
             } else {
                 alike.computeIfAbsent(request, key -> new ArrayList<>()).add(task);
             }
         });
         alike.forEach((request, tasks) -> {
             List<MachineInfo> machines = placement.restriction(request);
-            Stage stage = new Stage(job, stages.size(), round, batches(round, tasks), input, request, machines);
+            int scan = rounds.of(0, stripe).stripes().get(0);
+            Stage stage = new Stage(
+                    job, stages.size(), round, state.stripes(), scan, batches(round, tasks), input, request, machines);
             stages.add(stage);
+            roundsOfStages.add(state);
+            if (round == 1 && rounds.before(state).stripes().size() > 1) {
+                stageInFront = OptionalInt.of(stage.number());
+            }
             batchQueues.add(new BatchQueue(stage.batches(), batching::hostsOf));
             unfinishedStages.add(stage.number());
             if (!machines.isEmpty()) {
@@ -228,9 +266,8 @@ public final class JobStages {
         });
     }
 
-    private long inputFingerprint(int task) {
-        int round = layout.roundOf(task);
-        return round == 0 ? 0 : rounds.get(round - 1).fingerprintOf(layout.indexOf(task));
+    private long inputFingerprint(RoundState round, int task) {
+        return round.round() == 0 ? 0 : rounds.before(round).fingerprintOf(layout.indexOf(task));
     }
 
     private List<List<Integer>> batches(int round, List<Integer> tasks) {
@@ -264,6 +301,7 @@ public final class JobStages {
         Stage stage = stages.get(stageNumber);
         int batch =
                 batchQueues.get(stageNumber).batchOf(sparkTask, machine.get().host());
+        leaveFront(stageNumber);
         Optional<Long> earlier = Optional.ofNullable(latestRuns.put(batchId, runId));
         earlier.ifPresent(id -> replaceRun(id, stage));
         boolean fits =
@@ -273,21 +311,28 @@ public final class JobStages {
         }
         List<Integer> tasks = assignedTasks(stage, batch);
         boolean isolated = tasks.stream().anyMatch(isolatedRetries::covers);
-        long fingerprint = inputFingerprint(stage.batches().get(batch).get(0));
+        long fingerprint =
+                inputFingerprint(roundOf(stage), stage.batches().get(batch).get(0));
         runs.put(runId, new RunState(runId, stage, batch, machine.get(), isolated, fingerprint, tasks));
         boolean afresh = stage.request().again() || earlier.isPresent();
-        TaskBatch taskBatch = new TaskBatch(job, stage.round(), tasks, afresh, isolated);
+        TaskBatch taskBatch = new TaskBatch(job, stage.round(), stage.stripes(), tasks, afresh, isolated);
         return Optional.of(new Assignment(runId, machine.get(), taskBatch));
     }
 
+    private void leaveFront(int stageNumber) {
+        if (stageInFront.equals(OptionalInt.of(stageNumber))) {
+            stageInFront = OptionalInt.empty();
+        }
+    }
+
     private boolean inputIsCurrent(Stage stage) {
-        return stage.round() == 0 || rounds.get(stage.round() - 1).isCurrent(stage.input());
+        return stage.round() == 0 || rounds.before(roundOf(stage)).isCurrent(stage.input());
     }
 
     private void replaceRun(long earlierId, Stage stage) {
         // A run that never said that it had ended may have killed its JVM.
         Optional.ofNullable(runs.remove(earlierId)).map(run -> run.tasks.peek()).ifPresent(isolatedRetries::suspect);
-        RoundState state = rounds.get(stage.round());
+        RoundState state = roundOf(stage);
         // The last round's outputs are in the store, whatever becomes of the run.
         for (int task : stage.writesShuffle() ? state.tasksOf(earlierId) : List.<Integer>of()) {
             state.discard(task);
@@ -299,7 +344,7 @@ public final class JobStages {
 
     private List<Integer> assignedTasks(Stage stage, int batch) {
         return stage.batches().get(batch).stream()
-                .filter(task -> rounds.get(stage.round()).isAssigned(task, stage))
+                .filter(task -> roundOf(stage).isAssigned(task, stage))
                 .toList();
     }
 
@@ -315,7 +360,7 @@ public final class JobStages {
         for (int batch = 0; batch < stage.batches().size(); batch++) {
             assignedTasks(stage, batch).stream()
                     .filter(task -> !running.contains(task))
-                    .forEach(rounds.get(stage.round())::putBack);
+                    .forEach(roundOf(stage)::putBack);
         }
     }
 
@@ -334,24 +379,24 @@ public final class JobStages {
             return run != null && run.stopped ? Next.FINISH : Next.FAIL;
         }
         int task = run.tasks.remove();
-        speculations.get(run.stage.round()).taskEnded(run, task, report, runs.values());
-        RoundState state = rounds.get(run.stage.round());
+        speculationOf(run.stage).taskEnded(run, task, report, runs.values());
+        RoundState state = roundOf(run.stage);
         if (report instanceof TaskReport.Computed computed) {
-            Attempt attempt = consuming(computed.attempt(), run.stage.input());
-            checkState(attempt.getTask() == task, "run %s reports task %s, not %s", runId, attempt.getTask(), task);
+            int reported = computed.attempts().get(0).getTask();
+            checkState(reported == task, "run %s reports task %s, not %s", runId, reported, task);
             state.put(
                     task,
                     new RoundState.Output(
-                            attempt,
+                            computed.attempts(),
                             run.stage.number(),
                             run.id,
                             run.machine,
                             computed.fingerprints(),
                             run.inputFingerprint));
             isolatedRetries.succeeded(task);
-            answer(run.stage, attempt);
+            answer(run.stage, computed.attempts());
         } else if (report instanceof TaskReport.InputMissing missing) {
-            List<Long> lost = readFailures.runsToReplace(rounds.get(run.stage.round() - 1), task, missing);
+            List<Long> lost = readFailures.runsToReplace(rounds.before(roundOf(run.stage)), task, missing);
             readFailed(run, task, lost, false, "a block is incomplete");
         } else {
             endedWithoutOutput(run, task, ((TaskReport.NoOutput) report).outcome());
@@ -372,18 +417,18 @@ public final class JobStages {
             readFailed(run, task, writers, true, damage.description());
         } else {
             isolatedRetries.suspect(task);
-            rounds.get(run.stage.round()).putBack(task);
+            roundOf(run.stage).putBack(task);
         }
     }
 
     private void readFailed(RunState run, int task, List<Long> upstreamRuns, boolean altered, String description) {
-        RoundState state = rounds.get(run.stage.round());
+        RoundState state = roundOf(run.stage);
         if (readFailures.isTooOften(task)) {
             String text = "its input was unreadable again: " + description;
             failed(run.stage, trouble(job.id(), task, run.machine.name(), text));
             return;
         }
-        RoundState upstream = rounds.get(run.stage.round() - 1);
+        RoundState upstream = rounds.before(roundOf(run.stage));
         state.putBack(task);
         for (long upstreamRun : upstreamRuns) {
             if (readFailures.needsAnotherReader(upstream, upstreamRun, run.machine.name(), altered, description)) {
@@ -394,7 +439,7 @@ public final class JobStages {
 
     /** Spark could not fetch what this run wrote. If its executor has died, Spark's recomputation is all that is needed. */
     void fetchFailed(long runId) {
-        for (RoundState round : rounds) {
+        for (RoundState round : rounds.all()) {
             round.holderOf(runId)
                     .flatMap(holder -> executors.find(holder.executor()))
                     .ifPresent(holder ->
@@ -404,13 +449,21 @@ public final class JobStages {
 
     private void failed(Stage stage, Attempt attempt) {
         isolatedRetries.failed(attempt.getTask(), attempt.getResult().getFailure());
-        answer(stage, consuming(attempt, stage.input()));
+        if (!attempt.hasResult() || stage.stripes().size() == 1) {
+            answer(stage, Collections.nCopies(stage.stripes().size(), attempt));
+            return;
+        }
+        // One stripe's failure must not be reported as another's, so from now on each has a scan of its own.
+        for (int stripe : stage.stripes()) {
+            rounds.newScan(List.of(stripe)).ask(attempt.getTask(), new Stage.Request(true, Set.of()));
+        }
+        retire(roundOf(stage));
     }
 
-    private void answer(Stage stage, Attempt attempt) {
-        rounds.get(stage.round()).release(attempt.getTask());
-        readFailures.forget(attempt.getTask());
-        report(attempt);
+    private void answer(Stage stage, List<Attempt> attempts) {
+        roundOf(stage).release(attempts.get(0).getTask());
+        readFailures.forget(attempts.get(0).getTask());
+        report(roundOf(stage), attempts, stage.input(), false);
     }
 
     /** If the run failed, Spark will try the batch again, so its tasks stay with their stage. */
@@ -450,6 +503,7 @@ public final class JobStages {
      */
     public void stageEnded(int stageNumber, Optional<String> error) {
         Stage stage = stages.get(stageNumber);
+        leaveFront(stageNumber);
         unfinishedStages.remove(stageNumber);
         restrictedStages.remove(stageNumber);
         boolean troubled = error.isPresent() && inputIsCurrent(stage) && !placement.isTooWide(stage);
@@ -459,18 +513,31 @@ public final class JobStages {
                 if (troubled) {
                     failed(stage, trouble(job.id(), task, "", "Spark gave its stage up: " + error.orElseThrow()));
                 } else {
-                    rounds.get(stage.round()).putBack(task);
+                    roundOf(stage).putBack(task);
                 }
             }
         }
         if (unfinishedStages.isEmpty()) {
             // Spark may have been making a finished stage's lost outputs again, for a stage that has now ended.
-            rounds.forEach(RoundState::putAllBack);
+            rounds.all().forEach(RoundState::putAllBack);
         }
     }
 
-    private static Attempt consuming(Attempt attempt, RoundInput input) {
-        return attempt.toBuilder().setConsumed(input.wanted().lineage()).build();
+    /** Gives each stripe's attempt the number that the coordinator knows. */
+    private void report(RoundState round, List<Attempt> attempts, RoundInput input, boolean repeated) {
+        checkState(
+                attempts.size() == round.stripes().size(),
+                "%s attempts for the stripes %s",
+                attempts.size(),
+                round.stripes());
+        for (int index = 0; index < attempts.size(); index++) {
+            send(attempts.get(index).toBuilder()
+                    .setTask(job.jobTask(
+                            attempts.get(index).getTask(), round.stripes().get(index)))
+                    .setConsumed(input.wanted().lineage())
+                    .setRepeated(repeated)
+                    .build());
+        }
     }
 
     static Attempt trouble(String jobId, int task, String machine, String description) {
@@ -482,7 +549,7 @@ public final class JobStages {
                 .build();
     }
 
-    private void report(Attempt attempt) {
+    private void send(Attempt attempt) {
         effects.events().add(EngineEvent.newBuilder().setAttempt(attempt).build());
     }
 }

@@ -86,10 +86,12 @@ final class ReadFailures {
             round.ask(task, new Stage.Request(true, Set.of(holder)));
             Mended.Builder mended = Mended.newBuilder()
                     .setJobId(job.id())
-                    .setTask(task)
                     .setDescription("in the shuffle file on " + holder + " that holds its output, " + description)
                     .setMachineAtFault(blamed ? holder : "");
-            effects.events().add(EngineEvent.newBuilder().setMended(mended).build());
+            for (int stripe : round.stripes()) {
+                mended.setTask(job.jobTask(task, stripe));
+                effects.events().add(EngineEvent.newBuilder().setMended(mended).build());
+            }
         }
     }
 }

@@ -2,13 +2,14 @@ package io.quorate.engine.plan;
 
 import static com.google.common.base.Preconditions.checkState;
 
+import com.google.common.collect.Sets;
 import com.google.common.collect.SortedSetMultimap;
 import com.google.common.collect.TreeMultimap;
 import com.google.protobuf.ByteString;
+import io.quorate.engine.model.JobHandle;
 import io.quorate.engine.model.MachineInfo;
 import io.quorate.engine.model.OutputSnapshot;
 import io.quorate.protocol.model.Digests;
-import io.quorate.protocol.model.TaskLayout;
 import io.quorate.protocol.wire.Attempt;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -21,20 +22,25 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 
 /**
- * The tasks of one round: which are pending, and the output that is wanted of each. A pending task is either
+ * The tasks of one round of one stripe, or the maps of the stripes that share a scan: which are pending, and the output that is wanted of each. A pending task is either
  * <em>waiting</em> for a stage or <em>assigned</em> to one. A task can be pending and have an output too, which then
  * stays until a new one replaces it.
  */
 final class RoundState {
-    /** @param inputFingerprint of the segments that it was computed from */
+    /**
+     * @param attempts one for each stripe
+     * @param inputFingerprint of the segments that it was computed from
+     */
     record Output(
-            Attempt attempt,
+            List<Attempt> attempts,
             int stage,
             long run,
             MachineInfo holder,
             SegmentSums fingerprints,
             long inputFingerprint) {}
 
+    private final int round;
+    private final List<Integer> stripes;
     private final int size;
     private final SortedMap<Integer, Stage.Request> waiting = new TreeMap<>();
     private final Map<Integer, Stage> assigned = new HashMap<>();
@@ -43,12 +49,40 @@ final class RoundState {
     private final BitSet lost = new BitSet();
     private final SegmentSums fingerprints;
 
-    private Optional<RoundInput> asInput = Optional.empty();
+    private final Map<Integer, RoundInput> asInputByStripe = new HashMap<>();
     private int version;
 
-    RoundState(TaskLayout layout, int round) {
-        this.size = layout.size(round);
-        this.fingerprints = new SegmentSums(layout, round);
+    RoundState(JobHandle job, int round, List<Integer> stripes) {
+        this.round = round;
+        this.stripes = stripes;
+        this.size = job.stripes().layout().size(round);
+        this.fingerprints = new SegmentSums(job.layout(), round);
+    }
+
+    int round() {
+        return round;
+    }
+
+    List<Integer> stripes() {
+        return stripes;
+    }
+
+    /** Those that are pending or have an output. */
+    Set<Integer> wanted() {
+        return Sets.union(outputs.keySet(), Sets.union(waiting.keySet(), assigned.keySet()));
+    }
+
+    /** Asks for all that is wanted of another scan, whose place this one takes. */
+    void succeed(RoundState earlier) {
+        earlier.wanted().forEach(task -> ask(task, Stage.Request.PLAIN));
+        version = Math.max(version, earlier.version + 1);
+    }
+
+    /** Nothing is wanted any more. */
+    void clear() {
+        waiting.clear();
+        assigned.clear();
+        List.copyOf(outputs.keySet()).forEach(this::discard);
     }
 
     /** Asking for a task that is assigned adds nothing, nor does asking plainly for one that waits. */
@@ -151,7 +185,7 @@ final class RoundState {
             tasksByRun.remove(old.run(), task);
         }
         lost.set(task);
-        asInput = Optional.empty();
+        asInputByStripe.clear();
         version++;
     }
 
@@ -174,23 +208,26 @@ final class RoundState {
         return fingerprints.ofPartition(partition);
     }
 
-    RoundInput asInput() {
+    RoundInput asInput(int stripe) {
         checkState(outputs.size() == size, "only %s of a round's %s tasks have an output", outputs.size(), size);
-        if (asInput.isEmpty()) {
+        if (!asInputByStripe.containsKey(stripe)) {
             List<Integer> shuffles = outputs.values().stream()
                     .map(Output::stage)
                     .distinct()
                     .sorted()
                     .toList();
             List<ByteString> digests = outputs.values().stream()
-                    .map(output -> output.attempt().getResult().getDigest())
+                    .map(output -> output.attempts()
+                            .get(stripes.indexOf(stripe))
+                            .getResult()
+                            .getDigest())
                     .toList();
             List<OutputSnapshot.Source> runs = tasksByRun.keySet().stream()
                     .map(run -> new OutputSnapshot.Source(run, tasksOf(run)))
                     .toList();
-            asInput =
-                    Optional.of(new RoundInput(shuffles, new OutputSnapshot(version, Digests.lineage(digests), runs)));
+            asInputByStripe.put(
+                    stripe, new RoundInput(shuffles, new OutputSnapshot(version, Digests.lineage(digests), runs)));
         }
-        return asInput.get();
+        return asInputByStripe.get(stripe);
     }
 }

@@ -90,7 +90,7 @@ final class Speculation {
         if (doubled.remove(task)) {
             round.assign(task, run.stage);
             for (RunState other : runs) {
-                if (other.tasks.contains(task)) {
+                if (other.tasks.contains(task) && other.stage.stripes().equals(run.stage.stripes())) {
                     other.stop();
                     if (other.id < run.id) {
                         overtaken.add(other.machine.name());

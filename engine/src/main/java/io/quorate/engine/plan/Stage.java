@@ -9,6 +9,8 @@ import java.util.Set;
  * Tasks of one round that are submitted to Spark together.
  *
  * @param number counts the job's stages from zero
+ * @param stripes those that share the maps' scan, or the one of the reduces
+ * @param scan the first of the stripes that share a scan with these
  * @param batches the tasks of each Spark task, in ascending order. A reduce is always alone in its batch
  * @param machines the only ones that may run it; empty if any may
  */
@@ -16,6 +18,8 @@ public record Stage(
         JobHandle job,
         int number,
         int round,
+        List<Integer> stripes,
+        int scan,
         List<List<Integer>> batches,
         RoundInput input,
         Request request,

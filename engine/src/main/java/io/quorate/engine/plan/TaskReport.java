@@ -7,7 +7,8 @@ import java.util.List;
 
 /** How one task of a run ended. It is sent at once, while the run goes on. */
 public sealed interface TaskReport extends Serializable {
-    record Computed(Attempt attempt, SegmentSums fingerprints) implements TaskReport {}
+    /** With an attempt for each of the stage's stripes. */
+    record Computed(List<Attempt> attempts, SegmentSums fingerprints) implements TaskReport {}
 
     /** Some of what these runs wrote for this reduce never arrived. */
     record InputMissing(List<Long> upstreamRuns) implements TaskReport {}

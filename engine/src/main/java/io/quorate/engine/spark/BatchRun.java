@@ -241,9 +241,9 @@ final class BatchRun extends AbstractIterator<Tuple2<Integer, ShuffleBlock>> imp
     }
 
     @Override
-    public boolean computed(Attempt attempt, SegmentTable segments) throws IOException {
-        TaskReport report = new TaskReport.Computed(attempt, SegmentSums.of(layout, round, segments));
-        if (!pieces.endsWith(attempt.getTask())) {
+    public boolean computed(List<Attempt> attempts, SegmentTable segments) throws IOException {
+        TaskReport report = new TaskReport.Computed(attempts, SegmentSums.of(layout, round, segments));
+        if (!pieces.endsWith(attempts.get(0).getTask())) {
             return report(report);
         }
         output.flush();

@@ -160,7 +160,7 @@ public final class SparkDriver {
             try {
                 IntFunction<List<String>> locations = locationsOf(stage, hostsByTask);
                 String name = nameOf(stage) + inputSizeOf(stage);
-                label(job.id(), name, stage.request().goesFirst() ? "again" : "job-" + job.serial() % POOLS);
+                label(job.id(), name, poolOf(stage));
                 spark.sc().addJobTag(tagOf(job));
                 Runnable action = shuffles.define(stage, locations);
                 if (stage.writesShuffle()) {
@@ -187,6 +187,17 @@ public final class SparkDriver {
                 job.specification(), owner.inputBytes(job, maps).orElse(0L), shareBytes);
     }
 
+    /**
+     * Pools share the cores, and a pool's stages are served oldest first. So a takeover does not hold up a site's own
+     * stripes, and a stripe's short later rounds do not wait behind the first round of the next.
+     */
+    private static String poolOf(Stage stage) {
+        boolean endsStripe = stage.round() > 1 && stage.job().stripes().count() > 1;
+        return stage.request().goesFirst() || endsStripe
+                ? "again"
+                : "job-" + (stage.job().serial() + stage.scan()) % POOLS;
+    }
+
     /** Spark puts whole stack traces into its messages, and logs them itself. */
     static String firstLineOf(Throwable error) {
         return error.toString().lines().findFirst().orElse("");
@@ -194,12 +205,13 @@ public final class SparkDriver {
 
     private static String nameOf(Stage stage) {
         int tasks = stage.batches().stream().mapToInt(List::size).sum();
-        return "%s: %d of %d %s%s"
+        return "%s: %d of %d %s%s%s"
                 .formatted(
                         stage.job().id(),
                         tasks,
-                        stage.job().layout().size(stage.round()),
+                        stage.job().stripes().layout().size(stage.round()),
                         stage.round() == 0 ? "maps" : "reduces of round " + stage.round(),
+                        stage.job().stripes().count() > 1 ? ", stripes " + stage.stripes() : "",
                         stage.request().again() ? ", again" : "");
     }
 

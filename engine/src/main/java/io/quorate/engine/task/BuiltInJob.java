@@ -27,6 +27,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipOutputStream;
 
@@ -86,6 +87,10 @@ final class BuiltInJob {
     Optional<TaskResult> run(Specification specification, MachineInfo machine, BooleanSupplier mustGiveWay)
             throws IOException {
         JobHandle job = new JobHandle(SERIAL, ROOT, specification, ROOT);
+        // The first stripe of several is skipped, as some are at every site.
+        int count = job.stripes().count();
+        List<Integer> stripes =
+                IntStream.range(count > 1 ? 1 : 0, count).boxed().toList();
         InMemory streams = new InMemory();
         try {
             // The scan is what keeps a loader for the next run.
@@ -98,7 +103,7 @@ final class BuiltInJob {
                         return Optional.empty();
                     }
                     streams.unread = upstream.get(job.layout().indexOf(task)).iterator();
-                    TaskBatch taskBatch = new TaskBatch(job, round, List.of(task), false, false);
+                    TaskBatch taskBatch = new TaskBatch(job, round, stripes, List.of(task), false, false);
                     try (KernelTaskExecutor taskExecutor =
                             new KernelTaskExecutor(store, jobs, false, Optional.empty())) {
                         new TaskLoop(taskBatch, machine, taskExecutor, new Progress(), streams).run();
@@ -132,8 +137,8 @@ final class BuiltInJob {
         }
 
         @Override
-        public boolean computed(Attempt attempt, SegmentTable segments) {
-            lastResult = Optional.of(attempt.getResult());
+        public boolean computed(List<Attempt> attempts, SegmentTable segments) {
+            lastResult = Optional.of(attempts.get(0).getResult());
             return true;
         }
 

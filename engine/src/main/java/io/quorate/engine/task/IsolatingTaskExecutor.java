@@ -114,7 +114,7 @@ final class IsolatingTaskExecutor implements TaskExecutor {
     private static AttemptOutcome unconfirmed(TaskSpec spec, AttemptOutcome outcome) {
         LOG.info(
                 "{} of job {} runs again in a fresh JVM: {}",
-                spec.job().layout().describe(spec.task()),
+                spec.describe(),
                 spec.job().id(),
                 failureIn(outcome)
                         .flatMap(failure -> failure.getDetail().lines().findFirst())

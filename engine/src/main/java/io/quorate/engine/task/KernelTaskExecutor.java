@@ -18,7 +18,6 @@ import io.quorate.kernel.Resources;
 import io.quorate.kernel.Split;
 import io.quorate.kernel.TaskOutcome;
 import io.quorate.kernel.TaskOutput;
-import io.quorate.protocol.model.Manifests;
 import io.quorate.protocol.wire.Attempt;
 import io.quorate.protocol.wire.Counter;
 import io.quorate.protocol.wire.DamagedInput;
@@ -33,7 +32,10 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Optional;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -112,14 +114,14 @@ final class KernelTaskExecutor implements TaskExecutor, Closeable {
             return Session.NONE;
         }
         int round = spec.round();
-        int size = spec.job().layout().size(round);
+        int size = spec.job().stripes().layout().size(round);
         return hook.get()
                 .begin(
                         spec.machine(),
                         spec.job().id(),
-                        spec.task(),
+                        spec.jobTask(),
                         round,
-                        spec.partition(),
+                        spec.partition() % size,
                         size,
                         spec.isInLastRound());
     }
@@ -150,16 +152,17 @@ final class KernelTaskExecutor implements TaskExecutor, Closeable {
             LoadedJob job = local.load(progress);
             Resources resources =
                     new Resources(spec.memoryBytes(), local.spills(), compress, session, progress, spec.slicing());
-            if (spec.round() == 0) {
-                return map(job, resources, output);
-            }
             if (spec.isInLastRound()) {
                 return reduceLast(job, resources, input);
             }
-            return drain(job.reduce(spec.task(), spec.round(), spec.partition(), input, resources), output);
+            if (spec.round() > 0 && spec.job().stripes().count() == 1) {
+                return drain(job.reduce(spec.task(), spec.round(), spec.partition(), input, resources), output);
+            }
+            return readingDataset(job, resources, input, output);
         }
 
-        private AttemptOutcome map(LoadedJob job, Resources resources, PieceSink output)
+        /** A map, or a reduce that must know where its stripe is cut. */
+        private AttemptOutcome readingDataset(LoadedJob job, Resources resources, PieceSource pieces, PieceSink output)
                 throws IOException, JobFailure {
             if (spec.afresh()) {
                 job.forgetSample();
@@ -167,13 +170,19 @@ final class KernelTaskExecutor implements TaskExecutor, Closeable {
             progress.waitForSite();
             LocalJobs.Input input = local.input();
             progress.returnToJob();
-            Manifests.Split split = input.splits().get(spec.task());
             if (dataset == null) {
                 dataset = new CheckedDataset(store.inputs(), spec.job().datasetRoot(), input.manifest(), progress);
             }
             try {
-                Split lines = new Split(split.file(), split.offsetBytes(), split.lengthBytes());
-                return drain(job.map(spec.task(), dataset, lines, resources), output);
+                if (spec.round() > 0) {
+                    return drain(
+                            job.reduce(spec.task(), spec.round(), spec.partition(), pieces, dataset, resources),
+                            output);
+                }
+                List<Split> splits = input.splitsByMap().get(spec.task()).stream()
+                        .map(split -> new Split(split.file(), split.offsetBytes(), split.lengthBytes()))
+                        .toList();
+                return drain(job.map(spec.task(), dataset, splits, spec.stripes(), resources), output);
             } catch (DamagedInputException damage) {
                 return new AttemptOutcome.Failed(spec.trouble(Trouble.newBuilder()
                         .setDescription(damage.getMessage())
@@ -184,15 +193,15 @@ final class KernelTaskExecutor implements TaskExecutor, Closeable {
         }
 
         private AttemptOutcome drain(TaskOutput pieces, PieceSink output) throws IOException, JobFailure {
-            TaskOutcome outcome;
+            List<TaskOutcome> outcomes;
             try (pieces) {
                 for (Piece piece = pieces.next(); piece != null; piece = pieces.next()) {
                     progress.tick();
                     output.accept(piece);
                 }
-                outcome = pieces.outcome();
+                outcomes = pieces.outcomes();
             }
-            return success(outcome);
+            return success(outcomes);
         }
 
         private AttemptOutcome reduceLast(LoadedJob job, Resources resources, PieceSource input)
@@ -205,7 +214,7 @@ final class KernelTaskExecutor implements TaskExecutor, Closeable {
                 progress.waitForSite();
                 part.finish(bytesOf(outcome.partSha256().orElseThrow()));
                 progress.returnToJob();
-                return success(outcome);
+                return success(List.of(outcome));
             } catch (WrongBytesException damage) {
                 return blameMachine(spec, damage);
             }
@@ -233,15 +242,22 @@ final class KernelTaskExecutor implements TaskExecutor, Closeable {
             };
         }
 
-        private AttemptOutcome success(TaskOutcome outcome) {
+        private AttemptOutcome success(List<TaskOutcome> outcomes) {
             if (progress.spilledBytes() > 0) {
                 LOG.warn(
                         "{} of job {} spilled {} bytes, with {} bytes of memory. A larger engine.memory would avoid that",
-                        spec.job().layout().describe(spec.task()),
+                        spec.describe(),
                         spec.job().id(),
                         progress.spilledBytes(),
                         spec.memoryBytes());
             }
+            SortedMap<Integer, Digest> segments = new TreeMap<>();
+            outcomes.forEach(outcome -> segments.putAll(outcome.segments()));
+            return new AttemptOutcome.Computed(
+                    outcomes.stream().map(this::attemptOf).toList(), new SegmentTable(segments));
+        }
+
+        private Attempt attemptOf(TaskOutcome outcome) {
             TaskResult.Builder result = TaskResult.newBuilder()
                     .setDigest(bytesOf(outcome.digest()))
                     .setOutputBytes(outcome.outputBytes())
@@ -251,7 +267,7 @@ final class KernelTaskExecutor implements TaskExecutor, Closeable {
             outcome.counters()
                     .forEach((name, value) -> attempt.addCounters(
                             Counter.newBuilder().setName(name).setValue(value)));
-            return new AttemptOutcome.Computed(attempt.build(), new SegmentTable(outcome.segments()));
+            return attempt.build();
         }
     }
 }

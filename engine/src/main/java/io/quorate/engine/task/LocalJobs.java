@@ -41,7 +41,7 @@ final class LocalJobs {
     // The loader of stateless code outlives its job, so that the next job finds that code compiled already.
     private static final int KEPT_LOADERS = 16;
 
-    record Input(Manifest manifest, List<Manifests.Split> splits) {}
+    record Input(Manifest manifest, List<List<Manifests.Split>> splitsByMap) {}
 
     private record Program(List<ByteString> jarDigests, String className) {}
 
@@ -86,15 +86,19 @@ final class LocalJobs {
     /** For people. It reads nothing, since it is called when things have gone wrong already. */
     String describeInput(TaskSpec spec) {
         if (spec.round() > 0) {
-            return "partition " + spec.partition() + " of what round " + (spec.round() - 1) + " emitted";
+            return "partition "
+                    + spec.partition() % spec.job().stripes().layout().size(spec.round()) + " of what round "
+                    + (spec.round() - 1) + " emitted";
         }
         Input input = of(spec.job()).input;
         if (input == null) {
             return "split " + spec.task() + " of " + spec.job().specification().getDataset();
         }
-        Manifests.Split split = input.splits().get(spec.task());
+        List<Manifests.Split> splits = input.splitsByMap().get(spec.task());
+        Manifests.Split split = splits.get(0);
         return input.manifest().getFiles(split.file()).getPath() + ", bytes " + split.offsetBytes() + " to "
-                + (split.offsetBytes() + split.lengthBytes());
+                + (split.offsetBytes() + split.lengthBytes())
+                + (splits.size() > 1 ? ", and the next splits up to " + splits.size() + " in all" : "");
     }
 
     static void deleteFolder(Path folder) throws IOException {
@@ -149,7 +153,7 @@ final class LocalJobs {
         /** The digests of the job's failures that have happened in a fresh JVM. */
         final Set<ByteString> confirmedFailures = ConcurrentHashMap.newKeySet();
 
-        private final String id;
+        private final JobHandle job;
         private final Specification specification;
         private final Path folder;
         private final Path downloadFolder;
@@ -168,7 +172,7 @@ final class LocalJobs {
         private volatile Input input;
 
         private LocalJob(JobHandle job) {
-            this.id = job.id();
+            this.job = job;
             this.specification = job.specification();
             this.folder = scratch.resolve("job-" + job.serial());
             this.downloadFolder = downloads.resolve("job-" + job.serial());
@@ -216,7 +220,7 @@ final class LocalJobs {
                             .isEmpty()) {
                 LOG.info(
                         "Job {} runs in child JVMs of its own: {}",
-                        id,
+                        job.id(),
                         scan.objection().get());
                 runsApart = true;
                 fresh.close();
@@ -246,7 +250,7 @@ final class LocalJobs {
                     loader.close();
                 }
             } catch (IOException e) {
-                LOG.debug("A jar of job {} stays open", id, e);
+                LOG.debug("A jar of job {} stays open", job.id(), e);
             }
         }
 
@@ -266,7 +270,12 @@ final class LocalJobs {
                 }
                 progress.returnToJob();
                 loaded = LoadedJob.load(
-                        loader, specification.getClassName(), parameters, specification.getPartitionsList(), files);
+                        loader,
+                        specification.getClassName(),
+                        parameters,
+                        specification.getPartitionsList(),
+                        job.stripes().count(),
+                        files);
             }
             progress.returnToJob();
             return loaded;
@@ -327,11 +336,12 @@ final class LocalJobs {
             synchronized (fetching) {
                 if (input == null) {
                     Manifest manifest = store.blobs().readManifest(specification.getManifestDigest());
-                    if (Manifests.countSplits(manifest, specification.getSplitBytes()) != specification.getMaps()) {
+                    long splits = Manifests.countSplits(manifest, specification.getSplitBytes());
+                    if ((splits - 1) / Math.max(1, specification.getSplitsPerMap()) + 1 != specification.getMaps()) {
                         throw new IOException("the job claims " + specification.getMaps()
                                 + " maps, but its dataset has another number of splits");
                     }
-                    input = new Input(manifest, Manifests.splits(manifest, specification.getSplitBytes()));
+                    input = new Input(manifest, job.splitsByMap(manifest));
                 }
                 return input;
             }

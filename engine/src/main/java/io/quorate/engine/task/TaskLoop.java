@@ -33,6 +33,7 @@ record TaskLoop(
         boolean first = task == taskBatch.tasks().get(0);
         return new TaskSpec(
                 taskBatch.job(),
+                taskBatch.stripes(),
                 task,
                 machine.name(),
                 taskBatch.afresh() && first,
@@ -45,7 +46,7 @@ record TaskLoop(
             AttemptOutcome outcome = compute(task);
             progress.waitForSite();
             boolean goesOn = outcome instanceof AttemptOutcome.Computed computed
-                    ? streams.computed(computed.attempt(), computed.segments())
+                    ? streams.computed(computed.attempts(), computed.segments())
                     : streams.failed(outcome);
             if (!goesOn) {
                 return;

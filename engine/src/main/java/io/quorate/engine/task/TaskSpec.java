@@ -10,9 +10,11 @@ import io.quorate.protocol.wire.FailureKind;
 import io.quorate.protocol.wire.TaskResult;
 import io.quorate.protocol.wire.Trouble;
 import java.io.Serializable;
+import java.util.List;
 
 /** One attempt to be made, and the words for the ways in which it can end. */
-record TaskSpec(JobHandle job, int task, String machine, boolean afresh, long memoryBytes, int slices)
+record TaskSpec(
+        JobHandle job, List<Integer> stripes, int task, String machine, boolean afresh, long memoryBytes, int slices)
         implements Serializable {
     int round() {
         return job.layout().roundOf(task);
@@ -26,12 +28,21 @@ record TaskSpec(JobHandle job, int task, String machine, boolean afresh, long me
         return round() == job.layout().lastRound();
     }
 
+    /** The coordinator's number for the task, in the first of its stripes. */
+    int jobTask() {
+        return job.jobTask(task, stripes.get(0));
+    }
+
+    String describe() {
+        return job.stripes().describe(jobTask());
+    }
+
     Slicing slicing() {
-        return new Slicing(slices, job.layout().size(round()));
+        return new Slicing(slices, job.stripes().layout().size(round()));
     }
 
     TaskSpec withMemoryAtMost(long bytes) {
-        return new TaskSpec(job, task, machine, afresh, Math.min(memoryBytes, bytes), slices);
+        return new TaskSpec(job, stripes, task, machine, afresh, Math.min(memoryBytes, bytes), slices);
     }
 
     Attempt.Builder attempt() {

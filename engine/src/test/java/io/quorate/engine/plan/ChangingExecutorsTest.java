@@ -74,7 +74,9 @@ class ChangingExecutorsTest {
         TaskResult.Builder result = TaskResult.newBuilder().setDigest(ByteString.copyFromUtf8("run " + run));
         Attempt attempt = Attempt.newBuilder().setTask(task).setResult(result).build();
         return job.taskEnded(
-                run, new TaskReport.Computed(attempt, new SegmentSums(job.job().layout(), 0)));
+                run,
+                new TaskReport.Computed(
+                        List.of(attempt), new SegmentSums(job.job().layout(), 0)));
     }
 
     @Test

@@ -157,8 +157,8 @@ final class FakeSpark {
                     .setResult(TaskResult.newBuilder().setDigest(digestOf(task, wrong)))
                     .build();
             lineagesRead.put(attempt.getInput(), reallyRead);
-            TaskReport report =
-                    new TaskReport.Computed(attempt, SegmentSums.of(layout, stage.round(), new SegmentTable(segments)));
+            TaskReport report = new TaskReport.Computed(
+                    List.of(attempt), SegmentSums.of(layout, stage.round(), new SegmentTable(segments)));
             if (tasks.size() == 1) {
                 succeed(List.of(report));
             } else {

@@ -257,7 +257,7 @@ class MapOrderTest {
             remoteMaps += local ? 0 : 1;
             long millis = Math.round(luck * mapMillis.get(name) * (local ? 1 : REMOTE_SLOWDOWN));
             TaskReport report = new TaskReport.Computed(
-                    Attempt.newBuilder().setTask(map).build(),
+                    List.of(Attempt.newBuilder().setTask(map).build()),
                     new SegmentSums(run.taskBatch().job().layout(), 0));
             endings.add(new Ending(
                     nowMillis + millis,

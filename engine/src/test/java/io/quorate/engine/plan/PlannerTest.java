@@ -86,7 +86,7 @@ class PlannerTest {
         TaskResult.Builder result = TaskResult.newBuilder().setDigest(digest(task, run));
         Attempt attempt = Attempt.newBuilder().setTask(task).setResult(result).build();
         TaskLayout layout = new TaskLayout(SPECIFICATION);
-        return new TaskReport.Computed(attempt, new SegmentSums(layout, layout.roundOf(task)));
+        return new TaskReport.Computed(List.of(attempt), new SegmentSums(layout, layout.roundOf(task)));
     }
 
     private static ByteString digest(int task, long run) {

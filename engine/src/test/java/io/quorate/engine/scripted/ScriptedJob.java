@@ -6,6 +6,7 @@ import io.quorate.api.Job;
 import io.quorate.api.Parameters;
 import io.quorate.api.Plan;
 import io.quorate.api.Round;
+import io.quorate.api.StripeKey;
 import io.quorate.api.Values;
 import java.nio.charset.Charset;
 import java.nio.file.Files;
@@ -28,9 +29,10 @@ public final class ScriptedJob implements Job {
         if (firstParameter == null) {
             firstParameter = parameters.find("word").orElse("");
         }
-        return Plan.map(() -> ScriptedJob::map)
+        Plan plan = Plan.map(() -> ScriptedJob::map)
                 .reduce(Round.of(() -> ScriptedJob::count))
                 .reduce(Round.of(() -> ScriptedJob::copy).inPartitions(1));
+        return parameters.find("striped").isPresent() ? plan.stripedBy(StripeKey.ITSELF) : plan;
     }
 
     private static void map(Bytes line, Context context) throws Exception {
