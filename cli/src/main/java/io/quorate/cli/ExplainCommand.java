@@ -16,6 +16,10 @@ final class ExplainCommand extends LogsCommand {
     @Override
     List<String> lines(JobStatus status, List<Incident> incidents) {
         List<String> lines = new ArrayList<>(List.of(verdict(status), work(status)));
+        if (status.stripes().size() > 1) {
+            lines.add("It is cut into " + status.stripes().size() + " stripes, each run and certified on its own:");
+            StatusReport.stripeLines(status).forEach(line -> lines.add("  stripe " + line));
+        }
         if (!incidents.isEmpty()) {
             lines.add("What happened, in the words of the sites in brackets:");
             timeline(incidents).forEach(line -> lines.add("  " + line));

@@ -14,8 +14,15 @@ final class SiteOptions {
     @Option(names = "--replicas", paramLabel = "N", description = "Sites that run it from the start. Default: f+1.")
     Optional<Integer> replicas = Optional.empty();
 
+    @Option(
+            names = "--sharing-sites",
+            paramLabel = "N",
+            description = "Sites that share a large job's stripes. f+1 takes the least CPU. Default: all, or those preferred.")
+    Optional<Integer> sharingSites = Optional.empty();
+
     void applyTo(JobRequest request) {
         request.prefer(preferred);
         replicas.ifPresent(request::replicas);
+        sharingSites.ifPresent(request::sharingSites);
     }
 }

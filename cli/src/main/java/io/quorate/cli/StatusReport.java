@@ -29,6 +29,7 @@ final class StatusReport {
                 "activeSites", status.activeSites(),
                 "maps", document(status.maps()),
                 "reduces", document(status.reduces()),
+                "stripes", status.stripes().stream().map(StatusReport::document).toList(),
                 "attempts", status.attempts(),
                 "disputes", status.disputes(),
                 "intermediateBytes", status.intermediateBytes(),
@@ -50,8 +51,24 @@ final class StatusReport {
                         "traffic",
                         Units.describeBytes(status.crossSiteBytes()) + " between sites, for "
                                 + Units.describeBytes(status.intermediateBytes()) + " of intermediate data");
+        stripeLines(status).forEach(line -> table.row("stripe", line));
         status.counters().forEach((name, value) -> table.row("counter", name + " = " + value));
         status.warnings().forEach(warning -> table.row("warning", warning));
+        return table.lines();
+    }
+
+    /** Who runs each stripe and how far it is. A job with one stripe has nothing to add to its own figures. */
+    static List<String> stripeLines(JobStatus status) {
+        Table table = new Table();
+        for (int index = 0; index < status.stripes().size() && status.stripes().size() > 1; index++) {
+            JobStatus.Stripe stripe = status.stripes().get(index);
+            table.row(
+                    index,
+                    "at " + String.join(", ", stripe.owners())
+                            + (stripe.takenOverBy().isEmpty() ? "" : "; taken over by " + String.join(", ", stripe.takenOverBy())),
+                    stripe.state()
+                            + (stripe.isCertified() ? "" : ": " + fraction(stripe.maps()) + " maps, " + fraction(stripe.reduces()) + " reduces"));
+        }
         return table.lines();
     }
 
@@ -82,6 +99,16 @@ final class StatusReport {
 
     private static JsonObject document(JobStatus.Progress progress) {
         return Json.object("total", progress.total(), "agreed", progress.agreed());
+    }
+
+    private static JsonObject document(JobStatus.Stripe stripe) {
+        return Json.object(
+                "order", stripe.order(),
+                "owners", stripe.owners(),
+                "activeSites", stripe.activeSites(),
+                "state", stripe.state(),
+                "maps", document(stripe.maps()),
+                "reduces", document(stripe.reduces()));
     }
 
     private static JsonElement document(Failure failure) {

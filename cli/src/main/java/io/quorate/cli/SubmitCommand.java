@@ -5,7 +5,7 @@ import io.quorate.client.Accepted;
 import io.quorate.client.Client;
 import io.quorate.client.JobRequest;
 import io.quorate.client.JobStatus;
-import io.quorate.protocol.model.TaskLayout;
+import io.quorate.protocol.model.Stripes;
 import io.quorate.transport.Units;
 import java.time.Duration;
 import java.util.Optional;
@@ -78,9 +78,10 @@ final class SubmitCommand extends Subcommand {
                 timeout.map(time -> Comparators.max(time, LEAST_BINDING_PATIENCE))
                         .orElse(BINDING_PATIENCE));
         accepted.warnings().forEach(terminal::warn);
-        TaskLayout layout = new TaskLayout(accepted.job().getSpecification());
+        Stripes stripes = new Stripes(accepted.job().getSpecification());
         terminal.note("job " + id + (accepted.repeated() ? " was submitted before: " : " is accepted: ")
-                + Units.count(layout.maps(), "map") + ", " + Units.count(layout.reduces(), "reduce"));
+                + (stripes.count() == 1 ? "" : stripes.count() + " stripes, each of ")
+                + Units.count(stripes.layout().maps(), "map") + ", " + Units.count(stripes.layout().reduces(), "reduce"));
         if (!detach) {
             Duration spent = Duration.ofNanos(System.nanoTime() - startNanos);
             return WaitCommand.await(

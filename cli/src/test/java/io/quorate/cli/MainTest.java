@@ -71,7 +71,7 @@ class MainTest {
                 List.of("a"),
                 new JobStatus.Progress(3, 2),
                 new JobStatus.Progress(1, 0),
-                new TreeMap<>(),
+                List.of(), new TreeMap<>(),
                 0,
                 0,
                 0,

@@ -21,9 +21,11 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -78,14 +80,17 @@ final class BoundJobs {
                         ended -> counters(ended, sites.patience().report()));
     }
 
-    /** The receipt has their digest, so the first site that shows the right totals is enough. */
+    /** The receipt has their digests, so the first site that shows a stripe's right totals is enough for that stripe. */
     Optional<SortedMap<String, Long>> counters(Outcome outcome, Duration patience) {
         DescribeJobRequest request =
                 DescribeJobRequest.newBuilder().setJobId(outcome.job().getId()).build();
         return outcome.openCounters(List.of()).or(() -> {
-            try (Canvass<SortedMap<String, Long>> canvass = sites.canvass(
-                    site -> outcome.openCounters(site.ask().describeJob(request).getCountersList())
-                            .orElseThrow(() -> Site.trouble("does not have the job's counters")))) {
+            Map<String, JobView> views = new ConcurrentHashMap<>();
+            try (Canvass<SortedMap<String, Long>> canvass = sites.canvass(site -> {
+                views.put(site.name(), site.ask().describeJob(request));
+                return outcome.openCounters(views.values())
+                        .orElseThrow(() -> Site.trouble("does not have all of the job's counters"));
+            })) {
                 Deadline deadline = Patience.after(patience);
                 return canvass.await(so -> !so.answers().isEmpty(), deadline).answers().values().stream()
                         .findAny();

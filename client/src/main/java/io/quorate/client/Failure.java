@@ -1,6 +1,6 @@
 package io.quorate.client;
 
-import io.quorate.protocol.model.TaskLayout;
+import io.quorate.protocol.model.Stripes;
 import io.quorate.protocol.wire.FailureStatement;
 import java.util.Comparator;
 import java.util.List;
@@ -16,7 +16,7 @@ public record Failure(String summary, List<Account> accounts) {
 
     public record Account(List<String> sites, String input, String detail) {}
 
-    static Failure of(TaskLayout layout, SortedMap<String, FailureStatement> statements) {
+    static Failure of(Stripes stripes, SortedMap<String, FailureStatement> statements) {
         FailureStatement any = statements.get(statements.firstKey());
         String kind = switch (any.getKind()) {
             case FAILURE_KIND_EXIT_CODE -> "exited with an error";
@@ -40,7 +40,7 @@ public record Failure(String summary, List<Account> accounts) {
         String headline =
                 headlines.size() == 1 && !headlines.get(0).isEmpty() ? ": " + Untrusted.line(headlines.get(0)) : "";
         return new Failure(
-                layout.describe(any.getTask()) + " " + kind + " at " + Claims.name(statements.keySet()) + headline,
+                stripes.describe(any.getTask()) + " " + kind + " at " + Claims.name(statements.keySet()) + headline,
                 accounts);
     }
 }

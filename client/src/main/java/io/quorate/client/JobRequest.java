@@ -111,6 +111,13 @@ public final class JobRequest {
         return this;
     }
 
+    /** At most so many sites share the stripes when nothing fails. With f+1, the others only stand by. */
+    @CanIgnoreReturnValue
+    public JobRequest sharingSites(int count) {
+        options.setSharingSites(count == 0 ? -1 : count);
+        return this;
+    }
+
     /** Has a standby start at the last moment that still meets this time, counted from the binding. */
     @CanIgnoreReturnValue
     public JobRequest deadline(Duration time) {

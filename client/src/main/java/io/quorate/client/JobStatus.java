@@ -9,6 +9,7 @@ import java.util.SortedMap;
  * of f+1 sites; attempts and traffic are each site's word on itself.
  *
  * @param reason why the job is stalled, failed or cancelled
+ * @param stripes in order; a job has at least one. The other figures are of all stripes together
  * @param counters the totals that the receipt covers; empty until the job is committed
  */
 public record JobStatus(
@@ -19,6 +20,7 @@ public record JobStatus(
         List<String> activeSites,
         Progress maps,
         Progress reduces,
+        List<Stripe> stripes,
         SortedMap<String, Long> attempts,
         long disputes,
         long intermediateBytes,
@@ -27,6 +29,21 @@ public record JobStatus(
         List<String> warnings) {
 
     public record Progress(int total, int agreed) {}
+
+    /**
+     * @param owners the sites that run the stripe when nothing fails
+     * @param state "running" or "certified", or "unfinished" if the job ended first
+     */
+    public record Stripe(
+            List<String> order, List<String> owners, List<String> activeSites, String state, Progress maps, Progress reduces) {
+        public boolean isCertified() {
+            return state.equals("certified");
+        }
+
+        public List<String> takenOverBy() {
+            return activeSites.stream().filter(site -> !owners.contains(site)).toList();
+        }
+    }
 
     public Optional<String> resultDigest() {
         return outcome.flatMap(Outcome::resultDigest);

@@ -1,20 +1,22 @@
 package io.quorate.client;
 
-import com.google.protobuf.Message;
+import com.google.protobuf.ByteString;
 import io.quorate.protocol.evidence.JobOutput;
 import io.quorate.protocol.evidence.Receipts;
 import io.quorate.protocol.model.Digests;
 import io.quorate.protocol.model.Notary;
-import io.quorate.protocol.model.TaskLayout;
+import io.quorate.protocol.model.Stripes;
 import io.quorate.protocol.model.Unpadded;
 import io.quorate.protocol.wire.Counter;
 import io.quorate.protocol.wire.FailureStatement;
+import io.quorate.protocol.wire.JobView;
 import io.quorate.protocol.wire.Part;
 import io.quorate.protocol.wire.Proposal;
-import io.quorate.protocol.wire.ResultStatement;
 import io.quorate.protocol.wire.Signed;
 import io.quorate.protocol.wire.SubmitJob;
+import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
 import java.util.SortedMap;
@@ -66,13 +68,18 @@ public final class Outcome {
         return output.witnesses();
     }
 
+    /** The same for one stripe. Empty unless the job is committed. */
+    List<String> witnesses(int stripe) {
+        return output.witnesses(stripe);
+    }
+
     public Optional<Failure> failure() {
         if (state() != JobState.FAILED) {
             return Optional.empty();
         }
         return Optional.of(Failure.of(
-                new TaskLayout(job().getSpecification()),
-                open(proven.outcome().getFailed().getStatementsList(), FailureStatement.getDefaultInstance())));
+                new Stripes(job().getSpecification()),
+                failureStatements()));
     }
 
     /** Empty if the job is committed. */
@@ -82,18 +89,27 @@ public final class Outcome {
                 : failure().map(Failure::summary);
     }
 
-    /** The totals, if they are the ones that the job's witnesses signed for. */
-    Optional<SortedMap<String, Long>> openCounters(List<Counter> claimed) {
-        List<Signed> statements = proven.outcome().getCommitted().getStatementsList();
-        if (statements.isEmpty()
-                || !parse(statements.get(0), ResultStatement.getDefaultInstance())
-                        .getCountersDigest()
-                        .equals(Digests.ofCounters(claimed))) {
-            return Optional.empty();
-        }
+    /**
+     * The job's totals, if for each stripe some view shows those that its witnesses signed for. A site knows only the
+     * totals of the stripes that it ran, so they are added up here.
+     */
+    Optional<SortedMap<String, Long>> openCounters(Collection<JobView> views) {
         SortedMap<String, Long> totals = new TreeMap<>();
-        claimed.forEach(total -> totals.put(total.getName(), total.getValue()));
-        return Optional.of(totals);
+        for (int stripe = 0; stripe < output.stripes(); stripe++) {
+            ByteString signedFor = output.countersDigest(stripe);
+            List<List<Counter>> claims = new ArrayList<>(List.of(List.of()));
+            for (JobView view : views) {
+                claims.add(ViewMerger.stripeIn(view, stripe).getCountersList());
+            }
+            Optional<List<Counter>> proven = claims.stream()
+                    .filter(claim -> Digests.ofCounters(claim).equals(signedFor))
+                    .findFirst();
+            if (proven.isEmpty()) {
+                return Optional.empty();
+            }
+            proven.get().forEach(total -> totals.merge(total.getName(), total.getValue(), Long::sum));
+        }
+        return Optional.of(totals).filter(any -> state() == JobState.COMMITTED);
     }
 
     long intermediateBytes() {
@@ -110,13 +126,11 @@ public final class Outcome {
     }
 
     /** The receipt's check covered the signatures, which may be those of retired keys. */
-    private static <T extends Message> T parse(Signed statement, T prototype) {
-        return Unpadded.parse(statement.getPayload(), prototype).orElseThrow();
-    }
-
-    private static <T extends Message> SortedMap<String, T> open(List<Signed> statements, T prototype) {
-        SortedMap<String, T> opened = new TreeMap<>();
-        statements.forEach(each -> opened.put(each.getSigner(), parse(each, prototype)));
+    private SortedMap<String, FailureStatement> failureStatements() {
+        SortedMap<String, FailureStatement> opened = new TreeMap<>();
+        for (Signed each : proven.outcome().getFailed().getStatementsList()) {
+            opened.put(each.getSigner(), Unpadded.parse(each.getPayload(), FailureStatement.getDefaultInstance()).orElseThrow());
+        }
         return opened;
     }
 }

@@ -2,9 +2,12 @@ package io.quorate.client;
 
 import io.quorate.protocol.evidence.Requests;
 import io.quorate.protocol.model.Federation;
+import io.quorate.protocol.model.StripeOrders;
+import io.quorate.protocol.model.Stripes;
 import io.quorate.protocol.model.TaskLayout;
 import io.quorate.protocol.wire.JobBinding;
 import io.quorate.protocol.wire.JobView;
+import io.quorate.protocol.wire.StripeView;
 import io.quorate.protocol.wire.SubmitJob;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -16,7 +19,9 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
+import java.util.stream.IntStream;
 
 /** Makes one status of the sites' views of a job, such that no f of them can change what it says of the job's health. */
 final class ViewMerger {
@@ -41,12 +46,13 @@ final class ViewMerger {
 
     /** @param askForCounters is used if the job is committed and no view has the totals that its receipt covers */
     JobStatus merge(Optional<Outcome> outcome, Function<Outcome, Optional<SortedMap<String, Long>>> askForCounters) {
-        TaskLayout layout = new TaskLayout(job.getSpecification());
+        Stripes stripes = new Stripes(job.getSpecification());
+        List<JobStatus.Stripe> each = stripes(stripes, outcome);
         Optional<String> reason = outcome.isPresent() ? outcome.get().reason() : stallReason();
         JobState state = outcome.map(Outcome::state).orElse(reason.isPresent() ? JobState.STALLED : JobState.RUNNING);
         boolean committed = state == JobState.COMMITTED;
         Optional<SortedMap<String, Long>> counters = committed
-                ? provenCounters(outcome.get()).or(() -> askForCounters.apply(outcome.get()))
+                ? outcome.get().openCounters(views.values()).or(() -> askForCounters.apply(outcome.get()))
                 : Optional.of(new TreeMap<>());
         List<String> warnings = new ArrayList<>(warnings());
         if (counters.isEmpty()) {
@@ -59,9 +65,10 @@ final class ViewMerger {
                 state,
                 reason,
                 outcome,
-                activeSites(outcome),
-                progress(layout.maps(), committed, JobView::getMapsAgreed),
-                progress(layout.reduces(), committed, JobView::getReducesAgreed),
+                each.stream().flatMap(stripe -> stripe.activeSites().stream()).distinct().sorted().toList(),
+                progress(stripes.count() * stripes.layout().maps(), committed, JobView::getMapsAgreed),
+                progress(stripes.count() * stripes.layout().reduces(), committed, JobView::getReducesAgreed),
+                each,
                 attempts(),
                 backed(JobView::getDisputes),
                 committed ? outcome.get().intermediateBytes() : backed(JobView::getIntermediateBytes),
@@ -91,23 +98,45 @@ final class ViewMerger {
         return causes.isEmpty() ? Optional.empty() : Optional.of(String.join("; ", causes));
     }
 
-    private List<String> activeSites(Optional<Outcome> outcome) {
-        List<String> named = federation.sites().stream()
-                .filter(site -> backed(view -> view.getActiveSitesList().contains(site) ? 1 : 0) == 1)
-                .toList();
-        if (!named.isEmpty()) {
-            return named;
+    /** A job with one stripe tells of it in the job's own fields. A liar may leave a stripe out. */
+    static StripeView stripeIn(JobView view, int stripe) {
+        if (stripe == 0 && view.getStripesCount() == 0) {
+            return StripeView.newBuilder()
+                    .addAllActiveSites(view.getActiveSitesList())
+                    .setMapsAgreed(view.getMapsAgreed())
+                    .setReducesAgreed(view.getReducesAgreed())
+                    .addAllCounters(view.getCountersList())
+                    .build();
         }
-        return outcome.map(Outcome::witnesses)
-                .filter(witnesses -> !witnesses.isEmpty())
-                .orElseGet(() -> binding.getOrderList().stream()
-                        .limit(Requests.replicasOf(job, federation))
-                        .sorted()
-                        .toList());
+        return stripe < view.getStripesCount() ? view.getStripes(stripe) : StripeView.getDefaultInstance();
     }
 
-    private JobStatus.Progress progress(int total, boolean committed, ToLongFunction<JobView> agreed) {
-        return new JobStatus.Progress(total, committed ? total : (int) Math.min(total, backed(agreed)));
+    private List<JobStatus.Stripe> stripes(Stripes stripes, Optional<Outcome> outcome) {
+        StripeOrders orders = Requests.ordersOf(binding, federation);
+        return IntStream.range(0, stripes.count())
+                .mapToObj(stripe -> stripe(stripe, stripes.layout(), orders, outcome))
+                .toList();
+    }
+
+    private JobStatus.Stripe stripe(int stripe, TaskLayout layout, StripeOrders orders, Optional<Outcome> outcome) {
+        List<String> witnesses = outcome.map(ended -> ended.witnesses(stripe)).orElse(List.of());
+        boolean certified = !witnesses.isEmpty() || isBacked(view -> stripeIn(view, stripe).getCertified());
+        List<String> named = federation.sites().stream()
+                .filter(site -> witnesses.contains(site)
+                        || isBacked(view -> stripeIn(view, stripe).getActiveSitesList().contains(site)))
+                .toList();
+        List<String> active = named.isEmpty() ? orders.active(stripe).stream().sorted().toList() : named;
+        return new JobStatus.Stripe(
+                orders.order(stripe),
+                orders.active(stripe),
+                active,
+                certified ? "certified" : outcome.isPresent() ? "unfinished" : "running",
+                progress(layout.maps(), certified, view -> stripeIn(view, stripe).getMapsAgreed()),
+                progress(layout.reduces(), certified, view -> stripeIn(view, stripe).getReducesAgreed()));
+    }
+
+    private JobStatus.Progress progress(int total, boolean done, ToLongFunction<JobView> agreed) {
+        return new JobStatus.Progress(total, done ? total : (int) Math.min(total, backed(agreed)));
     }
 
     private SortedMap<String, Long> attempts() {
@@ -126,12 +155,6 @@ final class ViewMerger {
         return counters;
     }
 
-    private Optional<SortedMap<String, Long>> provenCounters(Outcome outcome) {
-        return views.values().stream()
-                .flatMap(view -> outcome.openCounters(view.getCountersList()).stream())
-                .findFirst();
-    }
-
     private List<String> warnings() {
         Map<String, Set<String>> warners = new LinkedHashMap<>();
         views.forEach((site, view) -> view.getWarningsList().stream()
@@ -143,6 +166,10 @@ final class ViewMerger {
                         ? each.getKey()
                         : "according to " + Claims.name(each.getValue()) + " alone: " + each.getKey())
                 .toList();
+    }
+
+    private boolean isBacked(Predicate<JobView> claim) {
+        return views.values().stream().filter(claim).count() >= federation.witnesses();
     }
 
     private long backed(ToLongFunction<JobView> figure) {

@@ -132,6 +132,13 @@ final class Gauges {
         report.votes()
                 .ifPresent(votes -> family("job.disputes", "The job's tasks that were disputed")
                         .add(Estimate.count(votes.disputed(), 0, Integer.MAX_VALUE), id));
+        if (!report.stripes().isEmpty()) {
+            family("job.stripes", "The job's stripes, if it has several").add(report.stripeCount(), id);
+            family("job.stripes.certified", "The job's stripes that are certified")
+                    .add(count(report.stripes(), StripeReport::certified), id);
+            family("job.stripes.taken.over", "The job's stripes that a standby has taken over")
+                    .add(count(report.stripes(), each -> !each.takenOverBy().isEmpty()), id);
+        }
         report.traffic().ifPresent(traffic -> {
             family("job.sent.bytes", "What this site has sent its peers for the job")
                     .add((double) traffic.sentBytes(), id);

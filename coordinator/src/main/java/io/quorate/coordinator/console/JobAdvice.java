@@ -12,20 +12,22 @@ import java.util.Optional;
 /** What to do about a job, the most useful thing first. Often that is nothing, which is worth saying too. */
 final class JobAdvice {
     private final JobSummary job;
-    private final List<SiteChart> sites;
+    private final JobChart chart;
+    private final List<StripeReport> stripes;
     private final SiteView site;
     private final Federation federation;
     private final List<Advice> advice = new ArrayList<>();
 
-    private JobAdvice(JobSummary job, List<SiteChart> sites, SiteView site, Federation federation) {
+    private JobAdvice(JobSummary job, JobChart chart, List<StripeReport> stripes, SiteView site, Federation federation) {
         this.job = job;
-        this.sites = sites;
+        this.chart = chart;
+        this.stripes = stripes;
         this.site = site;
         this.federation = federation;
     }
 
-    static List<Advice> on(JobSummary job, Optional<JobChart> chart, SiteView site, Federation federation) {
-        JobAdvice author = new JobAdvice(job, chart.map(JobChart::getSitesList).orElse(List.of()), site, federation);
+    static List<Advice> on(JobSummary job, Optional<JobChart> chart, List<StripeReport> stripes, SiteView site, Federation federation) {
+        JobAdvice author = new JobAdvice(job, chart.orElse(JobChart.getDefaultInstance()), stripes, site, federation);
         author.write();
         return List.copyOf(author.advice);
     }
@@ -109,19 +111,19 @@ final class JobAdvice {
         if (!gone.hasRunningSinceMillis()) {
             return "It is a standby, so the job loses no time.";
         }
-        List<String> working = sites.stream()
+        List<String> working = chart.getSitesList().stream()
                 .filter(each ->
                         each.hasRunningSinceMillis() && each.getAbsence().isEmpty())
                 .map(SiteChart::getName)
                 .toList();
-        return working.size() >= federation.witnesses()
+        return StripeReport.fewestWorking(stripes, chart) >= federation.witnesses()
                 ? "The job goes on without it, at " + String.join(" and ", working)
                         + ". The agreed share stands still until they have caught up with it."
-                : "A standby takes its place by itself.";
+                : stripes.size() == 1 ? "A standby takes its place by itself." : "Other sites take over its stripes by themselves.";
     }
 
     private List<SiteChart> absent() {
-        return sites.stream().filter(each -> !each.getAbsence().isEmpty()).toList();
+        return chart.getSitesList().stream().filter(each -> !each.getAbsence().isEmpty()).toList();
     }
 
     private void advise(String text, String command) {

@@ -1,7 +1,7 @@
 package io.quorate.coordinator.console;
 
-import io.quorate.protocol.evidence.Requests;
 import io.quorate.protocol.model.Federation;
+import io.quorate.protocol.model.Stripes;
 import io.quorate.protocol.model.TaskLayout;
 import io.quorate.protocol.model.TrafficBound;
 import io.quorate.protocol.wire.Incident;
@@ -21,12 +21,16 @@ import java.util.stream.Stream;
 /**
  * All that the console tells of one job. docs/console.md describes the fields.
  *
+ * @param rounds those of one stripe
+ * @param stripes empty for a job with one stripe, or one that this site has not seen
  * @param votes empty if the job began and ended while this site was away
  */
 record JobReport(
         JobSummary job,
         List<Advice> advice,
         List<Round> rounds,
+        int stripeCount,
+        List<StripeReport> stripes,
         Optional<Votes> votes,
         List<TimelineEntry> timeline,
         List<Failure> failures,
@@ -54,15 +58,15 @@ record JobReport(
         TAKEOVER
     }
 
-    record TimelineEntry(long afterMillis, Incident.Kind kind, String text) {}
+    record TimelineEntry(long afterMillis, Incident.Kind kind, String text, Optional<Integer> stripe) {}
 
     /** One site's word on the task that failed. */
     record Failure(String site, String input, String log) {}
 
     /** @param shareBytes this site's part of the bound, which is for all sites together */
     record Traffic(long sentBytes, long shareBytes, long boundBytes, long intermediateBytes) {
-        static Traffic of(JobView view, TaskLayout layout, Federation federation) {
-            long bound = TrafficBound.bytes(federation.size(), layout.tasks(), view.getIntermediateBytes());
+        static Traffic of(JobView view, Stripes stripes, Federation federation) {
+            long bound = TrafficBound.bytes(federation.size(), stripes.tasks(), view.getIntermediateBytes());
             return new Traffic(view.getSentBytes(), bound / federation.size(), bound, view.getIntermediateBytes());
         }
     }
@@ -74,18 +78,21 @@ record JobReport(
             Observer.Sighting seen,
             SiteView site,
             Federation federation) {
-        TaskLayout layout = JobSummary.layoutOf(job);
+        Stripes stripes = JobSummary.stripesOf(job);
+        TaskLayout layout = stripes.layout();
+        List<StripeReport> reports = seen.stripes(job, federation);
         JobView view = seen.view().orElse(JobView.getDefaultInstance());
         Map<String, Long> counters = new TreeMap<>();
         view.getCountersList().forEach(counter -> counters.put(counter.getName(), counter.getValue()));
-        int replicas = Requests.replicasOf(job.request().getSubmitJob(), federation);
         return new JobReport(
                 summary,
-                JobAdvice.on(summary, seen.chart(), site, federation),
+                JobAdvice.on(summary, seen.chart(), reports, site, federation),
                 IntStream.rangeClosed(0, layout.lastRound())
                         .mapToObj(round -> new Round(layout.first(round), layout.size(round)))
                         .toList(),
-                seen.chart().map(chart -> votes(chart, view, summary, layout, replicas)),
+                stripes.count(),
+                view.getStripesCount() > 0 ? reports : List.of(),
+                seen.chart().map(chart -> votes(chart, view, summary, stripes, reports)),
                 timeline(view, seen.chart().orElse(JobChart.getDefaultInstance())),
                 // Only from the outcome: until then a failure is a sealed vote, whose text would give its digest away.
                 outcome.stream()
@@ -95,19 +102,19 @@ record JobReport(
                                 each.statement().getInput(),
                                 each.statement().getDetail()))
                         .toList(),
-                seen.view().map(known -> Traffic.of(known, layout, federation)),
+                seen.view().map(known -> Traffic.of(known, stripes, federation)),
                 counters,
                 outcome.flatMap(Bound::result));
     }
 
-    private static Votes votes(JobChart chart, JobView view, JobSummary summary, TaskLayout layout, int replicas) {
+    private static Votes votes(JobChart chart, JobView view, JobSummary summary, Stripes stripes, List<StripeReport> reports) {
         List<SiteVotes> sites = new ArrayList<>();
         for (SiteChart site : chart.getSitesList()) {
-            boolean ran =
-                    site.hasRunningSinceMillis() || view.getActiveSitesList().contains(site.getName());
+            boolean owns = reports.stream().anyMatch(stripe -> stripe.owners().contains(site.getName()));
+            boolean ran = reports.stream().anyMatch(stripe -> stripe.isRunBy(site.getName()));
             sites.add(new SiteVotes(
                     site.getName(),
-                    sites.size() < replicas ? Role.ACTIVE : ran ? Role.TAKEOVER : Role.STANDBY,
+                    owns ? Role.ACTIVE : ran ? Role.TAKEOVER : Role.STANDBY,
                     Texts.unlessEmpty(site.getAbsence()),
                     view.getAttemptsOrDefault(site.getName(), 0),
                     site.getVotedList(),
@@ -116,13 +123,13 @@ record JobReport(
         }
         // The register can bind the outcome before the last reveals have reached a standby.
         List<Integer> agreed =
-                summary.state() == JobSummary.State.COMMITTED ? List.of(0, layout.tasks()) : chart.getAgreedList();
+                summary.state() == JobSummary.State.COMMITTED ? List.of(0, stripes.tasks()) : chart.getAgreedList();
         return new Votes(agreed, chart.getDisputedList(), sites);
     }
 
     private static List<TimelineEntry> timeline(JobView view, JobChart chart) {
         return Stream.concat(chart.getChangesList().stream(), view.getIncidentsList().stream())
-                .map(incident -> new TimelineEntry(incident.getAfterMillis(), incident.getKind(), incident.getText()))
+                .map(incident -> new TimelineEntry(incident.getAfterMillis(), incident.getKind(), incident.getText(), Optional.of(incident.getStripe()).filter(any -> incident.hasStripe())))
                 .sorted(Comparator.comparingLong(TimelineEntry::afterMillis))
                 .toList();
     }

@@ -1,11 +1,12 @@
 package io.quorate.coordinator.console;
 
 import io.quorate.protocol.model.Federation;
-import io.quorate.protocol.model.TaskLayout;
+import io.quorate.protocol.model.Stripes;
 import io.quorate.protocol.wire.JobChart;
 import io.quorate.protocol.wire.JobView;
 import io.quorate.protocol.wire.Specification;
 import java.time.Instant;
+import java.util.List;
 import java.util.Optional;
 import java.util.stream.Collectors;
 
@@ -84,7 +85,7 @@ record JobSummary(
         Optional<String> reason = outcome.order()
                 .map(order -> "cancelled by " + order.client())
                 .or(() -> removal.flatMap(Bound::order).map(order -> "its output was removed by " + order.client()))
-                .or(() -> failure(outcome, layoutOf(job)));
+                .or(() -> failure(outcome, stripesOf(job)));
         Specification specification = job.request().getSubmitJob().getSpecification();
         return new JobSummary(
                 job.subject(),
@@ -110,14 +111,15 @@ record JobSummary(
     }
 
     static JobSummary open(Bound job, Observer.Sighting seen, Federation federation, Instant now) {
-        TaskLayout layout = layoutOf(job);
+        Stripes stripes = stripesOf(job);
+        List<StripeReport> reports = seen.stripes(job, federation);
         Optional<Instant> submittedAt =
                 job.at().or(() -> seen.chart().map(chart -> now.minusMillis(chart.getElapsedMillis())));
         Optional<Instant> deadline = deadline(job, submittedAt);
         Optional<String> stall = seen.view().map(JobView::getStallReason).flatMap(Texts::unlessEmpty);
         Optional<Estimate> estimate = seen.chart()
                 .filter(any -> stall.isEmpty())
-                .flatMap(chart -> Estimate.of(chart, layout, federation.witnesses()));
+                .flatMap(chart -> Estimate.of(chart, reports, stripes, federation.witnesses()));
         Optional<Instant> expectedAt = estimate.map(each -> now.plusMillis(each.remainingMillis()));
         Optional<Instant> safeUntil =
                 estimate.flatMap(each -> deadline.map(due -> due.minusMillis(each.takeoverMillis())));
@@ -142,7 +144,7 @@ record JobSummary(
         } else if (isAfter(estimate.map(each -> now.plusMillis(each.cautiousRemainingMillis())), deadline)) {
             verdict = Verdict.CLOSE;
         } else {
-            boolean covered = running(seen.chart().orElseThrow()) > federation.witnesses();
+            boolean covered = StripeReport.fewestWorking(reports, seen.chart().orElseThrow()) > federation.witnesses();
             verdict = !covered && now.isAfter(safeUntil.orElseThrow()) ? Verdict.TIGHT : Verdict.ON_TIME;
         }
         Specification specification = job.request().getSubmitJob().getSpecification();
@@ -161,26 +163,19 @@ record JobSummary(
                 safeUntil,
                 seen.chart().map(chart -> now.minusMillis(chart.getQuietMillis())),
                 Optional.empty(),
-                seen.chart().map(chart -> Estimate.shareOf(chart.getAgreedList(), layout)));
+                seen.chart().map(chart -> Estimate.shareOf(chart.getAgreedList(), stripes)));
     }
 
     boolean isOpen() {
         return state == State.RUNNING || state == State.STALLED;
     }
 
-    static TaskLayout layoutOf(Bound job) {
-        return new TaskLayout(job.request().getSubmitJob().getSpecification());
+    static Stripes stripesOf(Bound job) {
+        return new Stripes(job.request().getSubmitJob().getSpecification());
     }
 
     private static boolean isQuiet(JobChart chart) {
         return chart.getQuietMillis() > Math.max(LEAST_QUIET_MILLIS, QUIET_SHARE * chart.getElapsedMillis());
-    }
-
-    private static long running(JobChart chart) {
-        return chart.getSitesList().stream()
-                .filter(site ->
-                        site.hasRunningSinceMillis() && site.getAbsence().isEmpty())
-                .count();
     }
 
     private static Optional<Instant> deadline(Bound job, Optional<Instant> submittedAt) {
@@ -192,7 +187,7 @@ record JobSummary(
         return time.isPresent() && limit.isPresent() && time.get().isAfter(limit.get());
     }
 
-    private static Optional<String> failure(Bound outcome, TaskLayout layout) {
+    private static Optional<String> failure(Bound outcome, Stripes stripes) {
         return outcome.failures().stream()
                 .findFirst()
                 .map(Bound.Account::statement)
@@ -204,7 +199,7 @@ record JobSummary(
                         case FAILURE_KIND_OUT_OF_MEMORY -> " ran out of memory";
                         default -> " threw an exception";
                     };
-                    return layout.describe(failure.getTask()) + how + " at sites "
+                    return stripes.describe(failure.getTask()) + how + " at sites "
                             + outcome.failures().stream()
                                     .map(Bound.Account::site)
                                     .collect(Collectors.joining(", "));

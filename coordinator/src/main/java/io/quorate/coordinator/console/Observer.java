@@ -11,6 +11,8 @@ import com.google.protobuf.Message;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Timer;
 import io.quorate.protocol.evidence.Receipts;
+import io.quorate.protocol.evidence.Requests;
+import io.quorate.protocol.model.Federation;
 import io.quorate.protocol.model.Names;
 import io.quorate.protocol.site.SiteCore;
 import io.quorate.protocol.wire.JobChart;
@@ -44,6 +46,13 @@ final class Observer {
     /** Both are empty while the site catches up. */
     record Sighting(Optional<JobView> view, Optional<JobChart> chart) {
         static final Sighting NONE = new Sighting(Optional.empty(), Optional.empty());
+
+        List<StripeReport> stripes(Bound job, Federation federation) {
+            return StripeReport.of(
+                    view.orElse(JobView.getDefaultInstance()),
+                    chart.orElse(JobChart.getDefaultInstance()),
+                    Requests.replicasOf(job.request().getSubmitJob(), federation));
+        }
     }
 
     /** The core thread is stuck, or has too many calls waiting. */

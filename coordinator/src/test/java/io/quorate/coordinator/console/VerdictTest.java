@@ -11,6 +11,7 @@ import io.quorate.protocol.wire.JobView;
 import io.quorate.protocol.wire.SiteChart;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -119,11 +120,11 @@ class VerdictTest {
         JobSummary job = at(7, "too few sites", running("a", 0, 500), running("b", 0, 500));
         assertThat(job.verdict()).isEqualTo(Verdict.STALLED);
         assertThat(job.expectedAt()).isEmpty();
-        assertThat(JobAdvice.on(job, Optional.empty(), Fixtures.siteThatMisses("b", "c", "d"), FEDERATION)
+        assertThat(JobAdvice.on(job, Optional.empty(), List.of(), Fixtures.siteThatMisses("b", "c", "d"), FEDERATION)
                         .get(0)
                         .text())
                 .contains("it may be the one that is cut off");
-        assertThat(JobAdvice.on(job, Optional.empty(), Fixtures.siteThatMisses("b", "c"), FEDERATION))
+        assertThat(JobAdvice.on(job, Optional.empty(), List.of(), Fixtures.siteThatMisses("b", "c"), FEDERATION))
                 .noneMatch(advice -> advice.text().contains("cut off"));
     }
 

@@ -3,7 +3,7 @@ package io.quorate.protocol.custody;
 import static io.quorate.protocol.model.Manifests.CHUNK_BYTES;
 
 import io.quorate.protocol.core.JournalKeys;
-import io.quorate.protocol.model.TaskLayout;
+import io.quorate.protocol.model.Stripes;
 import io.quorate.protocol.model.TrafficBound;
 import io.quorate.protocol.wire.Ledger;
 import io.quorate.protocol.wire.Specification;
@@ -17,6 +17,8 @@ final class Budget {
     // part in binding a job and its outcome about 10 KB.
     private static final long CONTROL_BYTES_PER_TASK = 250;
     private static final long REGISTER_BYTES = 16_000;
+    // Each further stripe adds a result and f+1 statements to the outcome, which a site may send to every peer.
+    private static final long REGISTER_BYTES_PER_STRIPE = 2_000;
 
     // So that a tiny output is still copied, and not recomputed. Each lost journal can add this much to the bound.
     private static final long BYTES_AFTER_FORFEIT = 8_000;
@@ -25,7 +27,8 @@ final class Budget {
 
     private final Surroundings site;
     private final String jobId;
-    private final TaskLayout layout;
+    private final Stripes stripes;
+    private final int maps;
     private final long inputBytes;
     private long controlBytes;
     private long custodyBytes;
@@ -39,7 +42,8 @@ final class Budget {
         saved = ledgerOf(site, jobId);
         this.site = site;
         this.jobId = jobId;
-        this.layout = new TaskLayout(specification);
+        this.stripes = new Stripes(specification);
+        this.maps = stripes.count() * stripes.layout().maps();
         this.inputBytes = inputBytes;
         this.controlBytes = saved.getControlBytes();
         this.custodyBytes = saved.getCustodyBytes();
@@ -69,9 +73,9 @@ final class Budget {
         ended = true;
     }
 
-    /** Whether any map but so many blocked ones is still to be agreed. */
+    /** Whether any map but so many blocked ones is still to be agreed. Damaged input blocks its map in every stripe. */
     boolean canGrowWithout(int blockedMaps) {
-        return !ended && mapsAgreed + blockedMaps < layout.maps();
+        return !ended && mapsAgreed + (long) blockedMaps * stripes.count() < maps;
     }
 
     /** A site that has lost its ledger may have spent all of its share. Rescues need none. */
@@ -81,7 +85,7 @@ final class Budget {
     }
 
     long availableBytes() {
-        long tasksToCome = ended ? 0 : layout.tasks() - mapsAgreed;
+        long tasksToCome = ended ? 0 : stripes.tasks() - mapsAgreed;
         long bulkBytes = share(intermediateBytes) - setAside(tasksToCome) - controlBytes;
         return (forfeited ? Math.min(bulkBytes, BYTES_AFTER_FORFEIT) : bulkBytes) - custodyBytes;
     }
@@ -117,24 +121,24 @@ final class Budget {
     /** A hopeful guess at what one peer will be able to spend in all, once every map is agreed. */
     long projectedPeerBytes() {
         double projected;
-        if (ended || mapsAgreed >= layout.maps()) {
+        if (ended || mapsAgreed >= maps) {
             projected = (double) intermediateBytes;
-        } else if (mapsAgreed >= MAPS_TO_PROJECT_FROM) {
-            projected = (double) intermediateBytes * layout.maps() / mapsAgreed;
+        } else if (mapsAgreed >= MAPS_TO_PROJECT_FROM * stripes.count()) {
+            projected = (double) intermediateBytes * maps / mapsAgreed;
         } else {
-            projected = intermediateBytes + (double) inputBytes * (layout.maps() - mapsAgreed) / layout.maps();
+            projected = intermediateBytes + (double) inputBytes * (maps - mapsAgreed) / maps;
         }
         return Math.max(0, share((long) projected) - setAside(0));
     }
 
     private long share(long intermediate) {
         int sites = site.federation().size();
-        return TrafficBound.bytes(sites, layout.tasks(), intermediate) / sites;
+        return TrafficBound.bytes(sites, stripes.tasks(), intermediate) / sites;
     }
 
     /** What a site sends grows with its peers, of which the figures above assume three. */
     private long setAside(long tasksToCome) {
-        return (REGISTER_BYTES + CONTROL_BYTES_PER_TASK * tasksToCome)
+        return (REGISTER_BYTES + REGISTER_BYTES_PER_STRIPE * (stripes.count() - 1) + CONTROL_BYTES_PER_TASK * tasksToCome)
                 * site.peers().size()
                 / 3;
     }

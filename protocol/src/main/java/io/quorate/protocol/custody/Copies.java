@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.IntToLongFunction;
 import java.util.function.Predicate;
 
 /**
@@ -31,7 +32,11 @@ final class Copies {
     private final Map<String, BitSet> stored = new HashMap<>();
     private final Set<String> restoring = new HashSet<>();
     private final Map<String, Set<String>> accusations = new HashMap<>();
-    private final List<String> ranking;
+    private final List<String> sites;
+    private final int partsInEachStripe;
+
+    /** For each stripe: the sites that signed for it come first, then the others in the stripe's order. */
+    private final List<List<String>> rankings = new ArrayList<>();
 
     Copies(Surroundings site, Job job, JobOutput output, Predicate<String> isGone) {
         this.site = site;
@@ -41,8 +46,15 @@ final class Copies {
         site.federation().sites().forEach(each -> signed.put(each, new BitSet()));
         signed.putAll(output.holders());
         stored.putAll(signed);
-        ranking = new ArrayList<>(job.order());
-        ranking.sort(Comparator.comparing(each -> signed.get(each).isEmpty()));
+        sites = site.federation().sites();
+        partsInEachStripe = parts / output.stripes();
+        for (int stripe = 0; stripe < output.stripes(); stripe++) {
+            int first = stripe * partsInEachStripe;
+            List<String> ranking = new ArrayList<>(job.orders().order(stripe));
+            ranking.sort(Comparator.comparing(
+                    each -> signed.get(each).get(first, first + partsInEachStripe).isEmpty()));
+            rankings.add(ranking);
+        }
     }
 
     void rest(RestingOutput.Builder resting) {
@@ -72,6 +84,10 @@ final class Copies {
         return BitSet.valueOf(bits.substring(0, Math.min(bits.size(), parts / Byte.SIZE + 1))
                         .toByteArray())
                 .get(0, parts);
+    }
+
+    int stripeOf(int part) {
+        return part / partsInEachStripe;
     }
 
     BitSet own() {
@@ -120,6 +136,19 @@ final class Copies {
         return sources;
     }
 
+    /** The most that any one peer would have to send, if each part's live holders shared its cost. */
+    long heaviestLoad(BitSet wanted, IntToLongFunction cost) {
+        Map<String, Long> loads = new HashMap<>();
+        for (int part : wanted.stream().toArray()) {
+            if (count(part) == 0) {
+                return Long.MAX_VALUE;
+            }
+            long share = cost.applyAsLong(part) / count(part);
+            sources(part).stream().filter(isGone.negate()).forEach(peer -> loads.merge(peer, share, Long::sum));
+        }
+        return loads.values().stream().max(Long::compare).orElse(0L);
+    }
+
     /** Either the accused or its accuser is faulty, so accusations take away f copies at most. */
     int count(int part) {
         return countWithout(part, each -> isAccused(each, part));
@@ -131,17 +160,17 @@ final class Copies {
 
     /** Short, if these sites' copies are left out. */
     boolean isShortWithout(int part, Predicate<String> isLeftOut) {
-        int leftOut = count(ranking, each -> holds(each, part) && isLeftOut.test(each));
+        int leftOut = count(sites, each -> holds(each, part) && isLeftOut.test(each));
         return count(part) - leftOut < site.federation().witnesses();
     }
 
     boolean isUnrecoverable(int part) {
-        return count(ranking, each -> holds(each, part)) == 0 && isBeyondRecomputing(part);
+        return count(sites, each -> holds(each, part)) == 0 && isBeyondRecomputing(part);
     }
 
     /** Short, even if every site that ranks before this one finishes what it says it is restoring. */
     boolean isUnattended(int part) {
-        int promised = count(ahead(), each -> !holds(each, part) && restoring.contains(each));
+        int promised = count(ahead(part), each -> !holds(each, part) && restoring.contains(each));
         return count(part) + promised < site.federation().witnesses();
     }
 
@@ -155,28 +184,27 @@ final class Copies {
 
     /** Whether it falls to this site to be one of 2f+1 holders. */
     boolean wantsSlack(int part) {
-        return count(part) + count(ahead(), each -> !holds(each, part))
+        return count(part) + count(ahead(part), each -> !holds(each, part))
                 < site.federation().correctMajority();
     }
 
     /** How many sites that could recompute this part get their turn before this one. */
     int turn(int part) {
-        return count(ahead(), each -> couldRecompute(each, part));
+        return count(ahead(part), each -> couldRecompute(each, part));
     }
 
     boolean isBeyondRecomputing(int part) {
-        return count(ranking, each -> couldRecompute(each, part)) == 0;
+        return count(sites, each -> couldRecompute(each, part)) == 0;
     }
 
     private int countWithout(int part, Predicate<String> isSuspect) {
-        int suspects = count(ranking, each -> holds(each, part) && isSuspect.test(each));
-        return count(ranking, each -> holds(each, part))
+        int suspects = count(sites, each -> holds(each, part) && isSuspect.test(each));
+        return count(sites, each -> holds(each, part))
                 - Math.min(suspects, site.federation().faults());
     }
 
     private boolean isAccused(String holder, int part) {
-        return count(
-                        ranking,
+        return count(sites,
                         accuser -> holds(accuser, part)
                                 && accusations.getOrDefault(accuser, Set.of()).contains(holder))
                 > 0;
@@ -186,14 +214,14 @@ final class Copies {
         return !holds(each, part) && !job.dataset().isRemoved() && job.dataset().isHeldBy(each);
     }
 
-    /** The receipt's signers come first, then the others in the job's order. */
-    private List<String> ahead() {
+    private List<String> ahead(int part) {
+        List<String> ranking = rankings.get(stripeOf(part));
         return ranking.subList(0, ranking.indexOf(site.self()));
     }
 
-    private int count(List<String> sites, Predicate<String> test) {
+    private int count(List<String> among, Predicate<String> test) {
         int count = 0;
-        for (String each : sites) {
+        for (String each : among) {
             count += !isGone.test(each) && test.test(each) ? 1 : 0;
         }
         return count;

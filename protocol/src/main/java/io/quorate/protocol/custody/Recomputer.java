@@ -2,7 +2,7 @@ package io.quorate.protocol.custody;
 
 import com.google.common.collect.Iterables;
 import io.quorate.protocol.evidence.JobOutput;
-import io.quorate.protocol.model.TaskLayout;
+import io.quorate.protocol.model.Stripes;
 import io.quorate.protocol.wire.Attempt;
 import io.quorate.protocol.wire.EngineCommand;
 import io.quorate.protocol.wire.FailureKind;
@@ -20,8 +20,8 @@ import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
 /**
- * Runs committed jobs again on this site's engine, one at a time, to remake lost parts. Nothing is
- * voted on: the receipt already says what each part must be.
+ * Runs committed jobs again on this site's engine, one at a time, and of each only the stripes that have lost parts.
+ * Nothing is voted on: the receipt already says what each part must be.
  */
 final class Recomputer {
     // Trouble and failures in one run, beyond which the engine is unlikely to get through it.
@@ -103,7 +103,7 @@ final class Recomputer {
     private final class Run {
         private final Job job;
         private final JobOutput result;
-        private final TaskLayout layout;
+        private final Stripes stripes;
         private final int firstPartTask;
         private final BitSet missing;
         private final Consumer<Optional<String>> then;
@@ -114,8 +114,8 @@ final class Recomputer {
         Run(Job job, JobOutput result, BitSet parts, Consumer<Optional<String>> then) {
             this.job = job;
             this.result = result;
-            this.layout = new TaskLayout(job.specification());
-            this.firstPartTask = layout.first(layout.lastRound());
+            this.stripes = new Stripes(job.specification());
+            this.firstPartTask = stripes.layout().first(stripes.layout().lastRound());
             this.missing = (BitSet) parts.clone();
             this.then = then;
         }
@@ -128,11 +128,24 @@ final class Recomputer {
                                     .setSpecification(job.specification())
                                     .setDatasetRoot(job.dataset().root()))
                             .build());
-            run(
-                    IntStream.concat(
-                            IntStream.range(0, firstPartTask), missing.stream().map(part -> firstPartTask + part)),
-                    shunned);
+            run(IntStream.range(0, stripes.tasks()).filter(this::isNeeded), shunned);
             watchdog.after(site.allowances(ALLOWANCES_WITHOUT_ATTEMPT));
+        }
+
+        /** A missing part takes its own task, and every earlier round of its stripe. */
+        private boolean isNeeded(int task) {
+            int part = partOf(task);
+            int first = stripes.jobPart(stripes.stripeOf(task), 0);
+            int nextMissing = missing.nextSetBit(first);
+            return part >= 0
+                    ? missing.get(part)
+                    : nextMissing >= 0 && nextMissing < first + stripes.partsInEachStripe();
+        }
+
+        /** Negative unless the task is of the last round. */
+        private int partOf(int task) {
+            int partInStripe = stripes.taskInStripe(task) - firstPartTask;
+            return partInStripe < 0 ? -1 : stripes.jobPart(stripes.stripeOf(task), partInStripe);
         }
 
         private void run(IntStream tasks, Collection<String> avoided) {
@@ -143,12 +156,12 @@ final class Recomputer {
         }
 
         void onAttempt(Attempt attempt) {
-            if (!layout.contains(attempt.getTask())) {
+            if (!stripes.contains(attempt.getTask())) {
                 return;
             }
             watchdog.after(site.allowances(ALLOWANCES_WITHOUT_ATTEMPT));
             machines.add(attempt.getMachine());
-            int part = attempt.getTask() - firstPartTask;
+            int part = partOf(attempt.getTask());
             if (attempt.getTrouble().hasDamagedInput()) {
                 inputs.of(job).damaged(job, attempt.getTrouble().getDamagedInput());
                 fail("its input is damaged");
@@ -163,7 +176,7 @@ final class Recomputer {
             if (++setbacks > MAX_SETBACKS) {
                 fail("%s keeps failing %s"
                         .formatted(
-                                layout.describe(attempt.getTask()),
+                                stripes.describe(attempt.getTask()),
                                 attempt.getTrouble().getDescription()));
                 return;
             }
@@ -190,7 +203,7 @@ final class Recomputer {
             // A receipt has one digest for a whole round, so a bad machine upstream is found by leaving each out in
             // turn.
             boolean inputWasRight =
-                    attempt.getConsumed().equals(result.result(0).getRoundDigests(layout.lastRound() - 1));
+                    attempt.getConsumed().equals(result.result(stripes.stripeOf(attempt.getTask())).getRoundDigests(stripes.layout().lastRound() - 1));
             shunned.clear();
             shunned.add(inputWasRight ? attempt.getMachine() : Iterables.get(machines, wrongRuns++ % machines.size()));
             fail("part %s came out unlike the receipt's, on machine %s".formatted(part, attempt.getMachine()));

@@ -87,10 +87,8 @@ final class Restoration {
                 .build();
     }
 
-    long costOf(BitSet parts) {
-        return parts.stream()
-                .mapToLong(part -> Budget.costOf(result.parts().get(part).getLengthBytes()))
-                .sum();
+    long costOf(int part) {
+        return Budget.costOf(result.parts().get(part).getLengthBytes());
     }
 
     /** Whether other sites may wait for this one. */
@@ -244,8 +242,7 @@ final class Restoration {
     }
 
     private boolean mayFitBudget(BitSet parts) {
-        int sources = parts.stream().map(copies::count).min().orElseThrow();
-        return !overBudget && costOf(parts) <= sources * job.budget().projectedPeerBytes();
+        return !overBudget && copies.heaviestLoad(parts, this::costOf) <= job.budget().projectedPeerBytes();
     }
 
     private void copyMore() {

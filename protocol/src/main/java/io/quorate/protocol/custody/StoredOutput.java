@@ -10,6 +10,8 @@ import io.quorate.protocol.wire.Scrub;
 import io.quorate.protocol.wire.StoredPart;
 import java.util.BitSet;
 import java.util.Comparator;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
@@ -74,7 +76,7 @@ final class StoredOutput implements Scrubber.Subject {
         this.audit = new Audit(services, job, copies, this);
         this.readiness = readiness;
         this.loss = new Loss(site, copies, reviewing, readiness.journalWasLost());
-        this.costOfAll = restoration.costOf(where(part -> true));
+        this.costOfAll = where(part -> true).stream().mapToLong(restoration::costOf).sum();
         this.knownSinceMillis = site.nowMillis();
     }
 
@@ -311,13 +313,8 @@ final class StoredOutput implements Scrubber.Subject {
         BitSet unattended = lacking(copies::isUnattended);
         unattendedSinceMillis = since(unattendedSinceMillis, unattended);
 
-        BitSet needed = new BitSet();
-        if (isDue(unattended, unattendedSinceMillis, 0)) {
-            needed.or(unattended);
-        }
-        if (isDue(doubtful, doubtfulSinceMillis, site.timing().scrubMillis())) {
-            needed.or(doubtful);
-        }
+        BitSet needed = due(unattended, unattendedSinceMillis, 0);
+        needed.or(due(doubtful, doubtfulSinceMillis, site.timing().scrubMillis()));
         return needed;
     }
 
@@ -325,12 +322,12 @@ final class StoredOutput implements Scrubber.Subject {
         return parts.isEmpty() ? OptionalLong.empty() : OptionalLong.of(sinceMillis.orElse(site.nowMillis()));
     }
 
-    private boolean isDue(BitSet parts, OptionalLong sinceMillis, long waitMillis) {
-        if (parts.isEmpty()) {
-            return false;
-        }
-        int turn = parts.stream().map(copies::turn).min().orElseThrow();
-        return hasCome(sinceMillis.orElseThrow() + waitMillis + site.allowances(turn));
+    /** One run makes all parts of a stripe, so a site's turn comes for all of them at once. */
+    private BitSet due(BitSet parts, OptionalLong sinceMillis, long waitMillis) {
+        Map<Integer, Integer> turns = new HashMap<>();
+        parts.stream().forEach(part -> turns.merge(copies.stripeOf(part), copies.turn(part), Math::min));
+        turns.values().removeIf(turn -> !hasCome(sinceMillis.orElseThrow() + waitMillis + site.allowances(turn)));
+        return where(part -> parts.get(part) && turns.containsKey(copies.stripeOf(part)));
     }
 
     private boolean hasCome(long dueMillis) {

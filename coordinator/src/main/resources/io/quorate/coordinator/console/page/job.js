@@ -2,7 +2,7 @@
 
 import { adviceList, badge, card, facts, h, icon, note, table } from './dom.js';
 import { between, bytes, count, duration, list, number, sentence, time } from './format.js';
-import { votesCard } from './votes.js';
+import { agreedIn, votesCard } from './votes.js';
 
 /** The tone, and the words for a table and for a headline. */
 const VERDICTS = {
@@ -120,6 +120,24 @@ function timelineCard({ job, timeline }, unfolded) {
       h('a', { href: `#/jobs/${encodeURIComponent(job.id)}/all` }, `Show ${timeline.length - listed.length} more about single tasks`));
 }
 
+/** A site knows why it took a stripe over itself. Of the others it knows that they did. */
+function stripesCard({ job, rounds, stripes, votes, timeline }) {
+  const tasks = rounds.reduce((sum, round) => sum + round.tasks, 0);
+  const rows = stripes.map(({ owners, takenOverBy, certified }, index) => {
+    const agreed = votes && `, ${number(agreedIn(votes, index * tasks, (index + 1) * tasks))} of ${count(tasks, 'task')} agreed`;
+    const reasons = timeline.filter(({ kind, stripe }) => kind === 'takeover' && stripe === index);
+    return [
+      `Stripe ${index}`,
+      certified ? badge('good', 'Certified') : [isOpen(job) ? badge('busy', 'Running') : badge('idle', 'Unfinished'), agreed],
+      list(owners),
+      [takenOverBy.length > 0 ? h('strong', list(takenOverBy)) : 'Nobody', reasons.map(({ text }) => note(text))],
+    ];
+  });
+  return rows.length > 0 && card('stripes', `Stripes: ${stripes.filter(({ certified }) => certified).length} of ${stripes.length} certified`,
+    table(['Stripe', 'State', 'Owned by', 'Taken over by'], rows),
+    note('Each stripe is run and certified on its own. When a site fails, only its unfinished stripes are run again.'));
+}
+
 function trafficCard({ job, traffic }) {
   if (!traffic) return null;
   const { sentBytes, shareBytes, boundBytes, intermediateBytes } = traffic;
@@ -150,6 +168,7 @@ function countersCard({ counters }) {
 export const jobPage = (report, site, unfolded) => [
   verdictCard(report, site.now, false),
   failureCard(report),
+  stripesCard(report),
   votesCard(report, site.name),
   h('div.columns', timelineCard(report, unfolded), h('div.stack', receiptCard(report), trafficCard(report), countersCard(report))),
 ];

@@ -13,7 +13,25 @@ const LARGE_CELL = 24;
 const LINES = 4;
 const ROLES = { active: 'active', standby: 'standby', takeover: 'took over' };
 
-let shown = { id: null, rounds: [], states: [], zooms: new Map() };
+let shown = { id: null, rounds: [], stripes: 1, states: [], zooms: new Map() };
+
+/** The API numbers tasks stripe by stripe. The picture shows them round by round, and within a round by stripe. */
+function byRound(states, rounds, stripes) {
+  const sorted = new Uint8Array(states.length);
+  for (const { firstTask, tasks } of rounds) {
+    for (let stripe = 0; stripe < stripes; stripe++) {
+      const first = (stripe * states.length) / stripes + firstTask;
+      sorted.set(states.subarray(first, first + tasks), firstTask * stripes + stripe * tasks);
+    }
+  }
+  return sorted;
+}
+
+export function agreedIn({ agreed }, first, end) {
+  let tasks = 0;
+  for (let run = 0; run < agreed.length; run += 2) tasks += Math.max(0, Math.min(end, agreed[run + 1]) - Math.max(first, agreed[run]));
+  return tasks;
+}
 
 function statesOf(site, votes, tasks) {
   const flags = new Uint8Array(tasks);
@@ -45,7 +63,10 @@ function rangeOf(round) {
 }
 
 function nameOf(round, first, end) {
-  const [from, to] = [first, end - 1].map((task) => number(task - shown.rounds[round].firstTask));
+  const { firstTask, tasks } = shown.rounds[round];
+  const each = tasks / shown.stripes;
+  const [from, to] = [first, end - 1].map((task) => number((task - firstTask) % each)
+    + (shown.stripes > 1 ? ` of stripe ${Math.floor((task - firstTask) / each)}` : ''));
   const noun = round === 0 ? 'map' : 'reduce';
   return end - first === 1 ? `${noun} ${from}` : `${noun}s ${from} to ${to}`;
 }
@@ -142,8 +163,9 @@ const key = (state) => h('canvas.key', { 'data-state': state, 'aria-hidden': 'tr
 function roundHeading(votes, round) {
   const { firstTask, tasks } = shown.rounds[round];
   let agreed = 0;
-  for (let run = 0; run < votes.agreed.length; run += 2) {
-    agreed += Math.max(0, Math.min(firstTask + tasks, votes.agreed[run + 1]) - Math.max(firstTask, votes.agreed[run]));
+  for (let stripe = 0; stripe < shown.stripes; stripe++) {
+    const first = (stripe * shown.states[0].length + firstTask) / shown.stripes;
+    agreed += agreedIn(votes, first, first + tasks / shown.stripes);
   }
   const zoom = shown.zooms.get(round);
   return h('div.round',
@@ -173,23 +195,25 @@ function siteRow(site, index, ended, self) {
       tasks > 0 && state !== NO_VOTE && h('li', key(state), `${number(tasks)} ${ended && state === VOTED ? 'never agreed' : SHORT_NAMES[state]}`))));
 }
 
-export function votesCard({ job, rounds, votes }, self) {
+export function votesCard({ job, rounds, stripeCount, votes }, self) {
   if (!votes) return card('votes', 'Votes by site', note(job.verdict === 'queued' ? 'None yet.' : 'This site has not seen the votes: it was away, or is catching up.'));
-  const tasks = rounds.reduce((sum, round) => sum + round.tasks, 0);
+  const tasks = stripeCount * rounds.reduce((sum, round) => sum + round.tasks, 0);
   shown = {
     id: job.id,
-    rounds,
-    states: votes.sites.map((site) => statesOf(site, votes, tasks)),
+    rounds: rounds.map((round) => ({ firstTask: round.firstTask * stripeCount, tasks: round.tasks * stripeCount })),
+    stripes: stripeCount,
+    states: votes.sites.map((site) => byRound(statesOf(site, votes, tasks), rounds, stripeCount)),
     zooms: shown.id === job.id ? shown.zooms : new Map(),
   };
   // By the logarithm, or 90,000 maps would leave no room for the one last reduce.
-  const columns = rounds.map((round) => `minmax(8rem, ${(1 + Math.log2(round.tasks)) ** 2}fr)`).join(' ');
+  const columns = shown.rounds.map((round) => `minmax(8rem, ${(1 + Math.log2(round.tasks)) ** 2}fr)`).join(' ');
   const ended = !['running', 'stalled'].includes(job.state);
   return card('votes', 'Votes by site',
     h('div.scrolls', h('div.votes', { style: `grid-template-columns: 9.5rem ${columns} 9.5rem` },
       h('div.row', h('div'), rounds.map((_, round) => roundHeading(votes, round)), h('div.round', h('span', count(tasks, 'task')))),
       votes.sites.map((site, index) => siteRow(site, index, ended, self)))),
     h('ul.legend', NAMES.map((name, state) => h('li', key(state), name))),
-    rounds.some((round) => round.tasks > 64) &&
+    stripeCount > 1 && note('Each round shows its stripes from left to right. A site votes on the stripes that it runs.'),
+    shown.rounds.some((round) => round.tasks > 64) &&
       note('Where a cell stands for several tasks it shows the worst of them, so judge amounts by the counts. Click a cell to zoom in.'));
 }
