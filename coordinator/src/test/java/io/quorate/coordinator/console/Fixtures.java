@@ -34,12 +34,16 @@ final class Fixtures {
     private Fixtures() {}
 
     static Decision submission(String id) {
+        return submission(id, 0);
+    }
+
+    static Decision submission(String id, int stripes) {
         Request request = Request.newBuilder()
                 .setSubmitJob(SubmitJob.newBuilder()
                         .setId(id)
                         .setDeadlineMillis(100 * MINUTE)
                         .setSpecification(
-                                Specification.newBuilder().setMaps(1_000).addPartitions(100)))
+                                Specification.newBuilder().setMaps(1_000).addPartitions(100).setStripes(stripes)))
                 .build();
         return decision(Proposal.newBuilder()
                 .setName(Names.JOB + id)

@@ -13,6 +13,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -75,6 +76,29 @@ class VerdictTest {
         JobSummary job = at(77, running("a", 0, 1_100), dark, running("c", 35, 1_000), running("d", 40, 500));
         assertThat(minuteOf(job.expectedAt())).isEqualTo(95);
         assertThat(job.verdict()).isEqualTo(Verdict.CLOSE);
+    }
+
+    /** Every site has done the maps of its three stripes in 42 minutes, so a stripe takes 20. */
+    @ParameterizedTest
+    @CsvSource({"'', 60", "is silent, 80"})
+    void theSurvivorsShareALostSitesStripes(String absenceOfA, int minute) {
+        List<String> orders = List.of("abcd", "cdab", "acdb", "bdac", "adbc", "bcad");
+        JobView.Builder view = JobView.newBuilder();
+        orders.forEach(order -> view.addStripesBuilder().setOwners(2).addAllOrder(List.of(order.split("", 4))));
+        JobChart.Builder chart = JobChart.newBuilder().setElapsedMillis(42 * MINUTE);
+        for (String name : FEDERATION.sites()) {
+            SiteChart.Builder site = chart.addSitesBuilder().setName(name).setRunningSinceMillis(0);
+            IntStream.range(0, 6)
+                    .filter(stripe -> orders.get(stripe).indexOf(name) < 2)
+                    .forEach(stripe -> site.addVoted(1_100 * stripe).addVoted(1_100 * stripe + 1_000));
+        }
+        chart.getSitesBuilder(0).setAbsence(absenceOfA);
+        JobSummary job = JobSummary.open(
+                Bound.of(Fixtures.submission("night", 6), Optional.of(SUBMITTED)),
+                new Observer.Sighting(Optional.of(view.build()), Optional.of(chart.build())),
+                FEDERATION,
+                SUBMITTED.plusMillis(42 * MINUTE));
+        assertThat(minuteOf(job.expectedAt())).isEqualTo(minute);
     }
 
     @Test

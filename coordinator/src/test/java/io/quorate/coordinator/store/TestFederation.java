@@ -167,6 +167,11 @@ final class TestFederation {
 
     /** A job of three parts, with the sites in order of name. */
     void submit(String id, String dataset) throws IOException {
+        submit(id, dataset, 0);
+    }
+
+    /** The same with three parts in each stripe. All sites share the stripes. */
+    void submit(String id, String dataset, int stripes) throws IOException {
         for (TestSite site : sites()) {
             site.custody().blobStored(site.store.blobs().put(code));
         }
@@ -174,14 +179,14 @@ final class TestFederation {
                 .setDataset(dataset)
                 .setManifestDigest(datasets.get(dataset).getManifestDigest())
                 .setCodeDigest(Digests.sha256(code))
-                .setMaps(MAPS)
+                .setMaps(MAPS).setStripes(stripes)
                 .addPartitions(3);
         decide(Proposal.newBuilder()
                 .setName(Names.JOB + id)
                 .setJob(JobBinding.newBuilder()
                         .setRequest(signed(Request.newBuilder()
                                 .setSubmitJob(SubmitJob.newBuilder().setId(id).setSpecification(specification))))
-                        .addAllOrder(sites.keySet())));
+                        .addAllOrder(sites.keySet()).setSharingSites(stripes == 0 ? 0 : sites.size())));
     }
 
     void accrue(String id, long intermediateBytes, int mapsAgreed) {
@@ -240,7 +245,7 @@ final class TestFederation {
                 Math.min(holdersOf(id, 1).size(), holdersOf(id, 2).size()));
     }
 
-    private List<String> holdersOf(String id, int index) throws IOException {
+    List<String> holdersOf(String id, int index) throws IOException {
         Part part = Part.newBuilder()
                 .setSha256(Digests.sha256(outputs.get(id).get(index)))
                 .build();

@@ -49,6 +49,7 @@ final class TestSite implements Custody.Host {
     final Store store;
     final List<String> incidents = new ArrayList<>();
     final List<String> repairedJobs = new ArrayList<>();
+    final List<Integer> tasksRun = new ArrayList<>();
     final Set<String> openJobs = new TreeSet<>();
 
     /** What the site sends in place of each message. */
@@ -178,8 +179,11 @@ final class TestSite implements Custody.Host {
         String jobId = command.getRunTasks().getJobId();
         for (int task : command.getRunTasks().getTasksList()) {
             TaskResult.Builder result = TaskResult.newBuilder();
-            if (task >= TestFederation.MAPS) {
-                int index = task - TestFederation.MAPS;
+            tasksRun.add(task);
+            int stripe = task / (TestFederation.MAPS + 3);
+            int partInStripe = task % (TestFederation.MAPS + 3) - TestFederation.MAPS;
+            if (partInStripe >= 0) {
+                int index = 3 * stripe + partInStripe;
                 ByteString bytes = wrongPartsToMake-- > 0
                         ? ByteString.copyFromUtf8("garbage")
                         : federation.outputs.get(jobId).get(index);
