@@ -40,7 +40,8 @@ final class ProgressDisplay implements AutoCloseable {
         }
         status.warnings().stream().filter(warned::add).forEach(warning -> announce("warning: " + warning));
         String figures = "maps " + StatusReport.fraction(status.maps()) + ", reduces "
-                + StatusReport.fraction(status.reduces()) + stripes(status) + ", at " + String.join(",", status.activeSites())
+                + StatusReport.fraction(status.reduces()) + stripes(status) + ", at "
+                + String.join(",", status.activeSites())
                 + (status.disputes() == 0 ? "" : ", " + Units.count(status.disputes(), "dispute"));
         if (redraws) {
             err.print(ERASE_LINE + bar(status) + " " + elapsed.toSeconds() + " s  " + figures);
@@ -63,8 +64,11 @@ final class ProgressDisplay implements AutoCloseable {
     }
 
     private static String stripes(JobStatus status) {
-        long certified = status.stripes().stream().filter(JobStatus.Stripe::isCertified).count();
-        return status.stripes().size() <= 1 ? "" : ", stripes " + certified + "/" + status.stripes().size();
+        long certified =
+                status.stripes().stream().filter(JobStatus.Stripe::isCertified).count();
+        return status.stripes().size() <= 1
+                ? ""
+                : ", stripes " + certified + "/" + status.stripes().size();
     }
 
     private static String bar(JobStatus status) {

@@ -17,7 +17,8 @@ final class SiteOptions {
     @Option(
             names = "--sharing-sites",
             paramLabel = "N",
-            description = "Sites that share a large job's stripes. f+1 takes the least CPU. Default: all, or those preferred.")
+            description =
+                    "Sites that share a large job's stripes. f+1 takes the least CPU. Default: all, or those preferred.")
     Optional<Integer> sharingSites = Optional.empty();
 
     void applyTo(JobRequest request) {

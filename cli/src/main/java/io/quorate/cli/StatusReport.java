@@ -65,9 +65,14 @@ final class StatusReport {
             table.row(
                     index,
                     "at " + String.join(", ", stripe.owners())
-                            + (stripe.takenOverBy().isEmpty() ? "" : "; taken over by " + String.join(", ", stripe.takenOverBy())),
+                            + (stripe.takenOverBy().isEmpty()
+                                    ? ""
+                                    : "; taken over by " + String.join(", ", stripe.takenOverBy())),
                     stripe.state()
-                            + (stripe.isCertified() ? "" : ": " + fraction(stripe.maps()) + " maps, " + fraction(stripe.reduces()) + " reduces"));
+                            + (stripe.isCertified()
+                                    ? ""
+                                    : ": " + fraction(stripe.maps()) + " maps, " + fraction(stripe.reduces())
+                                            + " reduces"));
         }
         return table.lines();
     }

@@ -81,7 +81,8 @@ final class SubmitCommand extends Subcommand {
         Stripes stripes = new Stripes(accepted.job().getSpecification());
         terminal.note("job " + id + (accepted.repeated() ? " was submitted before: " : " is accepted: ")
                 + (stripes.count() == 1 ? "" : stripes.count() + " stripes, each of ")
-                + Units.count(stripes.layout().maps(), "map") + ", " + Units.count(stripes.layout().reduces(), "reduce"));
+                + Units.count(stripes.layout().maps(), "map") + ", "
+                + Units.count(stripes.layout().reduces(), "reduce"));
         if (!detach) {
             Duration spent = Duration.ofNanos(System.nanoTime() - startNanos);
             return WaitCommand.await(

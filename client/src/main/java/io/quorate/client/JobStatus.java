@@ -35,7 +35,12 @@ public record JobStatus(
      * @param state "running" or "certified", or "unfinished" if the job ended first
      */
     public record Stripe(
-            List<String> order, List<String> owners, List<String> activeSites, String state, Progress maps, Progress reduces) {
+            List<String> order,
+            List<String> owners,
+            List<String> activeSites,
+            String state,
+            Progress maps,
+            Progress reduces) {
         public boolean isCertified() {
             return state.equals("certified");
         }

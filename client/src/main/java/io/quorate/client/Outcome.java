@@ -77,9 +77,7 @@ public final class Outcome {
         if (state() != JobState.FAILED) {
             return Optional.empty();
         }
-        return Optional.of(Failure.of(
-                new Stripes(job().getSpecification()),
-                failureStatements()));
+        return Optional.of(Failure.of(new Stripes(job().getSpecification()), failureStatements()));
     }
 
     /** Empty if the job is committed. */
@@ -129,7 +127,10 @@ public final class Outcome {
     private SortedMap<String, FailureStatement> failureStatements() {
         SortedMap<String, FailureStatement> opened = new TreeMap<>();
         for (Signed each : proven.outcome().getFailed().getStatementsList()) {
-            opened.put(each.getSigner(), Unpadded.parse(each.getPayload(), FailureStatement.getDefaultInstance()).orElseThrow());
+            opened.put(
+                    each.getSigner(),
+                    Unpadded.parse(each.getPayload(), FailureStatement.getDefaultInstance())
+                            .orElseThrow());
         }
         return opened;
     }

@@ -65,7 +65,11 @@ final class ViewMerger {
                 state,
                 reason,
                 outcome,
-                each.stream().flatMap(stripe -> stripe.activeSites().stream()).distinct().sorted().toList(),
+                each.stream()
+                        .flatMap(stripe -> stripe.activeSites().stream())
+                        .distinct()
+                        .sorted()
+                        .toList(),
                 progress(stripes.count() * stripes.layout().maps(), committed, JobView::getMapsAgreed),
                 progress(stripes.count() * stripes.layout().reduces(), committed, JobView::getReducesAgreed),
                 each,
@@ -120,19 +124,26 @@ final class ViewMerger {
 
     private JobStatus.Stripe stripe(int stripe, TaskLayout layout, StripeOrders orders, Optional<Outcome> outcome) {
         List<String> witnesses = outcome.map(ended -> ended.witnesses(stripe)).orElse(List.of());
-        boolean certified = !witnesses.isEmpty() || isBacked(view -> stripeIn(view, stripe).getCertified());
+        boolean certified =
+                !witnesses.isEmpty() || isBacked(view -> stripeIn(view, stripe).getCertified());
         List<String> named = federation.sites().stream()
                 .filter(site -> witnesses.contains(site)
-                        || isBacked(view -> stripeIn(view, stripe).getActiveSitesList().contains(site)))
+                        || isBacked(view ->
+                                stripeIn(view, stripe).getActiveSitesList().contains(site)))
                 .toList();
-        List<String> active = named.isEmpty() ? orders.active(stripe).stream().sorted().toList() : named;
+        List<String> active =
+                named.isEmpty() ? orders.active(stripe).stream().sorted().toList() : named;
         return new JobStatus.Stripe(
                 orders.order(stripe),
                 orders.active(stripe),
                 active,
                 certified ? "certified" : outcome.isPresent() ? "unfinished" : "running",
-                progress(layout.maps(), certified, view -> stripeIn(view, stripe).getMapsAgreed()),
-                progress(layout.reduces(), certified, view -> stripeIn(view, stripe).getReducesAgreed()));
+                progress(
+                        layout.maps(), certified, view -> stripeIn(view, stripe).getMapsAgreed()),
+                progress(
+                        layout.reduces(),
+                        certified,
+                        view -> stripeIn(view, stripe).getReducesAgreed()));
     }
 
     private JobStatus.Progress progress(int total, boolean done, ToLongFunction<JobView> agreed) {

@@ -29,14 +29,21 @@ class StripesTest extends WithFakeSites {
 
     @BeforeEach
     void bind() {
-        SubmitJob.Builder request = Requests.submitOf(federation.register.get("job/job").getJob()).toBuilder().setId("striped");
+        SubmitJob.Builder request = Requests.submitOf(
+                        federation.register.get("job/job").getJob())
+                .toBuilder()
+                .setId("striped");
         request.getSpecificationBuilder().setStripes(2);
         job = request.build();
         JobBinding.Builder binding = JobBinding.newBuilder()
-                .setRequest(federation.signer("client").sign(Request.newBuilder().setSubmitJob(job).build()))
+                .setRequest(federation
+                        .signer("client")
+                        .sign(Request.newBuilder().setSubmitJob(job).build()))
                 .addAllOrder(List.of("a", "b", "c", "d"))
                 .setSharingSites(4);
-        federation.register.put("job/striped", Proposal.newBuilder().setName("job/striped").setJob(binding).build());
+        federation.register.put(
+                "job/striped",
+                Proposal.newBuilder().setName("job/striped").setJob(binding).build());
     }
 
     @Test
@@ -46,7 +53,8 @@ class StripesTest extends WithFakeSites {
         for (int part = 0; part < 4; part++) {
             assertThat(folder.resolve("out/part-r-0000" + part)).hasContent("part " + part);
         }
-        assertThat(ResultFolder.verify(federation.notary, folder.resolve("out")).witnesses()).containsExactly("a", "b", "c", "d");
+        assertThat(ResultFolder.verify(federation.notary, folder.resolve("out")).witnesses())
+                .containsExactly("a", "b", "c", "d");
     }
 
     @Test
@@ -66,8 +74,14 @@ class StripesTest extends WithFakeSites {
 
     @Test
     void aTakeoverOrACertificateTakesTheWordOfTwoSites() {
-        StripeView takenOver = StripeView.newBuilder().addAllActiveSites(List.of("a", "b", "c")).setMapsAgreed(1).build();
-        StripeView certified = StripeView.newBuilder().addAllActiveSites(OWNERS.get(1)).setCertified(true).build();
+        StripeView takenOver = StripeView.newBuilder()
+                .addAllActiveSites(List.of("a", "b", "c"))
+                .setMapsAgreed(1)
+                .build();
+        StripeView certified = StripeView.newBuilder()
+                .addAllActiveSites(OWNERS.get(1))
+                .setCertified(true)
+                .build();
         federation.sites.values().forEach(site -> site.view = viewOf(takenOver, certified));
         liar.view = viewOf(certified);
 
@@ -86,7 +100,9 @@ class StripesTest extends WithFakeSites {
     }
 
     private static StripeView counted(long lines) {
-        return StripeView.newBuilder().addCounters(Counter.newBuilder().setName("lines").setValue(lines)).build();
+        return StripeView.newBuilder()
+                .addCounters(Counter.newBuilder().setName("lines").setValue(lines))
+                .build();
     }
 
     private void commit() {
@@ -94,7 +110,8 @@ class StripesTest extends WithFakeSites {
         ByteString both = ByteString.copyFrom(new byte[] {0b11});
         for (int stripe = 0; stripe < 2; stripe++) {
             ByteString specification = Digests.of(job.getSpecification());
-            JobResult.Builder result = committed.addResultsBuilder()
+            JobResult.Builder result = committed
+                    .addResultsBuilder()
                     .setJobId("striped")
                     .setStripe(stripe)
                     .setSpecificationDigest(specification)
@@ -112,8 +129,15 @@ class StripesTest extends WithFakeSites {
                     .setStored(both)
                     .setCountersDigest(Digests.ofCounters(counted(10 + stripe).getCountersList()))
                     .build();
-            OWNERS.get(stripe).forEach(site -> committed.addStatements(federation.signer(site).sign(statement)));
+            OWNERS.get(stripe)
+                    .forEach(site ->
+                            committed.addStatements(federation.signer(site).sign(statement)));
         }
-        federation.register.put("outcome/striped", Proposal.newBuilder().setName("outcome/striped").setCommitted(committed).build());
+        federation.register.put(
+                "outcome/striped",
+                Proposal.newBuilder()
+                        .setName("outcome/striped")
+                        .setCommitted(committed)
+                        .build());
     }
 }

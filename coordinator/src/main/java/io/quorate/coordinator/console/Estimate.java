@@ -74,7 +74,8 @@ record Estimate(long remainingMillis, long runMillis) {
                 .max()
                 .orElse(0);
         String first = chart.getSites(0).getName();
-        long largestShare = reports.stream().filter(each -> each.owners().contains(first)).count();
+        long largestShare =
+                reports.stream().filter(each -> each.owners().contains(first)).count();
         return Optional.of(new Estimate((long) remaining, (long) (fastest.get() * largestShare)));
     }
 
@@ -90,7 +91,9 @@ record Estimate(long remainingMillis, long runMillis) {
         TaskLayout layout = stripes.layout();
         int first = stripes.jobTask(stripe, 0);
         return TaskLayout.MAP_SHARE * count(edges, first, first + layout.maps()) / layout.maps()
-                + (1 - TaskLayout.MAP_SHARE) * count(edges, first + layout.maps(), first + layout.tasks()) / layout.reduces();
+                + (1 - TaskLayout.MAP_SHARE)
+                        * count(edges, first + layout.maps(), first + layout.tasks())
+                        / layout.reduces();
     }
 
     /** A standby is counted on only where it must step in. It might overtake a slow site, but may never start. */
@@ -116,12 +119,15 @@ record Estimate(long remainingMillis, long runMillis) {
     }
 
     private static double stripesDone(SiteChart site, Stripes stripes) {
-        return IntStream.range(0, stripes.count()).mapToDouble(stripe -> progress(site, stripes, stripe)).sum();
+        return IntStream.range(0, stripes.count())
+                .mapToDouble(stripe -> progress(site, stripes, stripe))
+                .sum();
     }
 
     /** A vote that lost is no progress until the task is run again. */
     private static double progress(SiteChart site, Stripes stripes, int stripe) {
-        double wasted = shareOf(site.getOutvotedList(), stripes, stripe) - shareOf(site.getRerunList(), stripes, stripe);
+        double wasted =
+                shareOf(site.getOutvotedList(), stripes, stripe) - shareOf(site.getRerunList(), stripes, stripe);
         return Math.min(1, shareOf(site.getVotedList(), stripes, stripe) - Math.max(0, wasted));
     }
 

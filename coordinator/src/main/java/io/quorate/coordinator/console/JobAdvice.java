@@ -18,7 +18,8 @@ final class JobAdvice {
     private final Federation federation;
     private final List<Advice> advice = new ArrayList<>();
 
-    private JobAdvice(JobSummary job, JobChart chart, List<StripeReport> stripes, SiteView site, Federation federation) {
+    private JobAdvice(
+            JobSummary job, JobChart chart, List<StripeReport> stripes, SiteView site, Federation federation) {
         this.job = job;
         this.chart = chart;
         this.stripes = stripes;
@@ -26,7 +27,12 @@ final class JobAdvice {
         this.federation = federation;
     }
 
-    static List<Advice> on(JobSummary job, Optional<JobChart> chart, List<StripeReport> stripes, SiteView site, Federation federation) {
+    static List<Advice> on(
+            JobSummary job,
+            Optional<JobChart> chart,
+            List<StripeReport> stripes,
+            SiteView site,
+            Federation federation) {
         JobAdvice author = new JobAdvice(job, chart.orElse(JobChart.getDefaultInstance()), stripes, site, federation);
         author.write();
         return List.copyOf(author.advice);
@@ -119,11 +125,15 @@ final class JobAdvice {
         return StripeReport.fewestWorking(stripes, chart) >= federation.witnesses()
                 ? "The job goes on without it, at " + String.join(" and ", working)
                         + ". The agreed share stands still until they have caught up with it."
-                : stripes.size() == 1 ? "A standby takes its place by itself." : "Other sites take over its stripes by themselves.";
+                : stripes.size() == 1
+                        ? "A standby takes its place by itself."
+                        : "Other sites take over its stripes by themselves.";
     }
 
     private List<SiteChart> absent() {
-        return chart.getSitesList().stream().filter(each -> !each.getAbsence().isEmpty()).toList();
+        return chart.getSitesList().stream()
+                .filter(each -> !each.getAbsence().isEmpty())
+                .toList();
     }
 
     private void advise(String text, String command) {

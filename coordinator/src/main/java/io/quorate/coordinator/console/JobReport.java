@@ -107,7 +107,8 @@ record JobReport(
                 outcome.flatMap(Bound::result));
     }
 
-    private static Votes votes(JobChart chart, JobView view, JobSummary summary, Stripes stripes, List<StripeReport> reports) {
+    private static Votes votes(
+            JobChart chart, JobView view, JobSummary summary, Stripes stripes, List<StripeReport> reports) {
         List<SiteVotes> sites = new ArrayList<>();
         for (SiteChart site : chart.getSitesList()) {
             boolean owns = reports.stream().anyMatch(stripe -> stripe.owners().contains(site.getName()));
@@ -129,7 +130,11 @@ record JobReport(
 
     private static List<TimelineEntry> timeline(JobView view, JobChart chart) {
         return Stream.concat(chart.getChangesList().stream(), view.getIncidentsList().stream())
-                .map(incident -> new TimelineEntry(incident.getAfterMillis(), incident.getKind(), incident.getText(), Optional.of(incident.getStripe()).filter(any -> incident.hasStripe())))
+                .map(incident -> new TimelineEntry(
+                        incident.getAfterMillis(),
+                        incident.getKind(),
+                        incident.getText(),
+                        Optional.of(incident.getStripe()).filter(any -> incident.hasStripe())))
                 .sorted(Comparator.comparingLong(TimelineEntry::afterMillis))
                 .toList();
     }

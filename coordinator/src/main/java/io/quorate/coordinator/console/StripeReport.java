@@ -17,11 +17,13 @@ record StripeReport(List<String> order, List<String> owners, List<String> takenO
     static List<StripeReport> of(JobView view, JobChart chart, int replicas) {
         if (view.getStripesCount() > 0) {
             return view.getStripesList().stream()
-                    .map(each -> of(each.getOrderList(), each.getOwners(), each.getActiveSitesList(), each.getCertified()))
+                    .map(each ->
+                            of(each.getOrderList(), each.getOwners(), each.getActiveSitesList(), each.getCertified()))
                     .toList();
         }
         List<String> running = chart.getSitesList().stream()
-                .filter(site -> site.hasRunningSinceMillis() || view.getActiveSitesList().contains(site.getName()))
+                .filter(site -> site.hasRunningSinceMillis()
+                        || view.getActiveSitesList().contains(site.getName()))
                 .map(SiteChart::getName)
                 .toList();
         return List.of(of(chart.getSitesList().stream().map(SiteChart::getName).toList(), replicas, running, false));
@@ -39,7 +41,9 @@ record StripeReport(List<String> order, List<String> owners, List<String> takenO
     static int fewestWorking(List<StripeReport> stripes, JobChart chart) {
         return stripes.stream()
                 .filter(stripe -> !stripe.certified())
-                .mapToInt(stripe -> (int) stripe.present(chart).filter(site -> stripe.isRunBy(site.getName())).count())
+                .mapToInt(stripe -> (int) stripe.present(chart)
+                        .filter(site -> stripe.isRunBy(site.getName()))
+                        .count())
                 .min()
                 .orElse(Integer.MAX_VALUE);
     }
@@ -51,7 +55,8 @@ record StripeReport(List<String> order, List<String> owners, List<String> takenO
     /** The sites that can be counted on, in the stripe's order. */
     Stream<SiteChart> present(JobChart chart) {
         return order.stream()
-                .flatMap(name -> chart.getSitesList().stream().filter(site -> site.getName().equals(name)))
+                .flatMap(name -> chart.getSitesList().stream()
+                        .filter(site -> site.getName().equals(name)))
                 .filter(site -> site.getAbsence().isEmpty());
     }
 }

@@ -42,8 +42,10 @@ final class Fixtures {
                 .setSubmitJob(SubmitJob.newBuilder()
                         .setId(id)
                         .setDeadlineMillis(100 * MINUTE)
-                        .setSpecification(
-                                Specification.newBuilder().setMaps(1_000).addPartitions(100).setStripes(stripes)))
+                        .setSpecification(Specification.newBuilder()
+                                .setMaps(1_000)
+                                .addPartitions(100)
+                                .setStripes(stripes)))
                 .build();
         return decision(Proposal.newBuilder()
                 .setName(Names.JOB + id)

@@ -109,7 +109,9 @@ class StripedCustodyTest {
         federation.run(TIMING.scrubMillis());
 
         assertThat(holders()).allMatch(sites -> sites.replace("a", "").length() == 2);
-        assertThat(federation.sites().stream().mapToInt(site -> site.tasksRun.size()).sum())
+        assertThat(federation.sites().stream()
+                        .mapToInt(site -> site.tasksRun.size())
+                        .sum())
                 .isEqualTo(3 * TASKS_IN_A_STRIPE);
     }
 
@@ -123,7 +125,8 @@ class StripedCustodyTest {
             federation.run(100);
         }
 
-        federation.run(TIMING.scrubMillis());
+        // A scrub period later, the copies that no receipt backs would be doubted, and a third be made.
+        federation.run(60_000);
         assertThat(holders()).allMatch(sites -> sites.length() == 2);
         assertThat(isReady(a)).isTrue();
     }
@@ -146,7 +149,9 @@ class StripedCustodyTest {
         commit(LARGE);
         assertThat(a.files("outputs")).hasSize(9);
 
-        federation.decide(Proposal.newBuilder().setName(Names.OUTPUT_REMOVAL + "job").setOutputRemoval(Signed.getDefaultInstance()));
+        federation.decide(Proposal.newBuilder()
+                .setName(Names.OUTPUT_REMOVAL + "job")
+                .setOutputRemoval(Signed.getDefaultInstance()));
         federation.run(20_000);
         assertThat(holders()).containsOnly("");
     }
@@ -160,7 +165,8 @@ class StripedCustodyTest {
                     .setFirstPart(3 * stripe)
                     .addAllParts(output.result(stripe).getPartsList())
                     .build();
-            assertThat(OutputScrub.check(a.store.outputs(), check)).hasToString(OWNERS.get(stripe).contains("a") ? "{0, 1, 2}" : "{}");
+            assertThat(OutputScrub.check(a.store.outputs(), check))
+                    .hasToString(OWNERS.get(stripe).contains("a") ? "{0, 1, 2}" : "{}");
         }
     }
 

@@ -179,14 +179,16 @@ final class TestFederation {
                 .setDataset(dataset)
                 .setManifestDigest(datasets.get(dataset).getManifestDigest())
                 .setCodeDigest(Digests.sha256(code))
-                .setMaps(MAPS).setStripes(stripes)
+                .setMaps(MAPS)
+                .setStripes(stripes)
                 .addPartitions(3);
         decide(Proposal.newBuilder()
                 .setName(Names.JOB + id)
                 .setJob(JobBinding.newBuilder()
                         .setRequest(signed(Request.newBuilder()
                                 .setSubmitJob(SubmitJob.newBuilder().setId(id).setSpecification(specification))))
-                        .addAllOrder(sites.keySet()).setSharingSites(stripes == 0 ? 0 : sites.size())));
+                        .addAllOrder(sites.keySet())
+                        .setSharingSites(stripes == 0 ? 0 : sites.size())));
     }
 
     void accrue(String id, long intermediateBytes, int mapsAgreed) {

@@ -138,7 +138,9 @@ final class Budget {
 
     /** What a site sends grows with its peers, of which the figures above assume three. */
     private long setAside(long tasksToCome) {
-        return (REGISTER_BYTES + REGISTER_BYTES_PER_STRIPE * (stripes.count() - 1) + CONTROL_BYTES_PER_TASK * tasksToCome)
+        return (REGISTER_BYTES
+                        + REGISTER_BYTES_PER_STRIPE * (stripes.count() - 1)
+                        + CONTROL_BYTES_PER_TASK * tasksToCome)
                 * site.peers().size()
                 / 3;
     }

@@ -51,8 +51,8 @@ final class Copies {
         for (int stripe = 0; stripe < output.stripes(); stripe++) {
             int first = stripe * partsInEachStripe;
             List<String> ranking = new ArrayList<>(job.orders().order(stripe));
-            ranking.sort(Comparator.comparing(
-                    each -> signed.get(each).get(first, first + partsInEachStripe).isEmpty()));
+            ranking.sort(Comparator.comparing(each ->
+                    signed.get(each).get(first, first + partsInEachStripe).isEmpty()));
             rankings.add(ranking);
         }
     }
@@ -204,7 +204,8 @@ final class Copies {
     }
 
     private boolean isAccused(String holder, int part) {
-        return count(sites,
+        return count(
+                        sites,
                         accuser -> holds(accuser, part)
                                 && accusations.getOrDefault(accuser, Set.of()).contains(holder))
                 > 0;

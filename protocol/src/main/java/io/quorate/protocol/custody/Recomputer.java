@@ -202,8 +202,9 @@ final class Recomputer {
             }
             // A receipt has one digest for a whole round, so a bad machine upstream is found by leaving each out in
             // turn.
-            boolean inputWasRight =
-                    attempt.getConsumed().equals(result.result(stripes.stripeOf(attempt.getTask())).getRoundDigests(stripes.layout().lastRound() - 1));
+            boolean inputWasRight = attempt.getConsumed()
+                    .equals(result.result(stripes.stripeOf(attempt.getTask()))
+                            .getRoundDigests(stripes.layout().lastRound() - 1));
             shunned.clear();
             shunned.add(inputWasRight ? attempt.getMachine() : Iterables.get(machines, wrongRuns++ % machines.size()));
             fail("part %s came out unlike the receipt's, on machine %s".formatted(part, attempt.getMachine()));

@@ -242,7 +242,8 @@ final class Restoration {
     }
 
     private boolean mayFitBudget(BitSet parts) {
-        return !overBudget && copies.heaviestLoad(parts, this::costOf) <= job.budget().projectedPeerBytes();
+        return !overBudget
+                && copies.heaviestLoad(parts, this::costOf) <= job.budget().projectedPeerBytes();
     }
 
     private void copyMore() {

@@ -76,7 +76,8 @@ final class StoredOutput implements Scrubber.Subject {
         this.audit = new Audit(services, job, copies, this);
         this.readiness = readiness;
         this.loss = new Loss(site, copies, reviewing, readiness.journalWasLost());
-        this.costOfAll = where(part -> true).stream().mapToLong(restoration::costOf).sum();
+        this.costOfAll =
+                where(part -> true).stream().mapToLong(restoration::costOf).sum();
         this.knownSinceMillis = site.nowMillis();
     }
 

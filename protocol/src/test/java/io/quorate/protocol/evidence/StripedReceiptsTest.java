@@ -26,19 +26,26 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /** Three stripes, of sites ab, cd and ac. Each rejected outcome is the valid one with one thing broken, and a quorum signs it. */
 class StripedReceiptsTest {
-    private static final Specification SPECIFICATION = Paperwork.SPECIFICATION.toBuilder().setStripes(3).build();
+    private static final Specification SPECIFICATION =
+            Paperwork.SPECIFICATION.toBuilder().setStripes(3).build();
 
     private final Paperwork papers = new Paperwork("ours");
     private final SubmitJob.Builder job = Paperwork.submit("job").setSpecification(SPECIFICATION);
     private final Committed valid = Committed.newBuilder()
             .addAllResults(List.of(result(0), result(1), result(2)))
             .addAllStatements(List.of(
-                    statement("a", 0), statement("b", 0), statement("c", 1), statement("d", 1), statement("a", 2), statement("c", 2)))
+                    statement("a", 0),
+                    statement("b", 0),
+                    statement("c", 1),
+                    statement("d", 1),
+                    statement("a", 2),
+                    statement("c", 2)))
             .build();
 
     @Test
     void aReceiptThatWasWrittenBeforeThereWereStripesStillVerifies() throws IOException {
-        byte[] receipt = Base64.getMimeDecoder().decode(Files.readString(Path.of("src/test/corpus/receipt-before-stripes.base64")));
+        byte[] receipt = Base64.getMimeDecoder()
+                .decode(Files.readString(Path.of("src/test/corpus/receipt-before-stripes.base64")));
         assertThat(Receipts.verify(papers.notary, ByteString.copyFrom(receipt)))
                 .isEqualTo(new Receipts.Proven(Paperwork.submit("job").build(), papers.committed("job")));
     }
@@ -47,7 +54,9 @@ class StripedReceiptsTest {
     void oneReceiptProvesAllPartsInOrderThoughNoSiteHasThemAll() {
         assertThat(verify(valid)).isInstanceOf(Receipts.Proven.class);
         JobOutput output = new JobOutput(valid);
-        assertThat(output.parts()).hasSize(6).endsWith(result(2).getParts(0), result(2).getParts(1));
+        assertThat(output.parts())
+                .hasSize(6)
+                .endsWith(result(2).getParts(0), result(2).getParts(1));
         assertThat(output.intermediateBytes()).isEqualTo(3_000);
         assertThat(output.holders()).hasToString("{a={0, 1, 4, 5}, b={0, 1}, c={2, 3, 4, 5}, d={2, 3}}");
         assertThat(output.witnesses()).containsExactly("a", "b", "c", "d");
@@ -78,7 +87,8 @@ class StripedReceiptsTest {
         assertRejected(
                 it -> it.setStatements(3, changed(3, said -> said.setJobResultDigest(Digests.of(result(0))))),
                 "site d vouches for another result");
-        assertRejected(it -> it.setStatements(3, changed(3, said -> said.setJobId("other"))), "not a site's word on this job");
+        assertRejected(
+                it -> it.setStatements(3, changed(3, said -> said.setJobId("other"))), "not a site's word on this job");
         assertRejected(it -> it.addStatements(changed(3, said -> said.setStripe(3))), "not a site's word on this job");
         assertRejected(it -> it.addStatements(changed(3, said -> said.setStripe(-1))), "not a site's word on this job");
         assertRejected(it -> it.getResultsBuilder(1).setJobId("other"), "not that of the bound specification");
@@ -87,8 +97,7 @@ class StripedReceiptsTest {
 
     @Test
     void theSitesOfOneStripeVouchForTheSameCounters() {
-        assertRejected(
-                it -> it.setStatements(3, changed(3, said -> said.clearCountersDigest())), "different counters");
+        assertRejected(it -> it.setStatements(3, changed(3, said -> said.clearCountersDigest())), "different counters");
     }
 
     /** Negative figures are large ones on the wire. */
@@ -106,27 +115,41 @@ class StripedReceiptsTest {
         "2, 1025, 1024, 1, splits",
         "2, 1, -1, 1, splits"
     })
-    void theLimitsCountAllStripesAndCannotOverflow(int stripes, int maps, int splitsPerMap, int partitions, String reason) {
+    void theLimitsCountAllStripesAndCannotOverflow(
+            int stripes, int maps, int splitsPerMap, int partitions, String reason) {
         job.getSpecificationBuilder()
                 .setStripes(stripes)
                 .setMaps(maps)
                 .setSplitsPerMap(splitsPerMap)
                 .clearPartitions()
                 .addPartitions(partitions);
-        String objection = RequestRules.objectionTo(job.build(), papers.notary.federation()).orElse("");
+        String objection = RequestRules.objectionTo(job.build(), papers.notary.federation())
+                .orElse("");
         assertThat(objection).contains(reason).matches(text -> text.isEmpty() == reason.isEmpty());
     }
 
     /** Ten files of 1,000 bytes in all are 10 to 20 splits of 100 bytes. */
     @ParameterizedTest
-    @CsvSource({"0, 9, false", "0, 10, true", "1, 20, true", "1, 21, false", "4, 2, false", "4, 3, true", "4, 5, true", "4, 6, false"})
+    @CsvSource({
+        "0, 9, false",
+        "0, 10, true",
+        "1, 20, true",
+        "1, 21, false",
+        "4, 2, false",
+        "4, 3, true",
+        "4, 5, true",
+        "4, 6, false"
+    })
     void theMapsMustCoverTheDatasetsSplits(int splitsPerMap, int maps, boolean fits) {
         BindDataset dataset = BindDataset.newBuilder()
                 .setManifestDigest(Paperwork.MANIFEST)
                 .setFiles(10)
                 .setTotalBytes(1_000)
                 .build();
-        Specification specification = SPECIFICATION.toBuilder().setSplitsPerMap(splitsPerMap).setMaps(maps).build();
+        Specification specification = SPECIFICATION.toBuilder()
+                .setSplitsPerMap(splitsPerMap)
+                .setMaps(maps)
+                .build();
         assertThat(catchThrowable(() -> RequestRules.checkInput(specification, dataset)) == null)
                 .isEqualTo(fits);
     }
@@ -150,24 +173,29 @@ class StripedReceiptsTest {
     }
 
     private Signed edit(Signed signed, Consumer<ResultStatement.Builder> change) {
-        ResultStatement.Builder said = Unpadded.parse(signed.getPayload(), ResultStatement.getDefaultInstance())
-                .orElseThrow()
-                .toBuilder();
+        ResultStatement.Builder said =
+                Unpadded.parse(signed.getPayload(), ResultStatement.getDefaultInstance()).orElseThrow().toBuilder();
         change.accept(said);
         return papers.sign(signed.getSigner(), said.build());
     }
 
     private Receipts.Finding verify(Committed committed) {
-        Proposal outcome = Proposal.newBuilder().setName("outcome/job").setCommitted(committed).build();
+        Proposal outcome = Proposal.newBuilder()
+                .setName("outcome/job")
+                .setCommitted(committed)
+                .build();
         return Receipts.verify(
                 papers.notary,
-                Receipts.of(papers.decide(papers.job(job), "a", "b", "c"), papers.decide(outcome, "b", "c", "d")).toByteString());
+                Receipts.of(papers.decide(papers.job(job), "a", "b", "c"), papers.decide(outcome, "b", "c", "d"))
+                        .toByteString());
     }
 
     private void assertRejected(Consumer<Committed.Builder> change, String reason) {
         Committed.Builder broken = valid.toBuilder();
         change.accept(broken);
         assertThat(verify(broken.build()))
-                .isInstanceOfSatisfying(Receipts.Rejected.class, rejected -> assertThat(rejected.reason()).contains(reason));
+                .isInstanceOfSatisfying(
+                        Receipts.Rejected.class,
+                        rejected -> assertThat(rejected.reason()).contains(reason));
     }
 }
