@@ -61,10 +61,10 @@ final class Vacancies {
 
     private Optional<SiteCore.Answer> holdJob(String name, Specification specification, long nowMillis) {
         Stripes stripes = new Stripes(specification);
-        if (QueueLimits.weightOf(stripes) > limits.tasks()) {
+        if (limits.weightOf(stripes) > limits.tasks()) {
             return Optional.of(
                     new SiteCore.Refused("the job has " + stripes.tasks() + " tasks, and the site has memory for "
-                            + limits.tasks() + "; use larger splits or fewer files, or " + LARGER_HEAP));
+                            + limits.tasksOfOneJob() + "; use larger splits or fewer files, or " + LARGER_HEAP));
         }
         holds.entrySet()
                 .removeIf(held -> nowMillis > held.getValue().untilMillis() || register.isDecided(held.getKey()));

@@ -77,6 +77,11 @@ final class Ballot {
                 .toList();
     }
 
+    /** All the votes, if each of them opens with this result and no other result has been proposed. */
+    Optional<List<Vote>> unanimousFor(TaskResult result) {
+        return Optional.of(openedBy(result)).filter(opened -> opened.size() == votes.size() && candidates.isEmpty());
+    }
+
     SortedSet<String> supporters(TaskResult result) {
         SortedSet<String> supporters = new TreeSet<>();
         openedBy(result).forEach(vote -> supporters.add(vote.site()));

@@ -64,9 +64,14 @@ final class Job {
     void onAttempt(Attempt attempt, long nowMillis) {
         int task = attempt.getTask();
         if (numbers.contains(task)) {
-            Attempt inStripe =
-                    attempt.toBuilder().setTask(numbers.taskInStripe(task)).build();
-            stripes.get(numbers.stripeOf(task)).onAttempt(inStripe, nowMillis);
+            // Half a million attempts may be kept, so they share their names.
+            Attempt.Builder inStripe = attempt.toBuilder()
+                    .clearJobId()
+                    .setTask(numbers.taskInStripe(task))
+                    .setMachine(attempt.getMachine().intern());
+            inStripe.getCountersBuilderList()
+                    .forEach(counter -> counter.setName(counter.getName().intern()));
+            stripes.get(numbers.stripeOf(task)).onAttempt(inStripe.build(), nowMillis);
         }
     }
 
@@ -147,8 +152,8 @@ final class Job {
         return sum(stripe -> stripe.pendingBytesOf(peer));
     }
 
-    long weight() {
-        return QueueLimits.weightOf(numbers);
+    Stripes numbers() {
+        return numbers;
     }
 
     /** Whether no stripe can move. A job with one stripe that is stuck keeps its place until the others are certified. */

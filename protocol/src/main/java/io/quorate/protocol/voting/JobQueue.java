@@ -44,11 +44,10 @@ final class JobQueue {
 
     private final Multiset<String> chargedTasks = HashMultiset.create();
     private final int witnesses;
-    private final long maxTasks;
+    private final QueueLimits limits;
 
-    /** @param maxTasks of a job that the site has memory for */
-    JobQueue(int witnesses, long maxTasks) {
-        this.maxTasks = maxTasks;
+    JobQueue(int witnesses, QueueLimits limits) {
+        this.limits = limits;
         this.witnesses = witnesses;
     }
 
@@ -100,7 +99,7 @@ final class JobQueue {
     /** False if none of the peers that claim to run the job has tasks to spare. */
     private boolean chargeAClaimant(String jobId) {
         for (String peer : claimants.get(jobId)) {
-            if (chargedTasks.count(peer) < MAX_TASKS_ON_ONE_PEERS_WORD && tasksOf(jobId) <= maxTasks) {
+            if (chargedTasks.count(peer) < MAX_TASKS_ON_ONE_PEERS_WORD && tasksOf(jobId) <= limits.tasks()) {
                 int tasks = tasksOf(jobId) + QueueLimits.TASKS_PER_STRIPE;
                 charges.put(jobId, new Charge(peer, tasks));
                 chargedTasks.add(peer, tasks);
@@ -111,7 +110,7 @@ final class JobQueue {
     }
 
     private int tasksOf(String jobId) {
-        return QueueLimits.weightOf(waiting.get(jobId).job().stripes());
+        return limits.weightOf(waiting.get(jobId).job().stripes());
     }
 
     Optional<JobView.Builder> view(String jobId) {
@@ -121,7 +120,7 @@ final class JobQueue {
                                         .map(JobViews::unbegun)
                                         .toList())
                                 .addWarnings(
-                                        tasksOf(jobId) <= maxTasks
+                                        tasksOf(jobId) <= limits.tasks()
                                                 ? "the job waits in the queue until others have ended"
                                                 : "the job waits in the queue, since it has more tasks than this site has memory for; cancel it"));
     }

@@ -80,7 +80,7 @@ public final class Jobs {
     public Jobs(Context context, Presence presence, Trust trust, Host host, QueueLimits limits, Recovered journal) {
         this.context = context;
         this.limits = limits;
-        queue = new JobQueue(context.federation().witnesses(), limits.tasks());
+        queue = new JobQueue(context.federation().witnesses(), limits);
         history = new History(context.archive());
         site = new Surroundings(context, presence, trust, history, host);
         votes = new Recovered(
@@ -101,7 +101,7 @@ public final class Jobs {
         specificationBytes.put(bound.id(), Requests.heapBytesOf(bound.specification()));
         if (!recoveredVotes(bound.id()).isEmpty()
                 || (bound.deadlineMillis() > 0
-                        && QueueLimits.weightOf(bound.stripes()) <= roomForTasks(List.copyOf(open.values())))) {
+                        && limits.weightOf(bound.stripes()) <= roomForTasks(List.copyOf(open.values())))) {
             start(stripes, datasetRoot, nowMillis);
         } else {
             queue.add(new JobQueue.Waiting(stripes, datasetRoot));
@@ -243,8 +243,8 @@ public final class Jobs {
         return Math.min(limits.tasks() - tasksOf(placed), 2 * limits.tasks() - tasksOf(open.values()));
     }
 
-    private static long tasksOf(Collection<Job> jobs) {
-        return jobs.stream().mapToLong(Job::weight).sum();
+    private long tasksOf(Collection<Job> jobs) {
+        return jobs.stream().mapToLong(job -> limits.weightOf(job.numbers())).sum();
     }
 
     private Optional<String> obstacleToEveryJob() {

@@ -4,9 +4,12 @@ import io.quorate.protocol.model.TaskLayout;
 import io.quorate.protocol.wire.Attempt;
 import io.quorate.protocol.wire.Counter;
 import io.quorate.protocol.wire.TaskResult;
+import java.util.ArrayDeque;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Queue;
 import java.util.SortedMap;
 import java.util.TreeMap;
 
@@ -19,6 +22,13 @@ final class LocalResults {
     private final Tally tally;
     private final Findings findings;
     private final TaskState[] states;
+
+    /** For a map that has the agreed result and no state: the machine that ran it. */
+    private final String[] mapMachines;
+
+    /** The maps whose states were used since the last {@link #compact}. */
+    private final Queue<Integer> toCompact = new ArrayDeque<>();
+
     private final BitSet matching = new BitSet();
     private final int[] matchingInRound;
     private final BitSet confirmed = new BitSet();
@@ -30,14 +40,39 @@ final class LocalResults {
         this.tally = tally;
         this.findings = findings;
         states = new TaskState[layout.tasks()];
+        mapMachines = new String[layout.maps()];
         matchingInRound = new int[layout.lastRound() + 1];
     }
 
     TaskState state(int task) {
         if (states[task] == null) {
             states[task] = new TaskState();
+            if (task < layout.maps() && mapMachines[task] != null) {
+                states[task].recall(Attempt.newBuilder()
+                        .setTask(task)
+                        .setMachine(mapMachines[task])
+                        .setResult(tally.agreed(task).orElseThrow())
+                        .build());
+                mapMachines[task] = null;
+            }
+        }
+        if (task < layout.maps()) {
+            toCompact.add(task);
         }
         return states[task];
+    }
+
+    /** Frees the states of maps that went well or never ran here, which take 400 bytes each. {@link #state} rebuilds them. */
+    void compact() {
+        for (Integer task = toCompact.poll(); task != null; task = toCompact.poll()) {
+            TaskState state = states[task];
+            if (state != null
+                    && state.isAtRest()
+                    && (matches(task) || state.latest().isEmpty())) {
+                mapMachines[task] = state.latest().map(Attempt::getMachine).orElse(null);
+                states[task] = null;
+            }
+        }
     }
 
     boolean readAgreedInput(Attempt attempt) {
@@ -125,9 +160,10 @@ final class LocalResults {
         for (int task = 0; task < states.length; task++) {
             if (states[task] != null) {
                 states[task].forgetOutput();
-                setMatching(task, false);
             }
+            setMatching(task, false);
         }
+        Arrays.fill(mapMachines, null);
     }
 
     /** Whether the job has counters, and some task is not confirmed. */

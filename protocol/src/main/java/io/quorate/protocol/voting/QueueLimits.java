@@ -15,7 +15,7 @@ public record QueueLimits(int running, int waiting, long heapBytes) {
     /** Tiny jobs spend their time on round trips, so dozens at once cost nothing. Large ones only share the cores. */
     public static final QueueLimits DEFAULT = new QueueLimits(32, 256);
 
-    /** The heap that a task takes once it has run: its votes, its agreed result and this site's attempt. */
+    /** The heap that a task may take: its votes, its result and this site's attempt. Once agreed, most take a quarter. */
     private static final int TASK_BYTES = 1 << 10;
 
     /** However small a stripe is, the statements that a peer can make on it take as much memory as this many tasks. */
@@ -31,8 +31,10 @@ public record QueueLimits(int running, int waiting, long heapBytes) {
     }
 
     /** The memory that a running job takes, counted in tasks. The limit on the number of jobs covers its first stripe. */
-    public static int weightOf(Stripes stripes) {
-        return stripes.tasks() + (stripes.count() - 1) * TASKS_PER_STRIPE;
+    public int weightOf(Stripes stripes) {
+        int weight = stripes.tasks() + (stripes.count() - 1) * TASKS_PER_STRIPE;
+        // A very large job counts so that small jobs may run beside it, and no second one like it.
+        return weight > tasks() && weight <= tasksOfOneJob() ? (int) (tasks() * 3 / 4) : weight;
     }
 
     public long capacity() {
@@ -40,11 +42,16 @@ public record QueueLimits(int running, int waiting, long heapBytes) {
     }
 
     /**
-     * The most tasks of one job, and of all that the site starts of its own accord. It is only a sixth of the heap,
+     * The most tasks of all jobs that the site starts of its own accord. It is only a sixth of the heap,
      * because a site also follows the jobs that its peers start, and at worst each of four starts other ones.
      */
     public long tasks() {
         return heapBytes / 6 / TASK_BYTES;
+    }
+
+    /** The most tasks of a single job. They take a sixth of the heap when they are agreed, and at most two thirds before. */
+    public long tasksOfOneJob() {
+        return 4 * tasks();
     }
 
     /** For the specifications of the jobs that have not ended. A site holds each twice. */

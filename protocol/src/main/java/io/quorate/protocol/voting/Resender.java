@@ -73,21 +73,22 @@ final class Resender {
     }
 
     private void add(int task, boolean withBacking, boolean disputed) {
-        List<Ballot.Vote> own = tally.ballot(task).votesOf(context.self());
+        Ballot ballot = tally.ballot(task);
+        List<Ballot.Vote> own = ballot.votesOf(context.self());
         own.forEach(vote -> votes.add(new Sealed(task, vote.seal())));
         if (disputed && tally.agreed(task).isEmpty()) {
             page.addDisputed(task);
         }
         if (!own.isEmpty() || (withBacking && tally.settled(task).isPresent())) {
             tasksOnPage++;
-            tally.settled(task).ifPresent(result -> reveal(task, result, withBacking));
+            tally.settled(task).ifPresent(result -> reveal(task, ballot, result, withBacking));
         }
     }
 
-    private void reveal(int task, TaskResult result, boolean withBacking) {
+    private void reveal(int task, Ballot ballot, TaskResult result, boolean withBacking) {
         page.addReveals(Reveal.newBuilder().setTask(task).setResult(result));
         if (withBacking) {
-            tally.ballot(task).openedBy(result).stream()
+            ballot.openedBy(result).stream()
                     .filter(vote -> !vote.site().equals(context.self()))
                     .flatMap(vote -> vote.batch().stream())
                     .filter(backing::add)

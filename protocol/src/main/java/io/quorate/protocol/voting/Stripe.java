@@ -104,6 +104,7 @@ final class Stripe {
         var entries = log.readEntries(journal);
         for (VotingMessage entry : entries) {
             intake.fromJournal(entry);
+            tally.compact();
         }
         for (var change = tally.takeChange(); change.isPresent(); change = tally.takeChange()) {
             keepTrack(change.get());
@@ -334,6 +335,8 @@ final class Stripe {
         JobRecord.Builder record = claims.record();
         tally.conflict().ifPresent(record::setConflict);
         log.save(record.build());
+        tally.compact();
+        results.compact();
     }
 
     private void onPartsChecked(PartCheck.Answer answer) {

@@ -16,6 +16,7 @@ import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collections;
+import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.Queue;
@@ -40,6 +41,11 @@ final class Tally {
     private final Federation federation;
     private final Queue<Change> changes = new ArrayDeque<>();
     private final Ballot[] ballots;
+    private final UnanimousVotes unanimous;
+
+    /** Agreed tasks whose ballots have changed since the last {@link #compact}. */
+    private final Queue<Integer> toCompact = new ArrayDeque<>();
+
     private final TaskResult[] agreed;
     private final BitSet unagreed = new BitSet();
     private final int[] agreedInRound;
@@ -57,6 +63,7 @@ final class Tally {
         this.layout = job.layout();
         this.federation = federation;
         ballots = new Ballot[layout.tasks()];
+        unanimous = new UnanimousVotes(job);
         agreed = new TaskResult[layout.tasks()];
         agreedInRound = new int[layout.lastRound() + 1];
         lineages = new ByteString[layout.lastRound() + 1];
@@ -65,7 +72,22 @@ final class Tally {
 
     /** For reading. An empty ballot is not kept, or a peer's question about every task would leave one for each. */
     Ballot ballot(int task) {
-        return ballots[task] != null ? ballots[task] : new Ballot(job, task);
+        if (ballots[task] != null) {
+            return ballots[task];
+        }
+        return agreed[task] != null ? unanimous.ballot(task, agreed[task]) : new Ballot(job, task);
+    }
+
+    /** Frees the ballots that are no longer needed. It changes nothing that can be read. */
+    void compact() {
+        for (Integer task = toCompact.poll(); task != null; task = toCompact.poll()) {
+            Optional<List<Ballot.Vote>> votes =
+                    ballots[task] == null ? Optional.empty() : ballots[task].unanimousFor(agreed[task]);
+            if (votes.isPresent()) {
+                unanimous.keep(task, votes.get());
+                ballots[task] = null;
+            }
+        }
     }
 
     /** How many of the site's votes and proposed results are kept for tasks that are not agreed. */
@@ -75,10 +97,14 @@ final class Tally {
 
     /** False if the vote was known. */
     boolean add(int task, Ballot.Vote vote) {
-        ballots[task] = ballot(task);
-        int before = ballots[task].entriesOf(vote.site());
-        if (!ballots[task].add(vote)) {
+        Ballot ballot = ballot(task);
+        int before = ballot.entriesOf(vote.site());
+        if (!ballot.add(vote)) {
             return false;
+        }
+        ballots[task] = ballot;
+        if (agreed[task] != null) {
+            toCompact.add(task);
         }
         countPending(task, vote.site(), before);
         changes.add(new Voted(vote.site(), task));
@@ -124,6 +150,7 @@ final class Tally {
     private void agree(int task, TaskResult result) {
         agreed[task] = result;
         unagreed.clear(task);
+        toCompact.add(task);
         hasCounters |= result.getHasCounters();
         federation.sites().forEach(site -> pendingEntries.remove(site, ballots[task].entriesOf(site)));
         ballot(task).dropCandidates();

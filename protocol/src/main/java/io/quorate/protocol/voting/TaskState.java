@@ -36,6 +36,16 @@ final class TaskState {
         }
     }
 
+    /** Takes back a latest attempt that was judged before. */
+    void recall(Attempt judged) {
+        latest = judged;
+    }
+
+    /** Whether there is nothing to remember but the latest attempt. */
+    boolean isAtRest() {
+        return trouble == null && unjudged.isEmpty() && redos == 0;
+    }
+
     /** The engine may be a new one, which holds no output. */
     void forgetOutput() {
         latest = null;

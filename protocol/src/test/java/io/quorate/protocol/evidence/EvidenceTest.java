@@ -26,6 +26,7 @@ import io.quorate.protocol.wire.ResultStatement;
 import io.quorate.protocol.wire.ShippedFile;
 import io.quorate.protocol.wire.Signed;
 import io.quorate.protocol.wire.Specification;
+import io.quorate.protocol.wire.SubmitJob;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
@@ -119,6 +120,24 @@ class EvidenceTest {
                     .addAllOrder(order.chars().mapToObj(Character::toString).toList());
             assertInvalid(changed.build(), "every site once");
         }
+    }
+
+    @Test
+    void theSharingSitesAreEnoughAndNoMoreThanTheClientAllows() {
+        assertValid(shared(submit("job"), 4, 4));
+        assertValid(shared(submit("job").setSharingSites(2), 2, 3));
+        assertInvalid(shared(submit("job").setSharingSites(2), 3, 4), "may share");
+        assertInvalid(shared(submit("job").setReplicas(3), 2, 4), "may share");
+        assertInvalid(shared(submit("job"), 5, 0), "may share");
+        assertInvalid(shared(submit("job"), -1, 0), "may share");
+        assertInvalid(shared(submit("job"), 4, 3), "ready");
+        assertInvalid(shared(submit("job"), 4, 5), "ready");
+    }
+
+    private Proposal shared(SubmitJob.Builder request, int sharing, int ready) {
+        Proposal.Builder binding = papers.job(request).toBuilder();
+        binding.getJobBuilder().setSharingSites(sharing).setReadySites(ready);
+        return binding.build();
     }
 
     @Test

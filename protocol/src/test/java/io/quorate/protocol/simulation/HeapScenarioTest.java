@@ -58,6 +58,15 @@ class HeapScenarioTest {
     }
 
     @Test
+    void stripedJobsOfTheTargetsSizeFitTheDefaultHeapOneAtATime() {
+        scenario = scenarioOf(TARGET_MAPS);
+        FakeJob first = bind(scenario.stripedJob("first", 6, List.of(667)).taking(HOUR_MILLIS));
+        FakeJob second = bind(scenario.stripedJob("second", 6, List.of(667)).taking(HOUR_MILLIS));
+
+        assertThat(List.of(first, second)).filteredOn(this::waits).containsExactly(second);
+    }
+
+    @Test
     void theQueueTakesFewOfTheLargestSpecificationsButAllOrdinaryOnes() {
         assertThat(countTaken(20_000)).isBetween(10L, 30L);
         scenario = scenarioOf(2);
