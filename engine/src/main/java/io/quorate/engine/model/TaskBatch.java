@@ -9,7 +9,14 @@ import java.util.List;
  * @param stripes those that the maps are computed for, or the one of the reduce
  * @param afresh whether an earlier attempt is in doubt, so that nothing kept from it may be used
  * @param isolated whether they run in a fresh child JVM, because one of them failed or may have killed a JVM before
+ * @param paired whether another batch runs beside it in the same Spark task, so that its machine has a task more than cores
  */
 public record TaskBatch(
-        JobHandle job, int round, List<Integer> stripes, List<Integer> tasks, boolean afresh, boolean isolated)
+        JobHandle job,
+        int round,
+        List<Integer> stripes,
+        List<Integer> tasks,
+        boolean afresh,
+        boolean isolated,
+        boolean paired)
         implements Serializable {}

@@ -250,7 +250,16 @@ public final class JobStages {
             List<MachineInfo> machines = placement.restriction(request);
             int scan = rounds.of(0, stripe).stripes().get(0);
             Stage stage = new Stage(
-                    job, stages.size(), round, state.stripes(), scan, batches(round, tasks), input, request, machines);
+                    job,
+                    stages.size(),
+                    round,
+                    state.stripes(),
+                    scan,
+                    batches(round, tasks),
+                    input,
+                    request,
+                    machines,
+                    pairs(round, request, tasks));
             stages.add(stage);
             roundsOfStages.add(state);
             if (round == 1 && rounds.before(state).stripes().size() > 1) {
@@ -264,6 +273,15 @@ public final class JobStages {
             tasks.forEach(task -> state.assign(task, stage));
             effects.stages().add(stage);
         });
+    }
+
+    private int pairs(int round, Stage.Request request, List<Integer> tasks) {
+        int ahead = rounds.all().stream()
+                .filter(other -> other.round() == round)
+                .mapToInt(RoundState::assignedCount)
+                .sum();
+        boolean mayPair = round > 0 && tasks.stream().noneMatch(isolatedRetries::covers);
+        return mayPair ? placement.pairs(request, tasks.size(), ahead) : 0;
     }
 
     private long inputFingerprint(RoundState round, int task) {
@@ -315,7 +333,8 @@ public final class JobStages {
                 inputFingerprint(roundOf(stage), stage.batches().get(batch).get(0));
         runs.put(runId, new RunState(runId, stage, batch, machine.get(), isolated, fingerprint, tasks));
         boolean afresh = stage.request().again() || earlier.isPresent();
-        TaskBatch taskBatch = new TaskBatch(job, stage.round(), stage.stripes(), tasks, afresh, isolated);
+        TaskBatch taskBatch =
+                new TaskBatch(job, stage.round(), stage.stripes(), tasks, afresh, isolated, stage.isPaired(batch));
         return Optional.of(new Assignment(runId, machine.get(), taskBatch));
     }
 

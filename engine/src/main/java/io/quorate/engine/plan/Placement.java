@@ -21,6 +21,9 @@ final class Placement {
     /** Ten minutes. The wait doubles up to this, so that a machine that comes and goes does not add many shuffles. */
     private static final int LONGEST_WAIT_TICKS = 1_200;
 
+    /** With fewer, a pair would take so much of its machine's time and memory that a second wave is no slower. */
+    private static final int LEAST_CORES_FOR_A_PAIR = 3;
+
     private final ExecutorRegistry executors;
 
     /** By batch, the machine that failed its latest run. */
@@ -68,6 +71,22 @@ final class Placement {
     /** The only machines that may run such a task; empty if any may. */
     List<MachineInfo> restriction(Stage.Request request) {
         return executors.asRestriction(acceptable(request));
+    }
+
+    /**
+     * How many of a new stage's reduces should share a core with another. A few reduces more than there are cores would
+     * make a second wave, in which nearly all of the site idles. Disks set a reduce's pace, so they can run with the first
+     * wave instead, one on each of a few machines. For example, 4,000 reduces on 249 machines of 16 cores make 16 pairs.
+     *
+     * @param others the reduces that are ahead of this stage
+     */
+    int pairs(Stage.Request request, int reduces, int others) {
+        List<MachineInfo> machines = acceptable(request);
+        int surplus = reduces
+                + others
+                - machines.stream().mapToInt(MachineInfo::cores).sum();
+        boolean isLarge = machines.stream().allMatch(machine -> machine.cores() >= LEAST_CORES_FOR_A_PAIR);
+        return isLarge && surplus > 0 && surplus <= Math.min(machines.size(), reduces / 2) ? surplus : 0;
     }
 
     /** Whether the stage allows a machine that a new stage would not. */

@@ -118,6 +118,10 @@ final class RoundState {
         return waiting.containsKey(task) || assigned.containsKey(task);
     }
 
+    int assignedCount() {
+        return assigned.size();
+    }
+
     int pendingCount() {
         return waiting.size() + assigned.size();
     }

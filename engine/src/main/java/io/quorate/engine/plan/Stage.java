@@ -13,6 +13,7 @@ import java.util.Set;
  * @param scan the first of the stripes that share a scan with these
  * @param batches the tasks of each Spark task, in ascending order. A reduce is always alone in its batch
  * @param machines the only ones that may run it; empty if any may
+ * @param pairs so many of its first batches each share a Spark task with one of its last: see {@link Placement#pairs}
  */
 public record Stage(
         JobHandle job,
@@ -23,7 +24,8 @@ public record Stage(
         List<List<Integer>> batches,
         RoundInput input,
         Request request,
-        List<MachineInfo> machines) {
+        List<MachineInfo> machines,
+        int pairs) {
 
     /**
      * How a task was asked for. Only tasks that were asked for alike share a stage.
@@ -38,6 +40,10 @@ public record Stage(
         Request(boolean again, Set<String> avoided) {
             this(again, avoided, again);
         }
+    }
+
+    boolean isPaired(int batch) {
+        return batch < pairs || batch >= batches.size() - pairs;
     }
 
     public boolean writesShuffle() {

@@ -82,12 +82,13 @@ final class BatchRun extends AbstractIterator<Tuple2<Integer, ShuffleBlock>> imp
             int job,
             int stage,
             int batch,
+            long run,
             int slices,
             OutputSnapshot wanted,
             TaskContext context,
             Supplier<Iterator<SlicedShuffle.Slices>> shuffled)
             throws IOException {
-        BatchRun self = new BatchRun(job, context.taskAttemptId(), slices);
+        BatchRun self = new BatchRun(job, run, slices);
         context.addTaskCompletionListener((TaskCompletionListener) self::end);
         context.addTaskFailureListener(
                 (TaskFailureListener) (failed, error) -> self.reportDiskError(Throwables.getStackTraceAsString(error)));

@@ -72,8 +72,13 @@ final class BlockFormat {
         /** Returns false if the stream does not start like a block of this place. */
         boolean open(InputStream block, int place) throws IOException {
             in = block;
-            whole = false;
             buffer.limit(0);
+            return openNext(place);
+        }
+
+        /** The same, for a block that follows a whole one in its stream. A pair of runs writes such streams. */
+        boolean openNext(int place) throws IOException {
+            whole = false;
             check.reset();
             if (!fill(HEADER_BYTES)) {
                 return false;

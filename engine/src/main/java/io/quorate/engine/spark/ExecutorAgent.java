@@ -196,7 +196,7 @@ final class ExecutorAgent implements ExecutorPlugin {
     public void onTaskFailed(TaskFailedReason reason) {
         if (reason instanceof FetchFailed failure) {
             // Spark names a shuffle file after the attempt that wrote it.
-            services().tell(new Messages.FetchFailed(failure.mapId()));
+            PairedRdd.runsOf(failure.mapId()).forEach(run -> services().tell(new Messages.FetchFailed(run)));
         } else if (reason instanceof ExceptionFailure) {
             services().taskFailed().set(true);
         }

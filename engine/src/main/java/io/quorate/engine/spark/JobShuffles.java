@@ -48,10 +48,15 @@ final class JobShuffles {
         int number = stage.number();
         int slices = slicesOfJob.get();
         OutputSnapshot wanted = stage.input().wanted();
-        RDD<Tuple2<Integer, ShuffleBlock>> tasks = new PlacedRdd<>(
-                inputOf(stage),
-                locationsByBatch,
-                (batch, context, shuffled) -> BatchRun.start(job, number, batch, slices, wanted, context, shuffled));
+        int sparkTasks = stage.batches().size() - stage.pairs();
+        RDD<Tuple2<Integer, ShuffleBlock>> tasks =
+                new PlacedRdd<>(inputOf(stage), locationsByBatch, (batch, context, shuffled) -> {
+                    long run = PairedRdd.runsOf(context.taskAttemptId()).get(batch < sparkTasks ? 0 : 1);
+                    return BatchRun.start(job, number, batch, run, slices, wanted, context, shuffled);
+                });
+        if (stage.pairs() > 0) {
+            tasks = new PairedRdd<>(tasks, stage.pairs());
+        }
         if (!stage.writesShuffle()) {
             return tasks::count;
         }

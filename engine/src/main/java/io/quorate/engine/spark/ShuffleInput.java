@@ -27,6 +27,7 @@ final class ShuffleInput {
     }
 
     private final BlockFormat.Reader reader;
+    private final Source unwanted = new Source(List.of());
     private final Map<Long, Source> byRun = new LinkedHashMap<>();
 
     private final int place;
@@ -41,21 +42,21 @@ final class ShuffleInput {
         wanted.sources().forEach(source -> byRun.put(source.run(), new Source(source.tasks())));
     }
 
-    /** Passes on those of the block's pieces that belong to the input. */
-    void read(InputStream block, PieceSink sink) throws IOException {
-        Source source = reader.open(block, place) ? byRun.get(reader.run()) : null;
-        if (source == null) {
-            return;
-        }
-        source.blocks++;
-        for (Piece piece = reader.next(); piece != null; piece = reader.next()) {
-            if (Collections.binarySearch(source.wantedTasks, piece.task()) >= 0) {
-                sink.accept(piece);
+    /** Passes on those pieces that belong to the input. The stream has a block for each run of one Spark task. */
+    void read(InputStream blocks, PieceSink sink) throws IOException {
+        for (boolean open = reader.open(blocks, place); open; open = reader.wasWhole() && reader.openNext(place)) {
+            Source source = byRun.getOrDefault(reader.run(), unwanted);
+            source.blocks++;
+            for (Piece piece = reader.next(); piece != null; piece = reader.next()) {
+                if (Collections.binarySearch(source.wantedTasks, piece.task()) >= 0) {
+                    sink.accept(piece);
+                }
             }
-        }
-        source.whole = reader.wasWhole();
-        if (reader.nextSlice() > slice && (nextSlice == 0 || reader.nextSlice() < nextSlice)) {
-            nextSlice = reader.nextSlice();
+            source.whole = reader.wasWhole();
+            boolean isNearer = reader.nextSlice() > slice && (nextSlice == 0 || reader.nextSlice() < nextSlice);
+            if (isNearer && !source.wantedTasks.isEmpty()) {
+                nextSlice = reader.nextSlice();
+            }
         }
     }
 

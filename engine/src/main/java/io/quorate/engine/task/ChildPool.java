@@ -57,10 +57,12 @@ final class ChildPool {
     }
 
     /** Returns an idle child of the job unless a fresh one is wanted, or else one that has not started yet. */
-    ChildTaskExecutor take(int serial, long heapBytes, boolean fresh, int cores, Progress progress) throws IOException {
+    ChildTaskExecutor take(int serial, long heapBytes, boolean fresh, boolean mayWait, int cores, Progress progress)
+            throws IOException {
         List<ChildTaskExecutor> evicted = new ArrayList<>();
         try {
-            return reserve(serial, heapBytes, fresh, budgetBytes(LARGEST_HEAP_BYTES, cores), progress, evicted);
+            return reserve(
+                    serial, heapBytes, fresh, mayWait, budgetBytes(LARGEST_HEAP_BYTES, cores), progress, evicted);
         } catch (InterruptedException e) {
             throw new InterruptedIOException("interrupted while waiting for memory for a child JVM");
         } finally {
@@ -72,13 +74,16 @@ final class ChildPool {
             int serial,
             long heapBytes,
             boolean fresh,
+            boolean mayWait,
             long budgetBytes,
             Progress progress,
             List<ChildTaskExecutor> evicted)
             throws InterruptedException {
         waiting.add(progress);
         try {
-            while (!waiting.element().equals(progress) || (!busy.isEmpty() && busyBytes() + heapBytes > budgetBytes)) {
+            while (mayWait
+                    && (!waiting.element().equals(progress)
+                            || (!busy.isEmpty() && busyBytes() + heapBytes > budgetBytes))) {
                 // Those ahead are watched for hanging themselves.
                 progress.tick();
                 wait(WAIT_MILLIS);

@@ -1,6 +1,7 @@
 package io.quorate.engine.task;
 
 import io.quorate.engine.model.AttemptOutcome;
+import io.quorate.engine.model.TaskBatch;
 import io.quorate.engine.task.LocalJobs.LocalJob;
 import io.quorate.kernel.PieceSource;
 import io.quorate.protocol.wire.Attempt;
@@ -34,17 +35,19 @@ final class IsolatingTaskExecutor implements TaskExecutor {
     private final LocalJob job;
     private final int cores;
     private final boolean isolated;
+    private final boolean paired;
     private boolean needsFreshJvm;
     /** Null unless a task is running in a child. */
     private volatile ChildTaskExecutor child;
 
-    IsolatingTaskExecutor(TaskExecutor inThisJvm, ChildPool children, LocalJob job, int cores, boolean isolated) {
+    IsolatingTaskExecutor(TaskExecutor inThisJvm, ChildPool children, LocalJob job, int cores, TaskBatch batch) {
         this.inThisJvm = inThisJvm;
         this.children = children;
         this.job = job;
         this.cores = cores;
-        this.needsFreshJvm = isolated;
-        this.isolated = isolated;
+        this.needsFreshJvm = batch.isolated();
+        this.isolated = batch.isolated();
+        this.paired = batch.paired();
     }
 
     @Override
@@ -76,8 +79,11 @@ final class IsolatingTaskExecutor implements TaskExecutor {
     private AttemptOutcome computeInChild(TaskSpec spec, PieceSource input, PieceSink output, Progress progress)
             throws IOException {
         job.fetchFiles();
-        long heapBytes = Math.max(job.childHeapBytes.get(), ChildPool.usualHeapBytes(cores));
-        ChildTaskExecutor taken = children.take(spec.job().serial(), heapBytes, needsFreshJvm, cores, progress);
+        // Neither of a pair can write its output until both run, so neither may wait for memory that the other holds.
+        // Two usual heaps are their core's share. A task that needs more fails, and then runs alone.
+        long heapBytes = Math.max(paired ? 0 : job.childHeapBytes.get(), ChildPool.usualHeapBytes(cores));
+        ChildTaskExecutor taken =
+                children.take(spec.job().serial(), heapBytes, needsFreshJvm, !paired, cores, progress);
         try {
             setChild(taken);
             needsFreshJvm = false;

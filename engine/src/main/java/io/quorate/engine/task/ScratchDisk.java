@@ -20,7 +20,8 @@ public record ScratchDisk(Path folder) {
             + "|Input/output error|Read-only file system|Structure needs cleaning");
 
     /** What Spark appends to the folder that the operator has named. */
-    private static final Pattern SPARKS_FOLDERS = Pattern.compile("(/spark-[^/]*/executor-[^/]*)?/blockmgr-.*");
+    private static final Pattern SPARKS_FOLDERS =
+            Pattern.compile("(/spark-[^/]*/executor-[^/]*)?/(blockmgr-|quorate-\\d{9}).*");
 
     /** Throws unless a file can be written and there is room for more. */
     public void check() throws IOException {

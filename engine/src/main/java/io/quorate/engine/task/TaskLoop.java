@@ -31,13 +31,14 @@ record TaskLoop(
     /** The kernel gets half of a core's share of the heap. The rest is for the job's code and for the shuffle. */
     TaskSpec specFor(int task) {
         boolean first = task == taskBatch.tasks().get(0);
+        long memoryBytes = shareBytes(machine) / 2 * machine.cores() / (machine.cores() + (taskBatch.paired() ? 1 : 0));
         return new TaskSpec(
                 taskBatch.job(),
                 taskBatch.stripes(),
                 task,
                 machine.name(),
                 taskBatch.afresh() && first,
-                shareBytes(machine) / 2,
+                memoryBytes,
                 streams.slices());
     }
 

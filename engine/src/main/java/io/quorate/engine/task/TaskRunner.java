@@ -168,7 +168,7 @@ public final class TaskRunner {
                     children,
                     jobs.of(taskBatch.job()),
                     assignment.machine().cores(),
-                    taskBatch.isolated());
+                    taskBatch);
             this.tasks = new TaskLoop(taskBatch, assignment.machine(), taskExecutor, progress, streams);
             progress.start(taskBatch.tasks().get(0));
         }

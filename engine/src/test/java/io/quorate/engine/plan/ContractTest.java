@@ -18,6 +18,8 @@ import io.quorate.protocol.wire.Trouble;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** What engine.proto promises the coordinator, checked against the planner and a {@link FakeSpark}. */
 class ContractTest {
@@ -331,6 +333,19 @@ class ContractTest {
         spark.ask(false, 90_000);
 
         assertThat(Iterables.getLast(spark.stages).input().wanted().sources()).hasSizeLessThan(600);
+    }
+
+    /** The first line is the target's site without one machine. In the last, the machines are too small for a pair. */
+    @ParameterizedTest
+    @CsvSource({"249, 16, 4000, 16", "250, 16, 4000, 0", "236, 16, 4000, 224", "235, 16, 4000, 0", "3, 2, 7, 0"})
+    void pairsReducesOnlyIfOneMoreOnEachMachineSavesASecondWave(int machines, int cores, int reduces, int pairs) {
+        IntStream.range(0, machines).forEach(machine -> spark.join("a" + machine, cores));
+        spark.open(1, reduces);
+        spark.run(0);
+
+        spark.ask(false, IntStream.rangeClosed(1, reduces).toArray());
+
+        assertThat(spark.stages).extracting(Stage::pairs).containsExactly(0, pairs);
     }
 
     @Test
