@@ -7,6 +7,7 @@ import io.quorate.bench.scenario.Scenario;
 import java.io.IOException;
 import java.io.PrintStream;
 import java.nio.file.Path;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Callable;
@@ -29,7 +30,7 @@ public final class Main implements Callable<Integer> {
 
     @Parameters(
             paramLabel = "SCENARIO",
-            description = "Of ${COMPLETION-CANDIDATES}. By default all, which takes some two hours.")
+            description = "Of ${COMPLETION-CANDIDATES}. By default all but sweep, which takes some two hours.")
     private List<Scenario> scenarios;
 
     @Mixin
@@ -66,7 +67,10 @@ public final class Main implements Callable<Integer> {
             Optional<String> stop = reportOnly
                     ? Optional.empty()
                     : new Sitting(setting, newResults(), file, interruption)
-                            .hold(scenarios == null ? List.of(Scenario.values()) : scenarios);
+                            .hold(
+                                    scenarios == null
+                                            ? List.copyOf(EnumSet.complementOf(EnumSet.of(Scenario.SWEEP)))
+                                            : scenarios);
             out.print(new Report(Results.read(file)).write(file));
             return stop.map(reason -> complain(reason + " The figures so far are in " + file + "."))
                     .orElse(0);

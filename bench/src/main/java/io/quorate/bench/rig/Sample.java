@@ -1,6 +1,7 @@
 package io.quorate.bench.rig;
 
 import io.quorate.client.JobStatus;
+import java.util.SortedMap;
 
 /**
  * One job whose answer was right.
@@ -9,7 +10,13 @@ import io.quorate.client.JobStatus;
  * @param linkBytes all that entered the links between sites meanwhile, heartbeats included
  */
 public record Sample(
-        double seconds, double coreSecondsPerGigabyte, long linkBytes, JobStatus status, boolean mishapCameInTime) {
+        double seconds,
+        double coreSecondsPerGigabyte,
+        SortedMap<String, Double> coreSecondsBySite,
+        long linkBytes,
+        JobStatus status,
+        boolean mishapCameInTime,
+        String trace) {
     public double linkPercent() {
         return 100.0 * linkBytes / status.intermediateBytes();
     }

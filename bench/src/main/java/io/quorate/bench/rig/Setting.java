@@ -49,7 +49,8 @@ public final class Setting {
             names = "--nights",
             split = ",",
             paramLabel = "KIND",
-            description = "For the scenarios nights and peers (storm, quarter-end, ordinary). Peers get no storm.")
+            description =
+                    "For the scenarios nights, peers and sweep (storm, quarter-end, ordinary). Peers get no storm. A sweep also takes wordcount and sort.")
     private List<String> nights = List.of("storm", "quarter-end", "ordinary");
 
     @Option(
@@ -60,6 +61,30 @@ public final class Setting {
 
     @Option(names = "--skip", paramLabel = "REGEX", description = "The runs with faults that are to be left out.")
     private String skip = "";
+
+    @Option(
+            names = "--only",
+            paramLabel = "REGEX",
+            description =
+                    "The runs with faults that are to be made. In a sweep, it must also match the fault-free ones.")
+    private String only = ".*";
+
+    @Option(
+            names = "--assignments",
+            split = ",",
+            paramLabel = "HOW",
+            description = "For a sweep: of ${COMPLETION-CANDIDATES} (all).")
+    private List<Assignment> assignments = List.of(Assignment.values());
+
+    @Option(
+            names = "--victims",
+            split = ",",
+            paramLabel = "SITE",
+            description = "For a sweep: of a, b, c, d and busiest, which used most CPU without a fault (busiest).")
+    private List<String> victims = List.of("busiest");
+
+    @Option(names = "--trace", description = "Note with each run when its phases ended, and how busy each site was.")
+    private boolean trace;
 
     @Option(names = "--workers", description = "Machines in each site; 0 is the embedded engine (${DEFAULT-VALUE}).")
     private int workers = 2;
@@ -83,7 +108,19 @@ public final class Setting {
     }
 
     public boolean skips(String series) {
-        return series.matches(skip);
+        return series.matches(skip) || !series.matches(only);
+    }
+
+    public List<Assignment> assignments() {
+        return assignments;
+    }
+
+    public List<String> victims() {
+        return victims;
+    }
+
+    boolean traces() {
+        return trace;
     }
 
     public long sizeBytes() {

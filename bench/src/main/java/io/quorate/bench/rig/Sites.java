@@ -2,6 +2,7 @@ package io.quorate.bench.rig;
 
 import static com.google.common.base.Preconditions.checkState;
 
+import com.google.common.collect.Maps;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.quorate.bench.data.Lines;
 import io.quorate.bench.data.Workload;
@@ -21,11 +22,16 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
 
 /** A running lab, and an open client of it. */
 public final class Sites implements AutoCloseable {
@@ -39,10 +45,13 @@ public final class Sites implements AutoCloseable {
     static final long AFTERMATH_MILLIS = 500;
 
     private final Path checkout;
+    private final boolean traces;
     private final Path home;
     private final Client client;
     private final AtomicInteger jobs = new AtomicInteger();
     private volatile int lastRound;
+    private volatile int stripes;
+    private volatile CountDownLatch bound = new CountDownLatch(1);
     private volatile boolean cold = true;
 
     /** What happens to the sites while a job runs. It starts when the job is submitted. */
@@ -52,8 +61,9 @@ public final class Sites implements AutoCloseable {
         void happen() throws Exception;
     }
 
-    Sites(Path checkout, Path home, String options) throws IOException, InterruptedException {
-        this.checkout = checkout;
+    Sites(Setting setting, Path home, String options) throws IOException, InterruptedException {
+        this.checkout = setting.checkout();
+        this.traces = setting.traces();
         this.home = home;
         launch("up " + options);
         this.client = Client.open(home);
@@ -87,23 +97,33 @@ public final class Sites implements AutoCloseable {
     /** Returns once the site, which has dynamic allocation, has given all its executors back. */
     public void awaitReleased(String site) throws InterruptedException {
         long deadlineNanos = System.nanoTime() + PATIENCE.toNanos();
-        while (!client.sites().views().get(site).getMachinesList().stream().allMatch(each -> each.getReleased())) {
+        while (!client.sites().views().get(site).getMachinesList().stream().allMatch(NewerApi::isReleased)) {
             checkState(System.nanoTime() - deadlineNanos < 0, "site %s keeps its executors", site);
             Thread.sleep(200);
         }
     }
 
-    /** How many times the site has obeyed an order whose kind starts so. */
-    public long countInjections(String site, String kind) throws IOException {
+    /** How many times the site has obeyed an order, and noted that in words that start so. */
+    public long countInjections(String site, String words) throws IOException {
         return new FaultFolder(Home.labAt(home).home().site(site).faults())
                 .injections().stream()
-                        .filter(injection -> injection.kind().startsWith(kind))
+                        .filter(injection -> injection.detail().startsWith(words))
                         .count();
     }
 
     /** The number of reduce rounds of the latest job. */
     public int lastRound() {
         return lastRound;
+    }
+
+    /** The number of stripes of the latest job. */
+    public int stripes() {
+        return stripes;
+    }
+
+    /** For a mishap: returns once its job is bound. */
+    public void awaitBinding() throws InterruptedException {
+        bound.await();
     }
 
     /** Runs a lab command in this process, since starting a JVM would blur the moment of a fault. */
@@ -118,25 +138,35 @@ public final class Sites implements AutoCloseable {
         return JobRequest.of("job-" + jobs.incrementAndGet(), datasetOf(workload), code);
     }
 
-    /** Makes the first sites active, so that a fault can be aimed. */
+    /** Fixes the order of the sites, so that a fault can be aimed. All four may share the job's stripes. */
     public Sample run(Workload workload, UnaryOperator<JobRequest> options, Mishap mishap)
             throws IOException, InterruptedException, ExecutionException {
         LabStatus before = status();
         List<String> order = before.sites().stream().map(LabStatus.Site::name).toList();
         JobRequest request = options.apply(request(workload).prefer(order));
+        Map<String, Cpu> cpuBefore = Map.copyOf(Maps.transformValues(pidsBySite(before), Cpu::of));
+        Trace trace = new Trace();
+        if (traces) {
+            trace.watch(pidsBySite(before), client, "job-" + jobs.get());
+        }
+        bound = new CountDownLatch(1);
         FutureTask<Void> happening = new FutureTask<>(() -> {
             mishap.happen();
+            trace.mark("fault");
             return null;
         });
-        Cpu cpuBefore = cpu(before);
         Thread striker = new Thread(happening, "mishap");
         striker.start();
         long startNanos = System.nanoTime();
         String id;
         double seconds;
         boolean inTime;
-        try {
-            id = commit(request);
+        try (trace) {
+            id = commit(request, () -> {
+                trace.mark("bound");
+                bound.countDown();
+            });
+            trace.mark("end");
             seconds = (System.nanoTime() - startNanos) / 1e9;
             inTime = happening.isDone();
         } finally {
@@ -148,16 +178,20 @@ public final class Sites implements AutoCloseable {
         }
         Thread.sleep(AFTERMATH_MILLIS);
         LabStatus after = status();
-        double cpuSeconds = cpu(after).secondsSince(cpuBefore);
+        SortedMap<String, Double> cpuSeconds = new TreeMap<>();
+        pidsBySite(after)
+                .forEach((site, pids) -> cpuSeconds.put(site, Cpu.of(pids).secondsSince(cpuBefore.get(site))));
         JobStatus job = client.status(id);
         client.incidents(id).stream().limit(8).forEach(each -> System.err.println("    " + each));
         check(id, workload);
         return new Sample(
                 seconds,
-                cpuSeconds / workload.gigabytes(),
+                cpuSeconds.values().stream().mapToDouble(Double::doubleValue).sum() / workload.gigabytes(),
+                cpuSeconds,
                 after.crossSiteBytes() - before.crossSiteBytes(),
                 job,
-                inTime);
+                inTime,
+                trace.toString());
     }
 
     public Sample run(Workload workload) throws IOException, InterruptedException, ExecutionException {
@@ -166,10 +200,16 @@ public final class Sites implements AutoCloseable {
 
     /** Returns the job's ID once its receipt is verified. */
     public String commit(JobRequest request) {
+        return commit(request, () -> {});
+    }
+
+    private String commit(JobRequest request, Runnable whenBound) {
         cold = false;
         SubmitJob job = client.submit(request, PATIENCE).job();
         String id = job.getId();
         lastRound = job.getSpecification().getPartitionsCount();
+        stripes = NewerApi.stripes(job.getSpecification());
+        whenBound.run();
         boolean committed = client.await(id, PATIENCE)
                 .filter(outcome -> outcome.state() == JobState.COMMITTED)
                 .isPresent();
@@ -184,6 +224,10 @@ public final class Sites implements AutoCloseable {
         client.get(id, output);
         workload.check(output, "Quorate", false);
         WorkFolder.delete(output);
+        if (workload.job().equals(Workload.SORT)) {
+            // It is as large as the input.
+            client.removeOutput(id);
+        }
     }
 
     /** Ends all faults and quarantines, and waits until the sites hear each other and have all their machines. */
@@ -278,10 +322,16 @@ public final class Sites implements AutoCloseable {
     }
 
     private static List<Long> pids(LabStatus status) {
+        return pidsBySite(status).values().stream().flatMap(List::stream).toList();
+    }
+
+    private static Map<String, List<Long>> pidsBySite(LabStatus status) {
         return status.sites().stream()
-                .flatMap(site -> site.processes().stream())
-                .map(LabStatus.ProcessView::pid)
-                .toList();
+                .collect(Collectors.toMap(
+                        LabStatus.Site::name,
+                        site -> site.processes().stream()
+                                .map(LabStatus.ProcessView::pid)
+                                .toList()));
     }
 
     private void launch(String command) throws IOException, InterruptedException {

@@ -72,7 +72,7 @@ public final class Workbench {
     public Sites sites(String options) throws IOException, InterruptedException {
         if (!labs.containsKey(options)) {
             Path home = folder.resolve("lab-" + ++serial);
-            labs.put(options, new Sites(setting.checkout(), home, (setting.labOptions() + " " + options).strip()));
+            labs.put(options, new Sites(setting, home, (setting.labOptions() + " " + options).strip()));
         }
         Sites sites = labs.get(options);
         if (holders.add(sites)) {
@@ -146,6 +146,9 @@ public final class Workbench {
         note(series, sample);
         note(series, Results.ATTEMPTS, sample.attemptsPerTask());
         note(series, Results.LINKS, sample.linkPercent());
+        if (setting.traces()) {
+            results.remark(series + ": " + sample.trace());
+        }
     }
 
     private static void log(String line) {

@@ -21,7 +21,7 @@ final class Contests {
 
     private static final List<String> PEERS = List.of("hadoop", "rdd", "sql", PACKED);
     /** Word count and sort cost several times as much for each byte as the settlement job. */
-    private static final int OTHER_JOBS_SHARE = 8;
+    static final int OTHER_JOBS_SHARE = 8;
 
     private static final int WARM_UPS = 2;
 

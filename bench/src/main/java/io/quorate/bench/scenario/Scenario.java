@@ -25,6 +25,8 @@ public enum Scenario {
     DARK(bench -> new Faults(bench).dark()),
     /** The main number: an active site returns garbage, from each of several moments on. */
     GARBAGE(bench -> new Faults(bench).garbage()),
+    /** The main number for each input, assignment of stripes, victim and moment, and what liars cost. */
+    SWEEP(Sweep::run),
     /** A standby, warm or new, a deadline and a third replica, in time and in cost. */
     STANDBY(bench -> new Faults(bench).standbys()),
     /** What dynamic allocation costs an active site and a standby. It needs workers. */
