@@ -28,6 +28,8 @@ final class PackCommand {
             @Option(names = "--faults", defaultValue = "1", paramLabel = "F") int faults,
             @Option(names = "--first-port", defaultValue = "7400", paramLabel = "N", description = "Of 320 (7400).")
                     int firstPort,
+            @Option(names = "--copies", defaultValue = "2", paramLabel = "N", description = "Of each HDFS block (2).")
+                    int copies,
             @Option(names = "--inject-faults", description = "Processes obey orders to misbehave.")
                     boolean injectsFaults,
             @Option(names = "--set", paramLabel = "[SITE:]KEY=VALUE", description = "A key of site.toml.")
@@ -35,7 +37,7 @@ final class PackCommand {
             throws IOException {
         HostList list = HostList.parse(Files.readAllLines(hosts));
         BundlePlan plan =
-                new BundlePlan(list, faults, firstPort, injectsFaults, Objects.requireNonNullElse(settings, Map.of()));
+                new BundlePlan(list, faults, firstPort, copies, injectsFaults, Objects.requireNonNullElse(settings, Map.of()));
         new Packing(Checkout.current(), new Bundle(folder.toAbsolutePath()), plan).run();
         System.out.printf(
                 "%s: %d sites on %d hosts; copy it to the same path on each%n",

@@ -8,11 +8,12 @@ import java.util.TreeMap;
 /**
  * All that a federation on separate machines was asked to be. Every host's configuration follows from it.
  *
+ * @param copies how many DataNodes keep each block of HDFS, if the site has so many
  * @param injectsFaults whether its processes obey orders to misbehave
  * @param settings further keys of the sites' files; one that starts with {@code SITE:} is for that site only
  */
 public record BundlePlan(
-        HostList list, int faults, int firstPort, boolean injectsFaults, Map<String, String> settings) {
+        HostList list, int faults, int firstPort, int copies, boolean injectsFaults, Map<String, String> settings) {
 
     void check() {
         if (faults < 0 || list.sites().size() < 3L * faults + 1) {
@@ -22,6 +23,9 @@ public record BundlePlan(
         }
         if (firstPort < 1_024 || firstPort > 65_536 - Port.COUNT) {
             throw LabException.usage("--first-port must be from 1024 to %d", 65_536 - Port.COUNT);
+        }
+        if (copies < 1) {
+            throw LabException.usage("--copies must be 1 or more");
         }
         for (String key : settings.keySet()) {
             if (key.contains(":") && !list.sites().contains(key.substring(0, key.indexOf(':')))) {

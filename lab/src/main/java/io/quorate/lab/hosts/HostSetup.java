@@ -101,8 +101,7 @@ public final class HostSetup {
 
     /** The caller closes it. */
     FileSystem connect() throws IOException {
-        return HdfsCommands.connect(
-                storeUri(), HdfsCommands.clientSettings(workers().size()));
+        return HdfsCommands.connect(storeUri(), clientSettings());
     }
 
     URI storeUri() {
@@ -199,9 +198,12 @@ public final class HostSetup {
                 Map.of());
     }
 
+    private Map<String, String> clientSettings() {
+        return HdfsCommands.clientSettings(plan.copies(), workers().size());
+    }
+
     private Map<String, String> hdfsSettings() {
-        Map<String, String> settings =
-                new TreeMap<>(HdfsCommands.clientSettings(workers().size()));
+        Map<String, String> settings = new TreeMap<>(clientSettings());
         if (host.isLoopback()) {
             settings.putAll(HdfsCommands.MACHINE_SOCKETS);
         }

@@ -20,7 +20,7 @@ public record HdfsCluster(SiteSetup setup) {
     }
 
     Map<String, String> clientSettings() {
-        return HdfsCommands.clientSettings(setup.site().machines().size());
+        return HdfsCommands.clientSettings(HdfsCommands.USUAL_COPIES, setup.site().machines().size());
     }
 
     /** The caller closes it. */

@@ -22,12 +22,14 @@ public final class HdfsCommands {
     public static final Map<String, String> MACHINE_SOCKETS =
             Map.of("hadoop.rpc.socket.factory.class.default", "io.quorate.lab.hdfs.MachineSockets");
 
+    /** Of each block, so that the loss of one machine costs the site no data. */
+    public static final int USUAL_COPIES = 2;
+
     private HdfsCommands() {}
 
-    public static Map<String, String> clientSettings(int dataNodes) {
+    public static Map<String, String> clientSettings(int copies, int dataNodes) {
         return Map.of(
-                // Two copies, so that the loss of one machine costs the site no data.
-                "dfs.replication", Integer.toString(Math.min(2, dataNodes)),
+                "dfs.replication", Integer.toString(Math.min(copies, dataNodes)),
                 "dfs.client.block.write.replace-datanode-on-failure.policy", "NEVER",
                 // A paused DataNode would hold a reader or writer for a minute or more.
                 "dfs.client.socket-timeout", "10000",

@@ -39,7 +39,7 @@ class HostListTest {
         String folders = (" " + folder).repeat(3);
         HostList list = HostList.parse(List.of("a 127.0.0.2 1" + folders, "b 127.0.0.1 1" + folders));
         try (ServerSocket other = new ServerSocket(0, 1, InetAddresses.forString("127.0.0.1"))) {
-            BundlePlan plan = new BundlePlan(list, 0, other.getLocalPort(), false, Map.of());
+            BundlePlan plan = new BundlePlan(list, 0, other.getLocalPort(), 2, false, Map.of());
             HostSetup setup = new HostSetup(new Bundle(folder), plan, list.head("a"));
 
             assertThatThrownBy(new HostRunner(setup)::found).hasMessageContaining("is running");
