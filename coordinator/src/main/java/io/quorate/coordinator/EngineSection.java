@@ -166,8 +166,8 @@ final class EngineSection {
     }
 
     private static String compression(String name) {
-        if (!name.equals("none") && !name.equals("lz4")) {
-            throw new IllegalArgumentException("write none or lz4, not '" + name + "'");
+        if (!name.matches("auto|none|lz4")) {
+            throw new IllegalArgumentException("write auto, none or lz4, not '" + name + "'");
         }
         return name;
     }

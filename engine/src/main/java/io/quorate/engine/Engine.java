@@ -126,9 +126,13 @@ final class Engine implements ControlServer.Listener, SparkDriver.Owner {
 
     private void run(RunTasks request) {
         planner.run(request);
-        if (!settings.isEmbedded() && !settings.machineSettings().hasLocalStore()) {
+        if (storeHasHosts()) {
             planner.find(request.getJobId()).ifPresent(job -> locate(job, request.getTasksList()));
         }
+    }
+
+    private boolean storeHasHosts() {
+        return !settings.isEmbedded() && !settings.machineSettings().hasLocalStore();
     }
 
     private void locate(JobStages job, List<Integer> tasks) {
@@ -151,14 +155,16 @@ final class Engine implements ControlServer.Listener, SparkDriver.Owner {
                 done.complete(true);
             }
         });
-        var unused = done.completeOnTimeout(false, LOCATING_SECONDS, TimeUnit.SECONDS)
+        var unused = done.copy()
+                .completeOnTimeout(false, LOCATING_SECONDS, TimeUnit.SECONDS)
                 .thenAcceptAsync(inTime -> {
+                    act(() -> job.batching().located(hosts));
                     if (!inTime) {
                         LOG.warn(
                                 "The store is slow to say where the splits of job {} lie",
                                 job.job().id());
+                        var unusedToo = done.thenRunAsync(() -> act(() -> job.locatedLate(hosts)));
                     }
-                    act(() -> job.batching().located(hosts));
                 });
     }
 
@@ -226,6 +232,7 @@ final class Engine implements ControlServer.Listener, SparkDriver.Owner {
             planner.workArrived();
             spark.survey(
                     request,
+                    steps -> storeHasHosts() ? locator.hostsOf(steps) : Map.of(),
                     answer -> act(() -> {
                         surveys.remove(request);
                         send(EngineEvent.newBuilder().setSurveyed(answer).build());

@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.io.Reader;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Properties;
@@ -93,7 +94,7 @@ public record EngineProperties(
                         hadoop,
                         required(properties, "store.key"),
                         positive(properties, "task.limit.seconds", DEFAULT_TASK_LIMIT_SECONDS),
-                        compresses(properties)));
+                        compression(properties)));
     }
 
     int machinesPerSpeculation() {
@@ -106,10 +107,10 @@ public record EngineProperties(
         return master.isEmpty();
     }
 
-    private static boolean compresses(Properties properties) {
-        String name = optional(properties, "compression").orElse("none");
-        checkArgument(name.equals("none") || name.equals("lz4"), "'compression' must be none or lz4, not '%s'", name);
-        return name.equals("lz4");
+    private static MachineSettings.Compression compression(Properties properties) {
+        String name = optional(properties, "compression").orElse("auto");
+        checkArgument(name.matches("auto|none|lz4"), "'compression' must be auto, none or lz4, not '%s'", name);
+        return MachineSettings.Compression.valueOf(name.toUpperCase(Locale.ROOT));
     }
 
     /** Executors have working directories of their own. */

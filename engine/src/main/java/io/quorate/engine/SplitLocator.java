@@ -3,6 +3,7 @@ package io.quorate.engine;
 import com.google.common.collect.Lists;
 import com.google.common.util.concurrent.ThreadFactoryBuilder;
 import com.google.common.util.concurrent.Uninterruptibles;
+import io.quorate.engine.model.HashingStep;
 import io.quorate.engine.model.JobHandle;
 import io.quorate.engine.task.MachineSettings;
 import io.quorate.protocol.model.Manifests;
@@ -106,6 +107,25 @@ final class SplitLocator {
             }
         } catch (IOException | RuntimeException e) {
             LOG.warn("Cannot locate some splits of job {}: {}", job.id(), e.toString());
+        }
+        return hosts;
+    }
+
+    /** By position, the hosts that have the first range of each step that hashes. It stops if the store fails. */
+    Map<Integer, List<String>> hostsOf(List<HashingStep> steps) {
+        Map<Integer, List<String>> hosts = new HashMap<>();
+        try {
+            for (int step = 0; step < steps.size(); step++) {
+                if (steps.get(step) instanceof HashingStep.Hash hash) {
+                    HashingStep.Range range = hash.ranges().get(0);
+                    hosts.put(
+                            step,
+                            store().inputs()
+                                    .hosts(hash.root(), range.path(), range.offsetBytes(), range.lengthBytes()));
+                }
+            }
+        } catch (IOException | RuntimeException e) {
+            LOG.warn("Cannot locate some files that are to be hashed: {}", e.toString());
         }
         return hosts;
     }

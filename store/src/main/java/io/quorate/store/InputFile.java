@@ -33,8 +33,11 @@ public final class InputFile implements Closeable {
     private final Optional<ChunkIndex> index;
     private Optional<ChunkSums> rebuilt = Optional.empty();
     private final Optional<Volume.Source> source;
+    private final Optional<ReadAhead> readAhead;
 
-    InputFile(Volume volume, StoreKey key, String root, ManifestFile file) throws IOException {
+    InputFile(Volume volume, StoreKey key, String root, ManifestFile file, Optional<ReadAhead> readAhead)
+            throws IOException {
+        this.readAhead = readAhead;
         this.volume = volume;
         this.key = key;
         this.path = StorePaths.input(root, file.getPath());
@@ -151,6 +154,12 @@ public final class InputFile implements Closeable {
             loadSum(chunk);
         }
         int length = lengthOf(chunk);
+        if (readAhead.isPresent()
+                && source.isPresent()
+                && readAhead.get().read(path, chunk * CHUNK_BYTES, buffer, offset, length, source.get())
+                && matches(buffer, offset, length)) {
+            return;
+        }
         boolean whole = readFully(source, chunk * CHUNK_BYTES, buffer, offset, length);
         if (whole && matches(buffer, offset, length)) {
             return;

@@ -59,7 +59,11 @@ public final class Inputs {
 
     /** A missing file opens too, and fails when it is read. */
     public InputFile open(String root, ManifestFile file) throws IOException {
-        return new InputFile(volume, key, root, file);
+        return open(root, file, Optional.empty());
+    }
+
+    public InputFile open(String root, ManifestFile file, Optional<ReadAhead> readAhead) throws IOException {
+        return new InputFile(volume, key, root, file, readAhead);
     }
 
     /** The machines whose disks hold most of this range, best first. Empty if that makes no difference. */

@@ -20,10 +20,12 @@ public final class Store implements Closeable {
 
     private final Volume volume;
     private final StoreKey key;
+    private final ReadAheads readAheads;
 
     Store(Volume volume, StoreKey key) {
         this.volume = volume;
         this.key = key;
+        this.readAheads = new ReadAheads(volume);
     }
 
     /**
@@ -53,6 +55,10 @@ public final class Store implements Closeable {
 
     public Inputs inputs() {
         return new Inputs(volume, key);
+    }
+
+    public ReadAheads readAheads() {
+        return readAheads;
     }
 
     public HashMemory hashMemory() {

@@ -1,10 +1,12 @@
 package io.quorate.engine.plan;
 
+import io.quorate.engine.model.MachineInfo;
 import java.util.ArrayDeque;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.function.Function;
 
@@ -39,5 +41,19 @@ final class BatchQueue {
             taken.set(batch);
             return batch;
         });
+    }
+
+    /**
+     * The batch that is likely to follow this one on its core, so that its input can be read ahead. On a machine of four
+     * cores, three others will be free sooner, so it is the host's fourth. A wrong guess wastes one buffer's reads.
+     */
+    Optional<Integer> following(int batch, MachineInfo machine, boolean isOnlyMachine) {
+        if (byHost.isEmpty() && isOnlyMachine) {
+            return Optional.of(batch + machine.cores());
+        }
+        return byHost.getOrDefault(machine.host(), new ArrayDeque<>()).stream()
+                .filter(next -> !taken.get(next))
+                .skip(machine.cores() - 1L)
+                .findFirst();
     }
 }

@@ -110,14 +110,15 @@ public final class HashingPlan {
             long offset = 0;
             do {
                 long length = Math.min(STEP_BYTES, file.lengthBytes() - offset);
-                step.add(new Range(file.path(), file.lengthBytes(), offset, length));
-                offset += length;
-                cost += length + BYTES_PER_FILE;
-                if (cost >= STEP_BYTES) {
+                // A large range gets a step to itself, which can run where the range lies.
+                if (!step.isEmpty() && (cost + length > STEP_BYTES || length > STEP_BYTES / 2)) {
                     steps.add(new HashingStep.Hash(root, List.copyOf(step)));
                     step.clear();
                     cost = 0;
                 }
+                step.add(new Range(file.path(), file.lengthBytes(), offset, length));
+                offset += length;
+                cost += length + BYTES_PER_FILE;
             } while (offset < file.lengthBytes());
         }
         if (!step.isEmpty()) {

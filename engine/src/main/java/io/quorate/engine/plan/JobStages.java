@@ -110,6 +110,12 @@ public final class JobStages {
         return batching;
     }
 
+    /** The maps were started before the store had said where all their splits lie. Those still to run are placed anew. */
+    public void locatedLate(Map<Integer, List<String>> hosts) {
+        batching.locatedLate(hosts);
+        stages.stream().filter(stage -> stage.round() == 0).forEach(this::withdraw);
+    }
+
     void ask(RunTasks request) {
         Stage.Request how = new Stage.Request(request.getAgain(), Set.copyOf(request.getAvoidMachinesList()));
         List<Integer> started = rounds.startedBy(request.getTasksList());
@@ -333,8 +339,14 @@ public final class JobStages {
                 inputFingerprint(roundOf(stage), stage.batches().get(batch).get(0));
         runs.put(runId, new RunState(runId, stage, batch, machine.get(), isolated, fingerprint, tasks));
         boolean afresh = stage.request().again() || earlier.isPresent();
-        TaskBatch taskBatch =
-                new TaskBatch(job, stage.round(), stage.stripes(), tasks, afresh, isolated, stage.isPaired(batch));
+        List<Integer> following = batchQueues
+                .get(stageNumber)
+                .following(batch, machine.get(), executors.names().size() == 1)
+                .filter(next -> stage.round() == 0 && next < stage.batches().size())
+                .map(stage.batches()::get)
+                .orElse(List.of());
+        TaskBatch taskBatch = new TaskBatch(
+                job, stage.round(), stage.stripes(), tasks, following, afresh, isolated, stage.isPaired(batch));
         return Optional.of(new Assignment(runId, machine.get(), taskBatch));
     }
 

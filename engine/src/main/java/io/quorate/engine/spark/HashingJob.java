@@ -6,7 +6,9 @@ import io.quorate.engine.plan.HashingPlan;
 import io.quorate.protocol.wire.SurveyFiles;
 import io.quorate.protocol.wire.Surveyed;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.apache.spark.api.java.JavaSparkContext;
 
@@ -17,17 +19,26 @@ final class HashingJob {
 
     private HashingJob() {}
 
-    /** Returns when it has answered. */
+    /**
+     * Returns when it has answered.
+     *
+     * @param locations the only executors that may hash; if there are none, a step prefers the hosts that have its bytes
+     */
     static void run(
-            JavaSparkContext spark, SurveyFiles request, Supplier<List<String>> locations, Consumer<Surveyed> answer) {
+            JavaSparkContext spark,
+            SurveyFiles request,
+            Supplier<List<String>> locations,
+            Function<List<HashingStep>, Map<Integer, List<String>>> hosts,
+            Consumer<Surveyed> answer) {
         HashingPlan plan = new HashingPlan(request, answer);
         while (!plan.isAnswered()) {
             List<HashingStep> steps = plan.take(MOST_STEPS_AT_ONCE);
+            Map<Integer, List<String>> preferred = hosts.apply(steps);
             List<String> executors = locations.get();
             try {
                 List<HashingResult> reports = new PlacedRdd<HashingStep, HashingResult>(
                                 spark.parallelize(steps, steps.size()),
-                                step -> executors,
+                                step -> executors.isEmpty() ? preferred.getOrDefault(step, List.of()) : executors,
                                 (index, context, step) -> List.of(ExecutorAgent.services()
                                                 .taskRunner()
                                                 .hash(step.get().next()))

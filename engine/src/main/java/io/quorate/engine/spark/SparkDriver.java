@@ -6,6 +6,7 @@ import com.google.common.cache.LoadingCache;
 import com.google.common.util.concurrent.ThreadFactoryBuilder;
 import io.quorate.engine.EngineProperties;
 import io.quorate.engine.model.Assignment;
+import io.quorate.engine.model.HashingStep;
 import io.quorate.engine.model.JobHandle;
 import io.quorate.engine.model.MachineInfo;
 import io.quorate.engine.plan.Heartbeat;
@@ -287,7 +288,10 @@ public final class SparkDriver {
         }
     }
 
-    public void survey(SurveyFiles request, Consumer<Surveyed> answer) {
+    public void survey(
+            SurveyFiles request,
+            Function<List<HashingStep>, Map<Integer, List<String>>> hosts,
+            Consumer<Surveyed> answer) {
         datasetsBeingHashed.incrementAndGet();
         threads.execute(() -> {
             label("dataset " + request.getRoot(), "Hashing the files under " + request.getRoot(), "hashing");
@@ -295,6 +299,7 @@ public final class SparkDriver {
                     spark,
                     request,
                     () -> locationsOf(owner.decide(Planner::restriction).orElse(List.of())),
+                    hosts,
                     answer);
             datasetsBeingHashed.decrementAndGet();
         });

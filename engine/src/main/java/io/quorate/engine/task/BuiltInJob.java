@@ -103,9 +103,10 @@ final class BuiltInJob {
                         return Optional.empty();
                     }
                     streams.unread = upstream.get(job.layout().indexOf(task)).iterator();
-                    TaskBatch taskBatch = new TaskBatch(job, round, stripes, List.of(task), false, false, false);
+                    TaskBatch taskBatch =
+                            new TaskBatch(job, round, stripes, List.of(task), List.of(), false, false, false);
                     try (KernelTaskExecutor taskExecutor =
-                            new KernelTaskExecutor(store, jobs, false, Optional.empty())) {
+                            new KernelTaskExecutor(store, jobs, MachineSettings.Compression.NONE, Optional.empty())) {
                         new TaskLoop(taskBatch, machine, taskExecutor, new Progress(), streams).run();
                     }
                 }

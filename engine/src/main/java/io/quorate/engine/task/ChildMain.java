@@ -73,7 +73,7 @@ final class ChildMain {
         MachineSettings settings = (MachineSettings) pipe.receive();
         Store store = settings.openStore();
         LocalJobs jobs = new LocalJobs(store, scratch, downloads);
-        TaskExecutor taskExecutor = new KernelTaskExecutor(store, jobs, settings.compress());
+        TaskExecutor taskExecutor = new KernelTaskExecutor(store, jobs, settings.compression());
         List<Object> defaults = currentDefaults();
         Properties properties = (Properties) System.getProperties().clone();
         pipe.send(ChildPipe.Signal.READY);

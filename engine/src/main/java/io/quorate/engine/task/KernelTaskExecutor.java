@@ -7,6 +7,7 @@ import io.quorate.engine.TaskHooks;
 import io.quorate.engine.model.AttemptOutcome;
 import io.quorate.engine.model.SegmentTable;
 import io.quorate.engine.task.LocalJobs.LocalJob;
+import io.quorate.engine.task.MachineSettings.Compression;
 import io.quorate.kernel.DamagedSegmentException;
 import io.quorate.kernel.DamagedSpillException;
 import io.quorate.kernel.Digest;
@@ -36,6 +37,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -46,20 +48,23 @@ import org.slf4j.LoggerFactory;
 final class KernelTaskExecutor implements TaskExecutor, Closeable {
     private static final Logger LOG = LoggerFactory.getLogger(KernelTaskExecutor.class);
 
+    /** Beside a task's memory comes a tenth as much for input that is read ahead: a second of the target's disks. */
+    private static final int MEMORY_PER_READ_AHEAD = 10;
+
     private final Store store;
     private final LocalJobs jobs;
-    private final boolean compress;
+    private final Compression compression;
     private final Optional<TaskHook> hook;
 
     /** Null until the first map. It stays open: the next split is likely in the same file, and opening costs round trips. */
     private CheckedDataset dataset;
 
-    KernelTaskExecutor(Store store, LocalJobs jobs, boolean compress) {
-        this(store, jobs, compress, TaskHooks.INSTALLED);
+    KernelTaskExecutor(Store store, LocalJobs jobs, Compression compression) {
+        this(store, jobs, compression, TaskHooks.INSTALLED);
     }
 
-    KernelTaskExecutor(Store store, LocalJobs jobs, boolean compress, Optional<TaskHook> hook) {
-        this.compress = compress;
+    KernelTaskExecutor(Store store, LocalJobs jobs, Compression compression, Optional<TaskHook> hook) {
+        this.compression = compression;
         this.store = store;
         this.jobs = jobs;
         this.hook = hook;
@@ -150,6 +155,8 @@ final class KernelTaskExecutor implements TaskExecutor, Closeable {
 
         AttemptOutcome compute(PieceSource input, PieceSink output) throws IOException, JobFailure {
             LoadedJob job = local.load(progress);
+            boolean compress = compression == Compression.LZ4
+                    || (compression == Compression.AUTO && store.readAheads().isSlow());
             Resources resources =
                     new Resources(spec.memoryBytes(), local.spills(), compress, session, progress, spec.slicing());
             if (spec.isInLastRound()) {
@@ -171,7 +178,7 @@ final class KernelTaskExecutor implements TaskExecutor, Closeable {
             LocalJobs.Input input = local.input();
             progress.returnToJob();
             if (dataset == null) {
-                dataset = new CheckedDataset(store.inputs(), spec.job().datasetRoot(), input.manifest(), progress);
+                dataset = new CheckedDataset(store, spec.job().datasetRoot(), input.manifest(), progress);
             }
             try {
                 if (spec.round() > 0) {
@@ -179,6 +186,11 @@ final class KernelTaskExecutor implements TaskExecutor, Closeable {
                             job.reduce(spec.task(), spec.round(), spec.partition(), pieces, dataset, resources),
                             output);
                 }
+                dataset.expect(
+                        Stream.concat(Stream.of(spec.task()), spec.following().stream())
+                                .flatMap(map -> input.splitsByMap().get(map).stream())
+                                .toList(),
+                        spec.memoryBytes() / MEMORY_PER_READ_AHEAD);
                 List<Split> splits = input.splitsByMap().get(spec.task()).stream()
                         .map(split -> new Split(split.file(), split.offsetBytes(), split.lengthBytes()))
                         .toList();

@@ -14,11 +14,18 @@ import java.util.TimeZone;
  *
  * @param storeKeyHex the site's {@link StoreKey}, which is a secret
  * @param taskLimitSeconds how long a task may go without progress before it counts as hanging
- * @param compress whether segments and spills are stored with LZ4, which changes no digest
+ * @param compression of segments and spills, which changes no digest
  */
 public record MachineSettings(
-        String store, Map<String, String> hadoop, String storeKeyHex, long taskLimitSeconds, boolean compress)
+        String store, Map<String, String> hadoop, String storeKeyHex, long taskLimitSeconds, Compression compression)
         implements Serializable {
+
+    /** {@code AUTO} is LZ4 for the tasks that start while input is read more slowly than it is mapped. */
+    public enum Compression {
+        NONE,
+        LZ4,
+        AUTO
+    }
 
     /** What a JVM that runs tasks must be started with, so that a job behaves and fails alike everywhere. */
     public static final List<String> PINNED_JVM_OPTIONS =

@@ -5,6 +5,8 @@ import io.quorate.engine.model.MachineInfo;
 import io.quorate.engine.model.TaskBatch;
 import io.quorate.kernel.Piece;
 import java.io.IOException;
+import java.util.List;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -18,6 +20,8 @@ record TaskLoop(
     private static final long LEAST_SHARE_BYTES = 32L << 20;
     // More memory makes fewer slices and longer batches, and so larger blocks. Beyond this they are large enough.
     private static final long MOST_SHARE_BYTES = 4L << 30;
+    // So many splits of 8 MiB fill the buffer of a read-ahead.
+    private static final int MOST_FOLLOWING = 8;
 
     static long shareBytes(MachineInfo machine) {
         return shareBytes(Runtime.getRuntime().maxMemory(), machine.cores());
@@ -32,10 +36,18 @@ record TaskLoop(
     TaskSpec specFor(int task) {
         boolean first = task == taskBatch.tasks().get(0);
         long memoryBytes = shareBytes(machine) / 2 * machine.cores() / (machine.cores() + (taskBatch.paired() ? 1 : 0));
+        List<Integer> following = Stream.concat(
+                        taskBatch.tasks().stream()
+                                .dropWhile(other -> other != task)
+                                .skip(1),
+                        taskBatch.following().stream())
+                .limit(MOST_FOLLOWING)
+                .toList();
         return new TaskSpec(
                 taskBatch.job(),
                 taskBatch.stripes(),
                 task,
+                following,
                 machine.name(),
                 taskBatch.afresh() && first,
                 memoryBytes,

@@ -157,7 +157,7 @@ public final class TaskRunner {
         private final TaskBatch taskBatch;
         private final Progress progress = new Progress();
         private final IsolatingTaskExecutor taskExecutor;
-        private final KernelTaskExecutor inThisJvm = new KernelTaskExecutor(store, jobs, settings.compress());
+        private final KernelTaskExecutor inThisJvm = new KernelTaskExecutor(store, jobs, settings.compression());
         private final TaskLoop tasks;
         private final AtomicReference<Thread> worker = new AtomicReference<>();
 

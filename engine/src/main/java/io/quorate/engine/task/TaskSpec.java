@@ -12,9 +12,20 @@ import io.quorate.protocol.wire.Trouble;
 import java.io.Serializable;
 import java.util.List;
 
-/** One attempt to be made, and the words for the ways in which it can end. */
+/**
+ * One attempt to be made, and the words for the ways in which it can end.
+ *
+ * @param following the tasks that are likely to run next on its core, whose input may be read ahead
+ */
 record TaskSpec(
-        JobHandle job, List<Integer> stripes, int task, String machine, boolean afresh, long memoryBytes, int slices)
+        JobHandle job,
+        List<Integer> stripes,
+        int task,
+        List<Integer> following,
+        String machine,
+        boolean afresh,
+        long memoryBytes,
+        int slices)
         implements Serializable {
     int round() {
         return job.layout().roundOf(task);
@@ -42,7 +53,7 @@ record TaskSpec(
     }
 
     TaskSpec withMemoryAtMost(long bytes) {
-        return new TaskSpec(job, stripes, task, machine, afresh, Math.min(memoryBytes, bytes), slices);
+        return new TaskSpec(job, stripes, task, following, machine, afresh, Math.min(memoryBytes, bytes), slices);
     }
 
     Attempt.Builder attempt() {

@@ -365,4 +365,36 @@ class ContractTest {
         assertThat(stage.batches()).startsWith(List.of(0, 2, 4, 6, 8, 10, 12, 14), List.of(1, 3, 5, 7, 9, 11, 13, 15));
         assertThat(job.hostsOf(stage)).containsEntry(0, List.of("host0")).containsEntry(1, List.of("host1"));
     }
+
+    @Test
+    void placesTheMapsAnewWhenTheStoreSaysLateWhereTheyLie() {
+        spark.join("a1", 1);
+        spark.open(64, 1);
+        JobStages job = spark.planner.find(FakeSpark.JOB).orElseThrow();
+        List<Integer> maps = IntStream.range(0, 64).boxed().toList();
+        spark.ask(false, Ints.toArray(maps));
+
+        job.locatedLate(Maps.toMap(maps, map -> List.of("host" + map % 2)));
+        spark.step();
+
+        assertThat(job.hostsOf(spark.stages.get(1)).values()).containsOnly(List.of("host0"), List.of("host1"));
+    }
+
+    @Test
+    void tellsARunWhichMapsOfItsHostWillFollowOnItsCore() {
+        spark.join("a1", 2);
+        spark.open(8, 1);
+        JobStages job = spark.planner.find(FakeSpark.JOB).orElseThrow();
+        List<Integer> maps = IntStream.range(0, 8).boxed().toList();
+        job.batching().startLocating(maps);
+        job.batching().located(Maps.toMap(maps, map -> List.of(map % 2 == 0 ? "a1" : "elsewhere")));
+        spark.ask(false, Ints.toArray(maps));
+
+        assertThat(IntStream.of(0, 2, 4)
+                        .mapToObj(batch -> job.start(0, batch, batch, "0000")
+                                .orElseThrow()
+                                .taskBatch()
+                                .following()))
+                .containsExactly(List.of(4), List.of(6), List.of());
+    }
 }

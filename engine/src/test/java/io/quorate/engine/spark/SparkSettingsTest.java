@@ -25,7 +25,7 @@ class SparkSettingsTest {
                 "",
                 0,
                 Map.of("spark.executor.cores", cores),
-                new MachineSettings("/store", Map.of(), "", 1, false));
+                new MachineSettings("/store", Map.of(), "", 1, MachineSettings.Compression.NONE));
 
         assertThat(SparkSettings.of(settings, Path.of("scratch")).getSizeAsMb("spark.executor.memoryOverhead", "384m"))
                 .isGreaterThan(childHeapsMib + 384);

@@ -36,8 +36,8 @@ final class PackCommand {
                     Map<String, String> settings)
             throws IOException {
         HostList list = HostList.parse(Files.readAllLines(hosts));
-        BundlePlan plan =
-                new BundlePlan(list, faults, firstPort, copies, injectsFaults, Objects.requireNonNullElse(settings, Map.of()));
+        BundlePlan plan = new BundlePlan(
+                list, faults, firstPort, copies, injectsFaults, Objects.requireNonNullElse(settings, Map.of()));
         new Packing(Checkout.current(), new Bundle(folder.toAbsolutePath()), plan).run();
         System.out.printf(
                 "%s: %d sites on %d hosts; copy it to the same path on each%n",

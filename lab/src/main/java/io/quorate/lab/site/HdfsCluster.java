@@ -20,7 +20,8 @@ public record HdfsCluster(SiteSetup setup) {
     }
 
     Map<String, String> clientSettings() {
-        return HdfsCommands.clientSettings(HdfsCommands.USUAL_COPIES, setup.site().machines().size());
+        return HdfsCommands.clientSettings(
+                HdfsCommands.USUAL_COPIES, setup.site().machines().size());
     }
 
     /** The caller closes it. */

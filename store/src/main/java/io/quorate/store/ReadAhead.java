@@ -1,0 +1,221 @@
+package io.quorate.store;
+
+import static io.quorate.protocol.model.Manifests.CHUNK_BYTES;
+
+import io.quorate.protocol.wire.ManifestFile;
+import java.io.Closeable;
+import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/**
+ * Keeps a slow store busy while a task computes. The task says which ranges it expects to read, and which the next
+ * task on its core will, and a thread reads them into a bounded buffer. While the store is fast, as the page cache
+ * is, there is no thread and no buffer.
+ *
+ * <p>No answer depends on this class. {@link InputFile} checks what it gets from here after the last copy, and reads the
+ * store itself if that fails. One task uses a read-ahead at a time.
+ */
+public final class ReadAhead implements Closeable {
+    /** Some bytes of a dataset's file. */
+    public record Range(String root, ManifestFile file, long offsetBytes, long lengthBytes) {}
+
+    static final int BLOCK_BYTES = 4 * CHUNK_BYTES;
+
+    /** A task may step back by one block, or skip one, and still be served. Its other reads go to the store. */
+    private static final int BLOCKS_IN_REACH = 3;
+
+    /** The first 8 GiB of what is expected. The plan itself then takes 3 MB. */
+    private static final int MOST_PLANNED_BLOCKS = 32_768;
+
+    /** The buffer is freed when nobody has used it for so long. */
+    private static final long IDLE_MILLIS = 30_000;
+
+    private record Place(String path, long position, int length) {}
+
+    /** Nobody changes its bytes once they are set. They are empty if the block was not read ahead. */
+    private static final class Block {
+        final Place place;
+        boolean claimed;
+        Optional<byte[]> bytes = Optional.empty();
+        boolean done;
+
+        Block(Place place) {
+            this.place = place;
+        }
+    }
+
+    private final Volume volume;
+    private final ReadAheads pool;
+
+    /** In the order in which they will be read. Those before {@code first} have been passed. */
+    private List<Block> plan = List.of();
+
+    private int first;
+    private long mostBlocks;
+    private boolean hasThread;
+    private long uses;
+
+    ReadAhead(Volume volume, ReadAheads pool) {
+        this.volume = volume;
+        this.pool = pool;
+    }
+
+    /** Replaces the ranges that were expected so far, and keeps what has been read of the new ones. */
+    public synchronized void expect(List<Range> ranges, long limitBytes) {
+        Map<Place, Block> known = new HashMap<>();
+        window().forEach(block -> known.put(block.place, block));
+        mostBlocks = Math.max(BLOCKS_IN_REACH, limitBytes / BLOCK_BYTES);
+        plan = new ArrayList<>();
+        first = 0;
+        for (Range range : ranges) {
+            String path = StorePaths.input(range.root(), range.file().getPath());
+            long fileBytes = range.file().getLengthBytes();
+            long end = Math.min(fileBytes, range.offsetBytes() + range.lengthBytes());
+            // A reader of lines starts at the byte before its range.
+            for (long at = Math.max(0, range.offsetBytes() - 1) / BLOCK_BYTES * BLOCK_BYTES;
+                    at < end && plan.size() < MOST_PLANNED_BLOCKS;
+                    at += BLOCK_BYTES) {
+                Place place = new Place(path, at, (int) Math.min(BLOCK_BYTES, fileBytes - at));
+                if (plan.isEmpty() || !plan.get(plan.size() - 1).place.equals(place)) {
+                    Block kept = plan.size() < mostBlocks ? known.remove(place) : null;
+                    plan.add(kept == null ? new Block(place) : kept);
+                }
+            }
+        }
+        wakeThread();
+    }
+
+    /** Whether the start of this range is expected soon. */
+    synchronized boolean expects(Range range) {
+        String path = StorePaths.input(range.root(), range.file().getPath());
+        return window().stream().anyMatch(block -> contains(block, path, range.offsetBytes()));
+    }
+
+    /** Reads one chunk, unchecked. Returns false if it is not expected now, or could not be read whole. */
+    boolean read(String path, long position, byte[] target, int offset, int length, Volume.Source source)
+            throws IOException {
+        Optional<Block> block = await(path, position);
+        if (block.isEmpty()) {
+            return false;
+        }
+        if (block.get().bytes.isEmpty()) {
+            return pool.timedRead(source, position, target, offset, length);
+        }
+        System.arraycopy(block.get().bytes.get(), (int) (position % BLOCK_BYTES), target, offset, length);
+        return true;
+    }
+
+    private synchronized Optional<Block> await(String path, long position) throws InterruptedIOException {
+        for (int index = first; index < Math.min(plan.size(), first + BLOCKS_IN_REACH); index++) {
+            Block block = plan.get(index);
+            if (contains(block, path, position)) {
+                while (first < index - 1) {
+                    plan.set(first++, null);
+                }
+                wakeThread();
+                while (!block.done && hasThread && (block.claimed || pool.isSlow())) {
+                    try {
+                        wait();
+                    } catch (InterruptedException e) {
+                        // The thread may hang in the store, and must not hold up the next task.
+                        discard();
+                        throw new InterruptedIOException("interrupted while reading " + path);
+                    }
+                }
+                block.claimed = true;
+                block.done = true;
+                return Optional.of(block);
+            }
+        }
+        return Optional.empty();
+    }
+
+    private static boolean contains(Block block, String path, long position) {
+        return block.place.position() == position - position % BLOCK_BYTES
+                && block.place.path().equals(path);
+    }
+
+    /** The blocks that may be in memory. */
+    private List<Block> window() {
+        return plan.subList(first, (int) Math.min(plan.size(), first + mostBlocks));
+    }
+
+    private void wakeThread() {
+        uses++;
+        if (hasThread) {
+            notifyAll();
+        } else if (pool.isSlow()) {
+            Thread thread = new Thread(null, this::readBlocks, "read-ahead", 0, false);
+            thread.setContextClassLoader(ReadAhead.class.getClassLoader());
+            thread.setDaemon(true);
+            thread.start();
+            hasThread = true;
+        }
+    }
+
+    private void readBlocks() {
+        try {
+            for (Block block = claim(); block != null; ) {
+                String path = block.place.path();
+                try (Volume.Source source = volume.open(path)) {
+                    for (; block != null && block.place.path().equals(path); block = claim()) {
+                        byte[] bytes = new byte[block.place.length()];
+                        boolean whole = pool.timedRead(source, block.place.position(), bytes, 0, bytes.length);
+                        deliver(block, whole ? Optional.of(bytes) : Optional.empty());
+                    }
+                }
+            }
+        } catch (IOException | InterruptedException | RuntimeException | OutOfMemoryError e) {
+            // The task reads the store itself from here on, and reports what goes wrong.
+        } finally {
+            endThread();
+        }
+    }
+
+    /** Waits for a block to read. Returns null if the buffer has lain idle, or nothing is expected. */
+    private synchronized Block claim() throws InterruptedException {
+        for (long usesBefore = -1; usesBefore != uses && !plan.isEmpty(); wait(IDLE_MILLIS)) {
+            usesBefore = uses;
+            for (Block block : pool.isSlow() ? window() : List.<Block>of()) {
+                if (!block.claimed) {
+                    block.claimed = true;
+                    return block;
+                }
+            }
+            // A task that waits for a block reads it itself once the store is fast.
+            notifyAll();
+        }
+        return null;
+    }
+
+    private synchronized void deliver(Block block, Optional<byte[]> bytes) {
+        if (!block.done) {
+            block.bytes = bytes;
+            block.done = true;
+        }
+        notifyAll();
+    }
+
+    private synchronized void endThread() {
+        hasThread = false;
+        discard();
+    }
+
+    /** Frees the buffer, and lets the thread end. */
+    synchronized void discard() {
+        plan = List.of();
+        first = 0;
+        notifyAll();
+    }
+
+    /** Reading goes on, for the task that comes next. */
+    @Override
+    public void close() {
+        pool.giveBack(this);
+    }
+}

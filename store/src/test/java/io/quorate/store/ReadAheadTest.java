@@ -1,0 +1,201 @@
+package io.quorate.store;
+
+import static io.quorate.protocol.model.Manifests.CHUNK_BYTES;
+import static io.quorate.store.ReadAhead.BLOCK_BYTES;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.common.reflect.Reflection;
+import io.quorate.protocol.wire.ManifestFile;
+import io.quorate.store.ReadAhead.Range;
+import java.io.IOException;
+import java.lang.reflect.InvocationTargetException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import java.util.Random;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicLong;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+@Timeout(60)
+class ReadAheadTest {
+    private static final int BLOCKS = 16;
+    private static final byte[] BYTES = Fixtures.randomBytes(BLOCKS * BLOCK_BYTES - 123, 1);
+    private static final long LIMIT_BYTES = 4 * BLOCK_BYTES;
+
+    /** What the store does to the reads of any thread but the task's. */
+    private enum Trouble {
+        NONE,
+        FLIPS_A_BIT,
+        THROWS
+    }
+
+    private final Semaphore blocksReadAhead = new Semaphore(0);
+    private final AtomicLong bytesReadByTask = new AtomicLong();
+    private volatile Trouble trouble = Trouble.NONE;
+
+    @TempDir
+    Path folder;
+
+    private Store store;
+    private ManifestFile first;
+    private ManifestFile second;
+
+    @BeforeEach
+    void deliver() throws IOException {
+        Volume local = new LocalVolume(folder);
+        store = new Store(
+                Reflection.newProxy(Volume.class, (proxy, method, arguments) -> {
+                    try {
+                        Object result = method.invoke(local, arguments);
+                        return result instanceof Volume.Source source && ((String) arguments[0]).startsWith("in/")
+                                ? new WatchedSource(source)
+                                : result;
+                    } catch (InvocationTargetException e) {
+                        throw e.getCause();
+                    }
+                }),
+                Fixtures.KEY);
+        first = deliver("first");
+        second = deliver("second");
+        bytesReadByTask.set(0);
+    }
+
+    @Test
+    void aFastStoreIsReadByTheTaskAlone() throws IOException {
+        store.readAheads().record(0, -Long.MAX_VALUE);
+
+        runTask(first, second);
+
+        assertThat(bytesReadByTask).hasValue(BYTES.length);
+        assertThat(blocksReadAhead.availablePermits()).isZero();
+    }
+
+    @Test
+    void aSlowStoreIsReadOnceAndTheNextTasksStartBeforeItRuns() throws Exception {
+        makeSlow();
+
+        runTask(first, second);
+        blocksReadAhead.acquire(BLOCKS + 2);
+        runTask(second);
+
+        assertThat(bytesReadByTask).hasValue(0);
+        assertThat(blocksReadAhead.availablePermits()).isEqualTo(BLOCKS - 2);
+    }
+
+    @Test
+    void noMoreThanTheLimitIsReadAhead() throws Exception {
+        makeSlow();
+
+        store.readAheads().take(whole(first)).expect(List.of(whole(first)), LIMIT_BYTES);
+        blocksReadAhead.acquire(4);
+        // This gives the first read-ahead the time to go too far.
+        runTask(second);
+
+        assertThat(blocksReadAhead.availablePermits()).isEqualTo(BLOCKS);
+    }
+
+    @Test
+    void whatGoesWrongInReadingAheadNeverReachesTheTask() throws IOException {
+        makeSlow();
+        for (Trouble each : List.of(Trouble.FLIPS_A_BIT, Trouble.THROWS)) {
+            trouble = each;
+            runTask(first, second);
+            runTask(second);
+        }
+        assertThat(bytesReadByTask.get()).isPositive();
+    }
+
+    @Test
+    void damageInTheStoreIsStillFound() throws IOException {
+        makeSlow();
+        Fixtures.flipBit(folder.resolve("in/first"), 9L * CHUNK_BYTES + 5);
+
+        assertThatThrownBy(() -> runTask(first))
+                .isInstanceOfSatisfying(
+                        DamagedInputException.class,
+                        damage -> assertThat(damage.chunk()).isEqualTo(9));
+    }
+
+    @Test
+    void aTaskMayReadInAnyOrder() throws IOException {
+        makeSlow();
+        Random random = new Random(1);
+        try (ReadAhead ahead = store.readAheads().take(whole(first));
+                InputFile file = store.inputs().open("in", first, Optional.of(ahead))) {
+            for (int read = 0; read < 500; read++) {
+                int at = random.nextInt(BYTES.length - 100);
+                if (read % 20 == 0) {
+                    ahead.expect(List.of(new Range("in", first, at, random.nextInt(BYTES.length))), LIMIT_BYTES);
+                }
+                byte[] found = new byte[100];
+                file.read(at, found, 0, found.length);
+                assertThat(found).isEqualTo(Arrays.copyOfRange(BYTES, at, at + found.length));
+            }
+        }
+    }
+
+    /** So slow that the test's own reads cannot bring the average down. */
+    private void makeSlow() {
+        store.readAheads().record(0, Long.MAX_VALUE);
+    }
+
+    /** Reads the first of the files, and expects all. */
+    private void runTask(ManifestFile... files) throws IOException {
+        try (ReadAhead ahead = store.readAheads().take(whole(files[0]));
+                InputFile file = store.inputs().open("in", files[0], Optional.of(ahead))) {
+            ahead.expect(Arrays.stream(files).map(ReadAheadTest::whole).toList(), LIMIT_BYTES);
+            byte[] found = new byte[BYTES.length];
+            file.read(0, found, 0, found.length);
+            assertThat(Arrays.mismatch(found, BYTES)).isEqualTo(-1);
+        }
+    }
+
+    private static Range whole(ManifestFile file) {
+        return new Range("in", file, 0, file.getLengthBytes());
+    }
+
+    private ManifestFile deliver(String name) throws IOException {
+        Files.write(Files.createDirectories(folder.resolve("in")).resolve(name), BYTES);
+        return store.inputs().index(name, BYTES.length, List.of(store.inputs().hash("in", name, 0, BYTES.length)));
+    }
+
+    private final class WatchedSource implements Volume.Source {
+        private final Volume.Source source;
+
+        WatchedSource(Volume.Source source) {
+            this.source = source;
+        }
+
+        @Override
+        public int read(long position, byte[] buffer, int offset, int length) throws IOException {
+            int count = source.read(position, buffer, offset, length);
+            if (!Thread.currentThread().getName().equals("read-ahead")) {
+                bytesReadByTask.addAndGet(count);
+                return count;
+            }
+            if (trouble == Trouble.THROWS) {
+                throw new IOException("the connection was reset");
+            }
+            if (trouble == Trouble.FLIPS_A_BIT) {
+                buffer[offset] ^= 1;
+            }
+            blocksReadAhead.release();
+            return count;
+        }
+
+        @Override
+        public void sync() {}
+
+        @Override
+        public void close() throws IOException {
+            source.close();
+        }
+    }
+}
