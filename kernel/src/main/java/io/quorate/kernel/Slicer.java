@@ -20,6 +20,12 @@ final class Slicer implements Run {
     /** The quantiles of fewer records say too little. */
     private static final int LEAST_SAMPLED_RECORDS = 32;
 
+    /**
+     * A segment may exceed the mean by so much by chance. That is ignored, since one segment with twice as many slices
+     * makes its reduce fetch twice as many blocks of every run.
+     */
+    private static final double CHANCE_FACTOR = 1.15;
+
     /** By partition, the first record of each slice. Null for a partition that has no sample. */
     @FunctionalInterface
     interface Bounds {
@@ -32,6 +38,7 @@ final class Slicer implements Run {
     private final long[] segmentBytes;
     private final int slices;
     private final long bytesPerSlice;
+    private final long meanBytes;
     private final Cursor bound = new Cursor();
     private Bounds sampled = Bounds.NONE;
     private byte[][] bounds;
@@ -44,6 +51,7 @@ final class Slicer implements Run {
     Slicer(Collector collector, int slices, long bytesPerSlice) throws IOException {
         this.run = collector.sorted();
         this.segmentBytes = collector.segmentBytes();
+        this.meanBytes = (long) Math.ceil(Arrays.stream(segmentBytes).average().orElse(0));
         this.slices = slices;
         this.bytesPerSlice = Math.max(1, bytesPerSlice);
     }
@@ -116,7 +124,9 @@ final class Slicer implements Run {
         slice = 0;
         passedBytes = 0;
         stride = slices;
-        while (stride > 1 && segmentBytes[partition] / (slices / stride) > bytesPerSlice) {
+        long bytes = segmentBytes[partition];
+        long usualBytes = bytes <= meanBytes * CHANCE_FACTOR ? Math.min(bytes, meanBytes) : bytes;
+        while (stride > 1 && usualBytes / (slices / stride) > bytesPerSlice) {
             stride /= 2;
         }
     }

@@ -11,6 +11,9 @@ import java.util.Map;
 final class Task implements AutoCloseable {
     private static final System.Logger LOG = System.getLogger(Task.class.getName());
 
+    /** Five times what the widest merge takes, unless records are longer than a piece. */
+    private static final long MOST_MERGE_BYTES = 64 << 20;
+
     private final Resources resources;
     private final Map<String, Path> files;
     private final Blame blame;
@@ -52,7 +55,7 @@ final class Task implements AutoCloseable {
 
     /** The share of memory for reading spills; each of a task's two sorts may take it. */
     long mergeBytes() {
-        return resources.memoryBytes() / 8;
+        return Math.min(MOST_MERGE_BYTES, resources.memoryBytes() / 8);
     }
 
     Spill newSpill() throws IOException {

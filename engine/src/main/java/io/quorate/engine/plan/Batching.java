@@ -37,6 +37,8 @@ public final class Batching {
 
     private static final long LEAST_LARGE_MAP_BYTES = 32 << 20;
 
+    private static final int FEW_MAPS = 4;
+
     private final long mapBytes;
     private final Map<Integer, List<String>> hostsByMap = new HashMap<>();
     private final BitSet lookedUp = new BitSet();
@@ -95,10 +97,13 @@ public final class Batching {
         return hostsByMap.getOrDefault(map, List.of());
     }
 
-    /** Makes later batches a quarter the size of this stage's largest, since one of its runs was too slow or too large. */
-    void shrink(Stage stage) {
+    /**
+     * Makes later batches a quarter the size of this stage's largest, since one of its runs was too slow or too large. But
+     * a few maps that are known to fit stay together: batches of three large maps shrink to two, not to one.
+     */
+    void shrink(Stage stage, int fittingMaps) {
         int largest = stage.batches().stream().mapToInt(List::size).max().orElseThrow();
-        mostMaps = Math.min(mostMaps, Math.max(1, largest / 4));
+        mostMaps = Math.min(mostMaps, Math.max(largest / 4, Ints.constrainToRange(fittingMaps, 1, FEW_MAPS)));
     }
 
     /** The maps are in ascending order, as are those of each batch, and the batches by their first map. */

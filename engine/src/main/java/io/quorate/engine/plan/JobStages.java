@@ -179,7 +179,7 @@ public final class JobStages {
         slowMachines.add(slow.machine.name());
         if (slowMachines.size() * MACHINES_PER_SLOW_MACHINE > executors.names().size()
                 || stages.size() >= MANY_STAGES) {
-            shrinkBatches(slow.stage);
+            shrinkBatches(slow.stage, 1);
             return;
         }
         while (slow.tasks.size() > 1) {
@@ -187,9 +187,9 @@ public final class JobStages {
         }
     }
 
-    private void shrinkBatches(Stage stage) {
+    private void shrinkBatches(Stage stage, int fittingMaps) {
         slowMachines.clear();
-        batching.shrink(stage);
+        batching.shrink(stage, fittingMaps);
         withdraw(stage);
     }
 
@@ -410,6 +410,7 @@ public final class JobStages {
             return run != null && run.stopped ? Next.FINISH : Next.FAIL;
         }
         int task = run.tasks.remove();
+        run.endedTasks++;
         speculationOf(run.stage).taskEnded(run, task, report, runs.values());
         RoundState state = roundOf(run.stage);
         if (report instanceof TaskReport.Computed computed) {
@@ -506,7 +507,7 @@ public final class JobStages {
         placement.runEnded(run, succeeded);
         if (succeeded && !run.tasks.isEmpty()) {
             // The run ended early, most likely because the batch's output did not fit in memory.
-            shrinkBatches(run.stage);
+            shrinkBatches(run.stage, run.endedTasks);
         }
     }
 

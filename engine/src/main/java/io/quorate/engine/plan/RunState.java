@@ -21,6 +21,7 @@ final class RunState {
     /** The running task, then those that have not started. */
     final Deque<Integer> tasks;
 
+    int endedTasks;
     int ticks;
 
     /** Since the running task began. */

@@ -82,10 +82,10 @@ class PlannerTest {
     }
 
     /** Each run gives a task another digest. */
-    private static TaskReport computed(int task, long run) {
+    private TaskReport computed(int task, long run) {
         TaskResult.Builder result = TaskResult.newBuilder().setDigest(digest(task, run));
         Attempt attempt = Attempt.newBuilder().setTask(task).setResult(result).build();
-        TaskLayout layout = new TaskLayout(SPECIFICATION);
+        TaskLayout layout = job.job().layout();
         return new TaskReport.Computed(List.of(attempt), new SegmentSums(layout, layout.roundOf(task)));
     }
 
@@ -188,6 +188,54 @@ class PlannerTest {
 
         assertThat(step().batches()).hasSize(MAPS - 1).doesNotContain(List.of(0));
         assertThat(job.taskEnded(lastRun, computed(0, lastRun))).isEqualTo(Next.FINISH);
+    }
+
+    /** Returns the stage of a job whose maps are as large as the target's, in batches of four. */
+    private Stage openJobOfLargeMaps() {
+        planner.close("job"::equals);
+        Specification large = SPECIFICATION.toBuilder()
+                .setSplitBytes(667_000_000)
+                .setPartitions(0, 4_000)
+                .build();
+        planner.open(
+                OpenJob.newBuilder().setJobId("job").setSpecification(large).build(), List.of());
+        job = planner.find(2).orElseThrow();
+        ask(false, IntStream.range(0, MAPS).boxed().toList());
+        assertThat(step().batches().get(0)).hasSize(4);
+        return step();
+    }
+
+    private void waitSeconds(int seconds) {
+        for (int tick = 0; tick < 2 * seconds; tick++) {
+            hearFromBothMachines();
+            planner.tick();
+        }
+    }
+
+    @Test
+    void largeMapsShareTheirBlocksThoughADiskMakesEachTakeFourteenSeconds() {
+        start(openJobOfLargeMaps(), 0, "a1");
+        for (int map = 0; map < 3; map++) {
+            waitSeconds(14);
+            assertThat(job.taskEnded(lastRun, computed(map, lastRun))).isEqualTo(Next.RUN_NEXT_TASK);
+        }
+    }
+
+    @Test
+    void aLargeMapThatTakesFarLongerThanTheOthersHoldsNoneBack() {
+        start(openJobOfLargeMaps(), 0, "a1");
+        waitSeconds(2);
+        job.taskEnded(lastRun, computed(0, lastRun));
+        waitSeconds(14);
+        assertThat(job.taskEnded(lastRun, computed(1, lastRun))).isEqualTo(Next.FINISH);
+    }
+
+    @Test
+    void batchesShrinkOnlyToWhatFitsInMemory() {
+        start(openJobOfLargeMaps(), 0, "a1");
+        IntStream.range(0, 3).forEach(map -> job.taskEnded(lastRun, computed(map, lastRun)));
+        job.runEnded(lastRun, true);
+        assertThat(step().batches().get(0)).containsExactly(3, 4, 5);
     }
 
     @Test
