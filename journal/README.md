@@ -118,3 +118,4 @@ on which every vote rests; [catch-up](catch-up.md), where our first rule was uns
 | [bounds-on-a-client](bounds-on-a-client.md) | How many bytes can a client, or a loss of all output, make a site keep? |
 | [spark-under-faults](spark-under-faults.md) | What do broken disks, dead threads and strangers do to Spark's scheduler? |
 | [engine-review](engine-review.md) | Did the speed work bring a bug that every site shares? |
+| [stripes-in-custody](stripes-in-custody.md) | How is output proven and restored when no site holds all of it? |

@@ -48,6 +48,20 @@ class GoldenDigestsTest {
     }
 
     @Test
+    void stripes() {
+        ByteString specification = Digests.of(
+                SPECIFICATION.toBuilder().setStripes(3).setSplitsPerMap(2).build());
+        assertThat(Digests.hex(specification))
+                .isEqualTo("c47edc7f49db15a31c745fb9fb6f95c749a5bc64f11f1fa91d91c4a6cc3f5c7a");
+        JobResult result = Paperwork.result("job").toBuilder()
+                .setSpecificationDigest(specification)
+                .setStripe(2)
+                .build();
+        assertThat(Digests.hex(Digests.of(result)))
+                .isEqualTo("734ab48d819b6fe18263be7dfcb423c4a747de6bc09ff591ac8798f73ec8991a");
+    }
+
+    @Test
     void lineage() {
         assertThat(Digests.hex(Digests.lineage(List.of(digest("one"), digest("three")))))
                 .isEqualTo("d6c928aad0bfb464e279303bdb7662cc45964f76638e9ab9b5236febd4f3708c");
