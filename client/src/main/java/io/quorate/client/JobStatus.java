@@ -31,6 +31,8 @@ public record JobStatus(
     public record Progress(int total, int agreed) {}
 
     /**
+     * Who runs one stripe, and how far it is.
+     *
      * @param owners the sites that run the stripe when nothing fails
      * @param state "running" or "certified", or "unfinished" if the job ended first
      */

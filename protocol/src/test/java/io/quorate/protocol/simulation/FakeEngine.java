@@ -250,7 +250,7 @@ final class FakeEngine {
         int stripes = open.job.stripes().count();
         double share =
                 stripes == 1 || open.job.roundOf(task) > 0 ? 1 : mapCost.applyAsDouble((double) tasks.size() / stripes);
-        long millis = (long) (taskMillis.applyAsLong(open, task) * share)
+        long millis = ((long) (taskMillis.applyAsLong(open, task) * share))
                 * pacePercent
                 * (100 + world.dice().between(0, jitterPercent))
                 / 10_000;
