@@ -517,7 +517,7 @@ public final class JobStages {
         if (run != null && !run.tasks.isEmpty() && placement.avoid(run.machine.name())) {
             Mended.Builder notice = Mended.newBuilder()
                     .setJobId(job.id())
-                    .setTask(run.tasks.element())
+                    .setTask(job.jobTask(run.tasks.element(), run.stage.stripes().get(0)))
                     .setDescription(description)
                     .setMachineWithDiskError(run.machine.name());
             effects.events().add(EngineEvent.newBuilder().setMended(notice).build());

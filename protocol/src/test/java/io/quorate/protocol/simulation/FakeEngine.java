@@ -42,6 +42,8 @@ final class FakeEngine {
     int pacePercent = 100;
     /** Tasks take up to this many percent longer, at random. */
     int jitterPercent;
+    /** Whether a machine runs one reduce more than it has slots, if that saves a second wave, as the real engine does. */
+    boolean pairsReduces;
     /** The next so many attempts that succeed lose their machine's JVM instead. */
     int jvmDeaths;
     /** A task's time at full pace. For a map, that of a job with one stripe. */
@@ -176,7 +178,8 @@ final class FakeEngine {
     }
 
     private boolean startOne(OpenedJob open) {
-        if (freeMachine(List.of()) == null) {
+        int spare = spareSlots(open);
+        if (freeMachine(List.of(), spare) == null) {
             return false;
         }
         BitSet rest = open.startable();
@@ -185,7 +188,7 @@ final class FakeEngine {
         rest.andNot(first);
         for (BitSet tasks : List.of(first, rest)) {
             for (int task = tasks.nextSetBit(0); task >= 0; task = tasks.nextSetBit(task + 1)) {
-                Machine machine = freeMachine(open.avoided(task));
+                Machine machine = freeMachine(open.avoided(task), spare);
                 if (machine != null) {
                     startOrMend(open, task, machine);
                     return true;
@@ -211,7 +214,18 @@ final class FakeEngine {
                 .build());
     }
 
-    private Machine freeMachine(List<String> avoided) {
+    private int spareSlots(OpenedJob open) {
+        if (!pairsReduces || open.hasWaitingMaps()) {
+            return 0;
+        }
+        int withSpares = machines.stream()
+                .filter(machine -> machine.alive && !quarantined.contains(machine.name))
+                .mapToInt(machine -> machine.slots + 1)
+                .sum();
+        return open.pending(1) <= withSpares ? 1 : 0;
+    }
+
+    private Machine freeMachine(List<String> avoided, int spare) {
         Machine best = null;
         int bestRank = Integer.MAX_VALUE;
         // The search starts anywhere: nothing may depend on which machine Spark happens to choose.
@@ -220,13 +234,13 @@ final class FakeEngine {
             Machine machine = machines.get((offset + index) % machines.size());
             int rank = (quarantined.contains(machine.name) ? 4 : 0)
                     + (!avoided.isEmpty() && avoided.contains(machine.name) ? 2 : 0)
-                    + (machine.hasFreeSlot() ? 0 : 1);
+                    + (machine.hasFreeSlot(spare) ? 0 : 1);
             if (machine.alive && rank < bestRank) {
                 best = machine;
                 bestRank = rank;
             }
         }
-        return best != null && best.hasFreeSlot() ? best : null;
+        return best != null && best.hasFreeSlot(spare) ? best : null;
     }
 
     private void start(OpenedJob open, int task, Machine machine) {

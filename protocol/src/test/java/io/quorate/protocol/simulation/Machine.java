@@ -56,8 +56,8 @@ final class Machine {
         return strikesLeft == 0;
     }
 
-    boolean hasFreeSlot() {
-        return running < slots;
+    boolean hasFreeSlot(int spare) {
+        return running < slots + spare;
     }
 
     /** The defect that strikes an attempt that starts now, or null. */

@@ -151,6 +151,10 @@ final class OpenedJob {
                 : lineages.computeIfAbsent(inputOf(task).first(), any -> lineageOf(inputOf(task)));
     }
 
+    boolean hasWaitingMaps() {
+        return IntStream.range(0, stripes.count()).anyMatch(stripe -> round(stripe, 0).anyIn(waiting));
+    }
+
     /** How many of the round's tasks are waiting or running, in all stripes. */
     int pending(int round) {
         return IntStream.range(0, stripes.count())

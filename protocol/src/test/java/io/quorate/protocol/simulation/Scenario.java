@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.quorate.protocol.core.Timing;
 import io.quorate.protocol.model.Names;
+import io.quorate.protocol.voting.QueueLimits;
 import io.quorate.protocol.wire.Attempt;
 import io.quorate.protocol.wire.Incident;
 import io.quorate.protocol.wire.JobView;
@@ -39,7 +40,12 @@ final class Scenario {
     }
 
     Scenario(World.Shape shape, int maps) {
+        this(shape, maps, QueueLimits.DEFAULT);
+    }
+
+    Scenario(World.Shape shape, int maps, QueueLimits limits) {
         world = new World(shape, new Dice(1));
+        world.queueLimits = limits;
         dataset = FakeDataset.of("night", "payments", maps);
         world.start();
         await(() -> world.nodes().stream().allMatch(Node::isCaughtUp));

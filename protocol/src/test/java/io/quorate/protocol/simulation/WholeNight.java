@@ -1,6 +1,13 @@
 package io.quorate.protocol.simulation;
 
+import static io.quorate.protocol.simulation.NightModel.MAPS;
+import static java.math.RoundingMode.CEILING;
+
+import com.google.common.math.IntMath;
+import io.quorate.protocol.voting.QueueLimits;
+import io.quorate.protocol.wire.Specification;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Locale;
@@ -8,39 +15,33 @@ import java.util.function.BiConsumer;
 import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
 
-/**
- * The 60 TB night on four sites of 250 machines, with real coordinators, the oracle, and a model of how long tasks take.
- * docs/scale.md says which of the figures here are measured, and which assumed.
- */
+/** The 60 TB night on four sites of 250 machines, with real coordinators, the oracle, and {@link NightModel}'s engines. */
 final class WholeNight {
-    private static final int MACHINES = 250;
-    private static final int CORES = 16;
-    private static final int MAPS = 90_000;
-    private static final int PARTITIONS = 4_000;
-    private static final int SUBTOTALS = PARTITIONS / 16;
-    private static final long DISK_BYTES_PER_MILLI = 1_000_000;
-    private static final int JITTER_PERCENT = 20;
     private static final long DEADLINE_MILLIS = 30 * 60_000;
 
-    private static final long SPLIT_BYTES = 667_000_000;
-    private static final long MAP_OUTPUT_BYTES = 222_000_000;
-    private static final long PARTITION_BYTES = MAP_OUTPUT_BYTES * MAPS / PARTITIONS;
-    private static final long TOTALS_BYTES = 1_600_000;
-    private static final long SUBTOTAL_BYTES = TOTALS_BYTES * PARTITIONS / SUBTOTALS;
+    /** Six stripes are more tasks than a coordinator accepts with its default heap. */
+    private static final QueueLimits LIMITS = new QueueLimits(32, 256, 4L << 30);
 
-    /** A reduce's input is read from its holders' disks, spilled, and read again. */
-    private static final List<Cost> COSTS = List.of(
-            new Cost(3_100, SPLIT_BYTES + MAP_OUTPUT_BYTES),
-            new Cost(49_000, 3 * PARTITION_BYTES),
-            new Cost(250, 3 * SUBTOTAL_BYTES),
-            new Cost(30, 3 * TOTALS_BYTES));
+    private enum Sharing {
+        FOUR_SITES("4 sites share 6 stripes", 6, 4),
+        TWO_SITES("2 sites share 6 stripes", 6, 2),
+        ONE_STRIPE("1 stripe", 1, 2);
 
-    private record Cost(long coreMillis, long diskBytes) {}
+        final String text;
+        final int stripes;
+        final int sites;
+
+        Sharing(String text, int stripes, int sites) {
+            this.text = text;
+            this.stripes = stripes;
+            this.sites = sites;
+        }
+    }
 
     /** @param faults is called just after the job is submitted */
     private record Night(String name, int replicas, long deadlineMillis, BiConsumer<Scenario, FakeJob> faults) {
-        Night(String name, int replicas, BiConsumer<Scenario, FakeJob> faults) {
-            this(name, replicas, 0, faults);
+        Night(String name, BiConsumer<Scenario, FakeJob> faults) {
+            this(name, 2, 0, faults);
         }
 
         Night withDeadline() {
@@ -48,90 +49,110 @@ final class WholeNight {
         }
     }
 
+    private record Run(Night night, Sharing sharing) {
+        String title() {
+            return sharing.text + " | " + night.name();
+        }
+    }
+
     private WholeNight() {}
 
-    /** Runs the nights whose names contain the argument, or all. */
+    /** Runs the nights whose first two columns contain all the arguments. */
     public static void main(String[] arguments) {
         System.out.println(
-                "| Night | Finish, s | Tasks at a, b, c, d | In quarantine | MB | Messages | Core of b, s |");
-        System.out.println("|---|---|---|---|---|---|---|");
-        nights().stream()
-                .filter(night -> arguments.length == 0 || night.name().contains(arguments[0]))
+                "| Stripes | Night | Finish, s | Tasks at a, b, c, d | In quarantine | MB | Messages | Core of b, s |");
+        System.out.println("|---|---|---|---|---|---|---|---|");
+        Arrays.stream(Sharing.values())
+                .flatMap(sharing -> nights(sharing).stream().map(night -> new Run(night, sharing)))
+                .filter(run -> Arrays.stream(arguments).allMatch(run.title()::contains))
                 .toList()
                 .parallelStream()
                 .map(WholeNight::run)
                 .forEachOrdered(System.out::println);
     }
 
-    private static List<Night> nights() {
+    private static List<Night> nights(Sharing sharing) {
+        int stripesAtA = sharing.stripes * 2 / sharing.sites;
+        int maps = stripesAtA * MAPS;
+        int reduces = stripesAtA * partitions(sharing).get(0);
+        int tasks = maps + stripesAtA * partitions(sharing).stream().mapToInt(size -> size).sum();
         List<Night> nights = new ArrayList<>();
-        nights.add(new Night("No fault", 2, (scenario, job) -> {}));
+        nights.add(new Night("No fault", (scenario, job) -> {}));
+        nights.add(new Night("No fault, but a lacks one machine", (scenario, job) -> killAMachine(scenario)));
         nights.add(new Night(
-                "No fault, but a lacks one machine",
-                2,
-                (scenario, job) ->
-                        scenario.engine("a").kill(machinesOfA(scenario).get(0))));
+                "No fault, but a is a fifth slower", (scenario, job) -> scenario.engine("a").pacePercent = 125));
         nights.add(new Night(
                 "3 of a's machines corrupt every task",
-                2,
                 (scenario, job) -> machinesOfA(scenario)
                         .subList(0, 3)
                         .forEach(machine -> machine.afflict(Machine.Defect.FLIPS_BITS))));
-        nights.add(new Night("1% of a's maps are corrupt, on any machine", 2, WholeNight::corruptEveryHundredthMap));
-        nights.add(new Night("a loses a machine in the reduces", 2, (scenario, job) -> {
-            scenario.awaitAttempts("a", MAPS + 1);
-            scenario.engine("a").kill(machinesOfA(scenario).get(0));
+        nights.add(new Night("1% of a's maps are corrupt, on any machine", WholeNight::corruptEveryHundredthMap));
+        nights.add(new Night("a loses a machine late in the reduces", (scenario, job) -> {
+            scenario.awaitAttempts("a", maps + 1);
+            // A reduce reads from every machine until its end, so all that are running start again.
+            for (Machine machine : machinesOfA(scenario)) {
+                machine.life++;
+                machine.running = 0;
+            }
+            killAMachine(scenario);
         }));
-        for (int tasks : List.of(0, MAPS / 2, MAPS, MAPS + PARTITIONS / 2, MAPS + PARTITIONS)) {
-            nights.add(new Night(
-                    "a goes dark after " + tasks + " tasks", 2, (scenario, job) -> goDarkAfter(scenario, tasks)));
+        nights.add(new Night("a is dark from the start", goesDarkAfter(0)));
+        nights.add(new Night("a goes dark after half of its maps", goesDarkAfter(maps / 2)));
+        nights.add(new Night("a goes dark after its maps", goesDarkAfter(maps)));
+        nights.add(new Night("a goes dark after half of its reduces", goesDarkAfter(maps + reduces / 2)));
+        nights.add(new Night("a goes dark at its last task's end", goesDarkAfter(tasks)));
+        if (sharing == Sharing.ONE_STRIPE) {
+            nights.add(new Night("With 3 replicas, a goes dark in its reduces", 3, 0, goesDarkAfter(maps + 1)));
         }
-        nights.add(new Night(
-                "a goes dark at its last task's end",
-                2,
-                (scenario, job) -> goDarkAfter(scenario, job.layout().tasks())));
-        nights.add(new Night(
-                "With 3 replicas, a goes dark after 92000 tasks",
-                3,
-                (scenario, job) -> goDarkAfter(scenario, MAPS + PARTITIONS / 2)));
         for (Machine.Defect defect : List.of(Machine.Defect.FLIPS_BITS, Machine.Defect.NEVER_FINISHES)) {
             String deed = defect == Machine.Defect.FLIPS_BITS ? "always gets wrong" : "never finishes";
             nights.add(new Night(
                     "a " + deed + " every reduce",
-                    2,
-                    (scenario, job) -> afflictA(scenario, defect, task -> task >= MAPS)));
+                    (scenario, job) -> afflictA(scenario, defect, task -> job.roundOf(task) > 0)));
             nights.add(new Night(
-                    "a " + deed + " the last task", 2, (scenario, job) -> afflictA(scenario, defect, job::isLast)));
+                    "a " + deed + " the last task", (scenario, job) -> afflictA(scenario, defect, job::isLast)));
         }
         nights.add(new Night(
                 "a never finishes one reduce",
-                2,
                 (scenario, job) -> afflictA(scenario, Machine.Defect.NEVER_FINISHES, task -> task == MAPS + 7)));
-        nights.add(new Night(
-                "No fault, but a is a fifth slower", 2, (scenario, job) -> scenario.engine("a").pacePercent = 125));
-        nights.add(new Night("a is a third slower, and never finishes the last task", 2, (scenario, job) -> {
+        nights.add(new Night("a is a third slower, and never finishes the last task", (scenario, job) -> {
             scenario.engine("a").pacePercent = 133;
             afflictA(scenario, Machine.Defect.NEVER_FINISHES, job::isLast);
         }));
         nights.addAll(nights.stream()
-                .filter(night -> night.name().matches("No fault.*|.*one reduce|.*slower.*|.*dark at.*"))
+                .filter(night -> night.name().matches("No fault|.*one reduce|.*slower.*"))
                 .map(Night::withDeadline)
                 .toList());
+        // The other ways of sharing are there for comparison.
+        nights.removeIf(night -> sharing != Sharing.FOUR_SITES
+                && !night.name().matches("No fault|.*lacks.*|.*dark (at|in).*|a never finishes one reduce"));
         return nights;
+    }
+
+    /** Of each stripe. */
+    private static List<Integer> partitions(Sharing sharing) {
+        int reduces = IntMath.divide(NightModel.PARTITIONS, sharing.stripes, CEILING);
+        return List.of(reduces, IntMath.divide(reduces, NightModel.REDUCES_PER_SUBTOTAL, CEILING), 1);
     }
 
     private static void corruptEveryHundredthMap(Scenario scenario, FakeJob job) {
         BitSet struck = new BitSet();
         afflictA(scenario, Machine.Defect.FLIPS_BITS, task -> {
-            boolean first = task < MAPS && task % 100 == 0 && !struck.get(task);
+            boolean first = job.roundOf(task) == 0 && job.indexOf(task) % 100 == 0 && !struck.get(task);
             struck.set(task);
             return first;
         });
     }
 
-    private static void goDarkAfter(Scenario scenario, int tasks) {
-        scenario.awaitAttempts("a", tasks);
-        scenario.world.network().cut(scenario.site("a"));
+    private static BiConsumer<Scenario, FakeJob> goesDarkAfter(int tasks) {
+        return (scenario, job) -> {
+            scenario.awaitAttempts("a", tasks);
+            scenario.world.network().cut(scenario.site("a"));
+        };
+    }
+
+    private static void killAMachine(Scenario scenario) {
+        scenario.engine("a").kill(machinesOfA(scenario).get(0));
     }
 
     private static void afflictA(Scenario scenario, Machine.Defect defect, IntPredicate tasks) {
@@ -142,26 +163,26 @@ final class WholeNight {
         return scenario.engine("a").machines();
     }
 
-    private static String run(Night night) {
-        Scenario scenario = new Scenario(World.Shape.of(1, MACHINES), MAPS);
-        for (Node node : scenario.world.nodes()) {
-            node.engine().machines().forEach(machine -> machine.slots = CORES);
-            node.engine().taskMillis = WholeNight::taskMillis;
-            node.engine().jitterPercent = JITTER_PERCENT;
-        }
-        FakeJob job = scenario.submit(
-                new FakeJob("night", "settlement", scenario.dataset, List.of(PARTITIONS, SUBTOTALS, 1), SPLIT_BYTES)
-                        .preferring(scenario.world.federation().sites())
-                        .writing(MAP_OUTPUT_BYTES, 3_400_000)
-                        .withReplicas(night.replicas())
-                        .withDeadline(night.deadlineMillis()));
-        night.faults().accept(scenario, job);
+    private static String run(Run run) {
+        Scenario scenario = new Scenario(World.Shape.of(1, NightModel.MACHINES), MAPS, LIMITS);
+        scenario.world.nodes().forEach(node -> NightModel.applyTo(node.engine()));
+        int stripes = run.sharing().stripes;
+        Specification striped =
+                Specification.newBuilder().setStripes(stripes == 1 ? 0 : stripes).build();
+        FakeJob job = scenario.submit(new FakeJob(
+                        "night", "settlement", scenario.dataset, partitions(run.sharing()), NightModel.SPLIT_BYTES, striped)
+                .preferring(scenario.world.federation().sites())
+                .sharedBy(stripes == 1 ? 0 : run.sharing().sites)
+                .writing(NightModel.MAP_OUTPUT_BYTES / stripes, 3_400_000 / stripes)
+                .withReplicas(run.night().replicas())
+                .withDeadline(run.night().deadlineMillis()));
+        run.night().faults().accept(scenario, job);
         long millis = scenario.awaitCommit(job);
         TrafficMeter traffic = scenario.world.oracle().traffic();
         return String.format(
                 Locale.ROOT,
                 "| %s | %,d | %s | %d | %d | %,d | %.1f |",
-                night.name(),
+                run.title(),
                 millis / 1_000,
                 scenario.world.nodes().stream()
                         .map(node -> Integer.toString(node.engine().computed().size()))
@@ -170,12 +191,5 @@ final class WholeNight {
                 traffic.totalBytes() / 1_000_000,
                 traffic.totalMessages(),
                 scenario.site("b").coreNanos / 1e9);
-    }
-
-    /** Computing and waiting for the disk do not overlap. A disk is shared by as many tasks as the round has left for it. */
-    private static long taskMillis(OpenedJob open, int task) {
-        int round = open.job.layout().roundOf(task);
-        long sharers = Math.min(CORES, (open.pending(round) + MACHINES - 1) / MACHINES);
-        return COSTS.get(round).coreMillis() + sharers * COSTS.get(round).diskBytes() / DISK_BYTES_PER_MILLI;
     }
 }
