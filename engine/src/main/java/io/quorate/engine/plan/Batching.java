@@ -8,9 +8,11 @@ import io.quorate.protocol.wire.Specification;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.Set;
 
 /**
  * Cuts one job's maps into batches. Every batch adds a block to every partition, so there should be few. But a batch runs on
@@ -38,6 +40,15 @@ public final class Batching {
     private static final long LEAST_LARGE_MAP_BYTES = 32 << 20;
 
     private static final int FEW_MAPS = 4;
+
+    /** If more than one machine in so many has had a slow run, the batches are too large for the site. */
+    private static final int MACHINES_PER_SLOW_MACHINE = 8;
+
+    /** Every reduce reads each stage's shuffle, so beyond this many, smaller batches are the lesser cost. */
+    private static final int MANY_STAGES = 64;
+
+    /** Those that have had a slow run since batches last shrank. */
+    private final Set<String> slowMachines = new HashSet<>();
 
     private final long mapBytes;
     private final Map<Integer, List<String>> hostsByMap = new HashMap<>();
@@ -97,11 +108,18 @@ public final class Batching {
         return hostsByMap.getOrDefault(map, List.of());
     }
 
+    /** Notes a slow run on this machine, and tells whether batches should shrink everywhere. */
+    boolean isTooSlow(String machine, int machines, int stages) {
+        slowMachines.add(machine);
+        return slowMachines.size() * MACHINES_PER_SLOW_MACHINE > machines || stages >= MANY_STAGES;
+    }
+
     /**
      * Makes later batches a quarter the size of this stage's largest, since one of its runs was too slow or too large. But
      * a few maps that are known to fit stay together: batches of three large maps shrink to two, not to one.
      */
     void shrink(Stage stage, int fittingMaps) {
+        slowMachines.clear();
         int largest = stage.batches().stream().mapToInt(List::size).max().orElseThrow();
         mostMaps = Math.min(mostMaps, Math.max(largest / 4, Ints.constrainToRange(fittingMaps, 1, FEW_MAPS)));
     }

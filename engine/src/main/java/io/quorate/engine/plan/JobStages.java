@@ -1,6 +1,7 @@
 package io.quorate.engine.plan;
 
 import static com.google.common.base.Preconditions.checkState;
+import static io.quorate.engine.plan.AttemptReporter.trouble;
 
 import io.quorate.engine.model.Assignment;
 import io.quorate.engine.model.AttemptOutcome;
@@ -12,42 +13,25 @@ import io.quorate.engine.plan.RunState.BatchId;
 import io.quorate.protocol.model.Stripes;
 import io.quorate.protocol.model.TaskLayout;
 import io.quorate.protocol.wire.Attempt;
-import io.quorate.protocol.wire.EngineEvent;
-import io.quorate.protocol.wire.Mended;
 import io.quorate.protocol.wire.RunTasks;
-import io.quorate.protocol.wire.Trouble;
-import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.OptionalInt;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.TreeSet;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 
 /**
  * The stages of one open job. Spark decides when and where a batch runs, and runs it again if it fails or its output
  * is lost. Each run first asks here which of its tasks are still wanted, and then reports each as it ends.
- *
- * <p>A stage cannot be changed once Spark has it. So when it no longer fits, it is <em>withdrawn</em>: its tasks that
- * have not started wait for a new stage, and its remaining batches run nothing. That happens when a batch is slow or
- * too large, when a batch lands on a machine that it must avoid, when the stage names too few of the machines that it
- * could now use, and when an output that the stage reads has been replaced.
+ * {@link StageTable} makes the stages, and withdraws them.
  */
 public final class JobStages {
-    /** If more than one machine in so many has had a slow run, the batches are too large for the site. */
-    private static final int MACHINES_PER_SLOW_MACHINE = 8;
-    /** Every reduce reads each stage's shuffle, so beyond this many, smaller batches are the lesser cost. */
-    private static final int MANY_STAGES = 64;
-    /** Beyond this, tasks are collected for a tick, so that a trickle of requests does not make a shuffle of each. */
-    private static final int MOST_STAGES_AT_ONCE = 6;
 
     /** Five seconds between tries to replace a lost output that could not be made. */
     private static final int RETRY_TICKS = 10;
@@ -55,24 +39,14 @@ public final class JobStages {
     private final JobHandle job;
     private final TaskLayout layout;
     private final ExecutorRegistry executors;
-    private final PlannerEffects effects;
+    private final AttemptReporter reporter;
+    private final StageTable stages;
     private final JobRounds rounds;
     private final Function<RoundState, Speculation> newSpeculation;
     private final Map<RoundState, Speculation> speculations = new HashMap<>();
-    private final List<Stage> stages = new ArrayList<>();
-    private final List<BatchQueue> batchQueues = new ArrayList<>();
-    /** By stage number. */
-    private final List<RoundState> roundsOfStages = new ArrayList<>();
-
-    private final Set<Integer> unfinishedStages = new HashSet<>();
-
-    /** The unfinished stages that name their machines, until they are withdrawn. */
-    private final Set<Integer> restrictedStages = new TreeSet<>();
 
     private final Map<BatchId, Long> latestRuns = new HashMap<>();
     private final Map<Long, RunState> runs = new TreeMap<>();
-    /** Those that have had a slow run since batches last shrank. */
-    private final Set<String> slowMachines = new HashSet<>();
 
     private final Batching batching;
     private final IsolatedRetries isolatedRetries = new IsolatedRetries();
@@ -80,8 +54,6 @@ public final class JobStages {
     private final Placement placement;
 
     private long ticks;
-    /** A stage of the first round that Spark has not started. The next stripe's waits, so that stripes end in turn. */
-    private OptionalInt stageInFront = OptionalInt.empty();
 
     JobStages(
             JobHandle job,
@@ -92,12 +64,13 @@ public final class JobStages {
         this.job = job;
         this.layout = job.layout();
         this.executors = executors;
-        this.effects = effects;
+        this.reporter = new AttemptReporter(job, effects);
         this.batching = new Batching(job.specification());
         this.placement = new Placement(executors);
         Set<String> overtaken = new HashSet<>();
         this.readFailures = new ReadFailures(job, effects);
         this.rounds = new JobRounds(job);
+        this.stages = new StageTable(rounds, executors, batching, placement, isolatedRetries, reporter);
         this.newSpeculation = round -> new Speculation(round, executors, placement, machinesPerSpeculation, overtaken);
         suspects.forEach(isolatedRetries::suspect);
     }
@@ -113,7 +86,7 @@ public final class JobStages {
     /** The maps were started before the store had said where all their splits lie. Those still to run are placed anew. */
     public void locatedLate(Map<Integer, List<String>> hosts) {
         batching.locatedLate(hosts);
-        stages.stream().filter(stage -> stage.round() == 0).forEach(this::withdraw);
+        stages.all().stream().filter(stage -> stage.round() == 0).forEach(this::withdraw);
     }
 
     void ask(RunTasks request) {
@@ -131,7 +104,7 @@ public final class JobStages {
                 int task = job.ownTask(jobTask);
                 rounds.of(layout.roundOf(task), stripes.stripeOf(jobTask)).ask(task, how);
             } else {
-                send(trouble(job.id(), jobTask, "", "job " + job.id() + " has no task " + jobTask));
+                reporter.send(trouble(job.id(), jobTask, "", "job " + job.id() + " has no task " + jobTask));
             }
         }
     }
@@ -139,15 +112,13 @@ public final class JobStages {
     /** Ends a scan that another has replaced. */
     private void retire(RoundState scan) {
         scan.clear();
-        runs.values().stream().filter(run -> roundOf(run.stage).equals(scan)).forEach(RunState::stop);
-    }
-
-    private RoundState roundOf(Stage stage) {
-        return roundsOfStages.get(stage.number());
+        runs.values().stream()
+                .filter(run -> stages.roundOf(run.stage).equals(scan))
+                .forEach(RunState::stop);
     }
 
     private Speculation speculationOf(Stage stage) {
-        return speculations.computeIfAbsent(roundOf(stage), newSpeculation);
+        return speculations.computeIfAbsent(stages.roundOf(stage), newSpeculation);
     }
 
     void tick() {
@@ -158,9 +129,9 @@ public final class JobStages {
             speculationOf(run.stage).tick(run);
         }
         placement.tick();
-        for (int number : List.copyOf(restrictedStages)) {
-            if (placement.widen(stages.get(number))) {
-                withdraw(stages.get(number));
+        for (Stage stage : stages.restricted()) {
+            if (placement.widen(stage)) {
+                withdraw(stage);
             }
         }
         if (++ticks % RETRY_TICKS == 0) {
@@ -171,26 +142,32 @@ public final class JobStages {
                 }
             }
         }
-        submitWaiting(false);
+        stages.submitWaiting(false);
     }
 
     /** While few machines are slow, only their runs give tasks up, so that the others keep their large batches. */
     private void relieve(RunState slow) {
-        slowMachines.add(slow.machine.name());
-        if (slowMachines.size() * MACHINES_PER_SLOW_MACHINE > executors.names().size()
-                || stages.size() >= MANY_STAGES) {
+        if (batching.isTooSlow(
+                slow.machine.name(), executors.names().size(), stages.all().size())) {
             shrinkBatches(slow.stage, 1);
             return;
         }
         while (slow.tasks.size() > 1) {
-            roundOf(slow.stage).putBackFirst(slow.tasks.removeLast());
+            stages.roundOf(slow.stage).putBackFirst(slow.tasks.removeLast());
         }
     }
 
     private void shrinkBatches(Stage stage, int fittingMaps) {
-        slowMachines.clear();
         batching.shrink(stage, fittingMaps);
         withdraw(stage);
+    }
+
+    private void withdraw(Stage stage) {
+        stages.withdraw(stage, runs.values());
+    }
+
+    void step() {
+        stages.step();
     }
 
     /** The runs whose task another run has ended first. */
@@ -202,7 +179,7 @@ public final class JobStages {
     }
 
     boolean hasUnfinishedStage() {
-        return !unfinishedStages.isEmpty();
+        return stages.hasUnfinished();
     }
 
     /** Whether a task waits because it must avoid every executor that there is. */
@@ -210,94 +187,6 @@ public final class JobStages {
         return rounds.all().stream()
                 .flatMap(round -> round.waitingRequests().stream())
                 .anyMatch(placement::needsReleasedMachine);
-    }
-
-    void step() {
-        if (unfinishedStages.size()
-                < MOST_STAGES_AT_ONCE + 2 * job.specification().getStripes()) {
-            submitWaiting(true);
-        }
-    }
-
-    private void submitWaiting(boolean inTurn) {
-        for (RoundState round : rounds.all()) {
-            boolean waitsForTurn = inTurn && round.round() == 1 && stageInFront.isPresent();
-            if (round.hasWaiting()
-                    && !waitsForTurn
-                    && (round.round() == 0
-                            ? !batching.isLocating()
-                            : rounds.before(round).isComplete())) {
-                submitWaiting(round);
-            }
-        }
-    }
-
-    /** Answers from the outputs that are still good, and makes stages of the other tasks. */
-    private void submitWaiting(RoundState state) {
-        int round = state.round();
-        int stripe = state.stripes().get(0);
-        RoundInput input = round == 0 ? RoundInput.NONE : rounds.before(state).asInput(stripe);
-        Map<Stage.Request, List<Integer>> alike = new LinkedHashMap<>();
-        Set<Stage.Request> placeable = state.waitingRequests();
-        placeable.removeIf(placement::needsReleasedMachine);
-        if (placeable.isEmpty()) {
-            return;
-        }
-        state.takeWaiting(placeable).forEach((task, request) -> {
-            Optional<RoundState.Output> good = state.output(task)
-                    .filter(output -> !request.again() && output.inputFingerprint() == inputFingerprint(state, task));
-            if (good.isPresent()) {
-                report(state, good.get().attempts(), input, true);
-            } else {
-                alike.computeIfAbsent(request, key -> new ArrayList<>()).add(task);
-            }
-        });
-        alike.forEach((request, tasks) -> {
-            List<MachineInfo> machines = placement.restriction(request);
-            int scan = rounds.of(0, stripe).stripes().get(0);
-            Stage stage = new Stage(
-                    job,
-                    stages.size(),
-                    round,
-                    state.stripes(),
-                    scan,
-                    batches(round, tasks),
-                    input,
-                    request,
-                    machines,
-                    pairs(round, request, tasks));
-            stages.add(stage);
-            roundsOfStages.add(state);
-            if (round == 1 && rounds.before(state).stripes().size() > 1) {
-                stageInFront = OptionalInt.of(stage.number());
-            }
-            batchQueues.add(new BatchQueue(stage.batches(), batching::hostsOf));
-            unfinishedStages.add(stage.number());
-            if (!machines.isEmpty()) {
-                restrictedStages.add(stage.number());
-            }
-            tasks.forEach(task -> state.assign(task, stage));
-            effects.stages().add(stage);
-        });
-    }
-
-    private int pairs(int round, Stage.Request request, List<Integer> tasks) {
-        int ahead = rounds.all().stream()
-                .filter(other -> other.round() == round)
-                .mapToInt(RoundState::assignedCount)
-                .sum();
-        boolean mayPair = round > 0 && tasks.stream().noneMatch(isolatedRetries::covers);
-        return mayPair ? placement.pairs(request, tasks.size(), ahead) : 0;
-    }
-
-    private long inputFingerprint(RoundState round, int task) {
-        return round.round() == 0 ? 0 : rounds.before(round).fingerprintOf(layout.indexOf(task));
-    }
-
-    private List<List<Integer>> batches(int round, List<Integer> tasks) {
-        return round == 0
-                ? batching.cut(tasks, executors.mostCores())
-                : tasks.stream().map(List::of).toList();
     }
 
     /** By the first task of each of the stage's batches, the hosts that have its input. */
@@ -319,29 +208,27 @@ public final class JobStages {
         Optional<MachineInfo> machine = executors.find(executor);
         BatchId batchId = new BatchId(stageNumber, sparkTask);
         // Without an unfinished stage, Spark waits for no run, and would not try this one again if it failed.
-        if (machine.isEmpty() || unfinishedStages.isEmpty() || latestRuns.getOrDefault(batchId, -1L) > runId) {
+        if (machine.isEmpty() || !stages.hasUnfinished() || latestRuns.getOrDefault(batchId, -1L) > runId) {
             return Optional.empty();
         }
-        Stage stage = stages.get(stageNumber);
-        int batch =
-                batchQueues.get(stageNumber).batchOf(sparkTask, machine.get().host());
-        leaveFront(stageNumber);
+        Stage stage = stages.all().get(stageNumber);
+        BatchQueue queue = stages.started(stage);
+        int batch = queue.batchOf(sparkTask, machine.get().host());
         Optional<Long> earlier = Optional.ofNullable(latestRuns.put(batchId, runId));
         earlier.ifPresent(id -> replaceRun(id, stage));
-        boolean fits =
-                inputIsCurrent(stage) && placement.acceptable(stage.request()).contains(machine.get());
-        if (!fits && !assignedTasks(stage, batch).isEmpty()) {
+        boolean fits = stages.inputIsCurrent(stage)
+                && placement.acceptable(stage.request()).contains(machine.get());
+        if (!fits && !stages.assignedTasks(stage, batch).isEmpty()) {
             withdraw(stage);
         }
-        List<Integer> tasks = assignedTasks(stage, batch);
+        List<Integer> tasks = stages.assignedTasks(stage, batch);
         boolean isolated = tasks.stream().anyMatch(isolatedRetries::covers);
-        long fingerprint =
-                inputFingerprint(roundOf(stage), stage.batches().get(batch).get(0));
+        long fingerprint = stages.inputFingerprint(
+                stages.roundOf(stage), stage.batches().get(batch).get(0));
         runs.put(runId, new RunState(runId, stage, batch, machine.get(), isolated, fingerprint, tasks));
         boolean afresh = stage.request().again() || earlier.isPresent();
-        List<Integer> following = batchQueues
-                .get(stageNumber)
-                .following(batch, machine.get(), executors.names().size() == 1)
+        List<Integer> following = queue.following(
+                        batch, machine.get(), executors.names().size() == 1)
                 .filter(next -> stage.round() == 0 && next < stage.batches().size())
                 .map(stage.batches()::get)
                 .orElse(List.of());
@@ -350,48 +237,16 @@ public final class JobStages {
         return Optional.of(new Assignment(runId, machine.get(), taskBatch));
     }
 
-    private void leaveFront(int stageNumber) {
-        if (stageInFront.equals(OptionalInt.of(stageNumber))) {
-            stageInFront = OptionalInt.empty();
-        }
-    }
-
-    private boolean inputIsCurrent(Stage stage) {
-        return stage.round() == 0 || rounds.before(roundOf(stage)).isCurrent(stage.input());
-    }
-
     private void replaceRun(long earlierId, Stage stage) {
         // A run that never said that it had ended may have killed its JVM.
         Optional.ofNullable(runs.remove(earlierId)).map(run -> run.tasks.peek()).ifPresent(isolatedRetries::suspect);
-        RoundState state = roundOf(stage);
+        RoundState state = stages.roundOf(stage);
         // The last round's outputs are in the store, whatever becomes of the run.
         for (int task : stage.writesShuffle() ? state.tasksOf(earlierId) : List.<Integer>of()) {
             state.discard(task);
             if (!state.isPending(task)) {
                 state.assign(task, stage);
             }
-        }
-    }
-
-    private List<Integer> assignedTasks(Stage stage, int batch) {
-        return stage.batches().get(batch).stream()
-                .filter(task -> roundOf(stage).isAssigned(task, stage))
-                .toList();
-    }
-
-    private void withdraw(Stage stage) {
-        restrictedStages.remove(stage.number());
-        Set<Integer> running = new HashSet<>();
-        for (RunState run : runs.values()) {
-            if (run.stage.number() == stage.number() && !run.tasks.isEmpty()) {
-                running.add(run.tasks.peek());
-                run.tasks.retainAll(List.of(run.tasks.peek()));
-            }
-        }
-        for (int batch = 0; batch < stage.batches().size(); batch++) {
-            assignedTasks(stage, batch).stream()
-                    .filter(task -> !running.contains(task))
-                    .forEach(roundOf(stage)::putBack);
         }
     }
 
@@ -412,7 +267,7 @@ public final class JobStages {
         int task = run.tasks.remove();
         run.endedTasks++;
         speculationOf(run.stage).taskEnded(run, task, report, runs.values());
-        RoundState state = roundOf(run.stage);
+        RoundState state = stages.roundOf(run.stage);
         if (report instanceof TaskReport.Computed computed) {
             int reported = computed.attempts().get(0).getTask();
             checkState(reported == task, "run %s reports task %s, not %s", runId, reported, task);
@@ -428,7 +283,7 @@ public final class JobStages {
             isolatedRetries.succeeded(task);
             answer(run.stage, computed.attempts());
         } else if (report instanceof TaskReport.InputMissing missing) {
-            List<Long> lost = readFailures.runsToReplace(rounds.before(roundOf(run.stage)), task, missing);
+            List<Long> lost = readFailures.runsToReplace(rounds.before(stages.roundOf(run.stage)), task, missing);
             readFailed(run, task, lost, false, "a block is incomplete");
         } else {
             endedWithoutOutput(run, task, ((TaskReport.NoOutput) report).outcome());
@@ -449,18 +304,18 @@ public final class JobStages {
             readFailed(run, task, writers, true, damage.description());
         } else {
             isolatedRetries.suspect(task);
-            roundOf(run.stage).putBack(task);
+            stages.roundOf(run.stage).putBack(task);
         }
     }
 
     private void readFailed(RunState run, int task, List<Long> upstreamRuns, boolean altered, String description) {
-        RoundState state = roundOf(run.stage);
+        RoundState state = stages.roundOf(run.stage);
         if (readFailures.isTooOften(task)) {
             String text = "its input was unreadable again: " + description;
             failed(run.stage, trouble(job.id(), task, run.machine.name(), text));
             return;
         }
-        RoundState upstream = rounds.before(roundOf(run.stage));
+        RoundState upstream = rounds.before(stages.roundOf(run.stage));
         state.putBack(task);
         for (long upstreamRun : upstreamRuns) {
             if (readFailures.needsAnotherReader(upstream, upstreamRun, run.machine.name(), altered, description)) {
@@ -489,13 +344,13 @@ public final class JobStages {
         for (int stripe : stage.stripes()) {
             rounds.newScan(List.of(stripe)).ask(attempt.getTask(), new Stage.Request(true, Set.of()));
         }
-        retire(roundOf(stage));
+        retire(stages.roundOf(stage));
     }
 
     private void answer(Stage stage, List<Attempt> attempts) {
-        roundOf(stage).release(attempts.get(0).getTask());
+        stages.roundOf(stage).release(attempts.get(0).getTask());
         readFailures.forget(attempts.get(0).getTask());
-        report(roundOf(stage), attempts, stage.input(), false);
+        reporter.report(stages.roundOf(stage), attempts, stage.input(), false);
     }
 
     /** If the run failed, Spark will try the batch again, so its tasks stay with their stage. */
@@ -515,12 +370,7 @@ public final class JobStages {
     public void diskFailed(long runId, String description) {
         RunState run = runs.get(runId);
         if (run != null && !run.tasks.isEmpty() && placement.avoid(run.machine.name())) {
-            Mended.Builder notice = Mended.newBuilder()
-                    .setJobId(job.id())
-                    .setTask(job.jobTask(run.tasks.element(), run.stage.stripes().get(0)))
-                    .setDescription(description)
-                    .setMachineWithDiskError(run.machine.name());
-            effects.events().add(EngineEvent.newBuilder().setMended(notice).build());
+            reporter.diskFailed(run, description);
         }
     }
 
@@ -534,54 +384,22 @@ public final class JobStages {
      * no different.
      */
     public void stageEnded(int stageNumber, Optional<String> error) {
-        Stage stage = stages.get(stageNumber);
-        leaveFront(stageNumber);
-        unfinishedStages.remove(stageNumber);
-        restrictedStages.remove(stageNumber);
-        boolean troubled = error.isPresent() && inputIsCurrent(stage) && !placement.isTooWide(stage);
-        runs.values().removeIf(run -> run.stage.number() == stageNumber || unfinishedStages.isEmpty());
+        Stage stage = stages.all().get(stageNumber);
+        stages.ended(stage);
+        boolean troubled = error.isPresent() && stages.inputIsCurrent(stage) && !placement.isTooWide(stage);
+        runs.values().removeIf(run -> run.stage.number() == stageNumber || !stages.hasUnfinished());
         for (int batch = 0; batch < stage.batches().size(); batch++) {
-            for (int task : assignedTasks(stage, batch)) {
+            for (int task : stages.assignedTasks(stage, batch)) {
                 if (troubled) {
                     failed(stage, trouble(job.id(), task, "", "Spark gave its stage up: " + error.orElseThrow()));
                 } else {
-                    roundOf(stage).putBack(task);
+                    stages.roundOf(stage).putBack(task);
                 }
             }
         }
-        if (unfinishedStages.isEmpty()) {
+        if (!stages.hasUnfinished()) {
             // Spark may have been making a finished stage's lost outputs again, for a stage that has now ended.
             rounds.all().forEach(RoundState::putAllBack);
         }
-    }
-
-    /** Gives each stripe's attempt the number that the coordinator knows. */
-    private void report(RoundState round, List<Attempt> attempts, RoundInput input, boolean repeated) {
-        checkState(
-                attempts.size() == round.stripes().size(),
-                "%s attempts for the stripes %s",
-                attempts.size(),
-                round.stripes());
-        for (int index = 0; index < attempts.size(); index++) {
-            send(attempts.get(index).toBuilder()
-                    .setTask(job.jobTask(
-                            attempts.get(index).getTask(), round.stripes().get(index)))
-                    .setConsumed(input.wanted().lineage())
-                    .setRepeated(repeated)
-                    .build());
-        }
-    }
-
-    static Attempt trouble(String jobId, int task, String machine, String description) {
-        return Attempt.newBuilder()
-                .setJobId(jobId)
-                .setTask(task)
-                .setMachine(machine)
-                .setTrouble(Trouble.newBuilder().setDescription(description))
-                .build();
-    }
-
-    private void send(Attempt attempt) {
-        effects.events().add(EngineEvent.newBuilder().setAttempt(attempt).build());
     }
 }

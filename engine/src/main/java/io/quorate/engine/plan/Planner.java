@@ -75,7 +75,8 @@ public final class Planner {
             return;
         }
         for (int task : request.getTasksList()) {
-            Attempt attempt = JobStages.trouble(request.getJobId(), task, "", "the job is not open in the engine");
+            Attempt attempt =
+                    AttemptReporter.trouble(request.getJobId(), task, "", "the job is not open in the engine");
             effects.events().add(EngineEvent.newBuilder().setAttempt(attempt).build());
         }
     }

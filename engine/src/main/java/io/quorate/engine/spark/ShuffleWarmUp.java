@@ -7,12 +7,17 @@ import java.io.IOException;
 import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.apache.spark.TaskContext;
 import org.apache.spark.api.java.JavaRDD;
 import org.apache.spark.api.java.JavaSparkContext;
 import org.apache.spark.util.TaskCompletionListener;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import scala.Tuple2;
 
 /**
@@ -20,6 +25,11 @@ import scala.Tuple2;
  * driver and in the executors, so that a standby's first real job does not wait for that.
  */
 final class ShuffleWarmUp {
+    private static final Logger LOG = LoggerFactory.getLogger(ShuffleWarmUp.class);
+
+    /** After an executor has joined. */
+    private static final int MOST_JOBS = 48;
+
     private static final int LEAST_TASKS = 32;
 
     /** Spark spreads tasks over the executors, so this reaches every machine of a large site. */
@@ -31,10 +41,37 @@ final class ShuffleWarmUp {
     /** Real jobs' serials start at one, so the driver answers these messages and does nothing. */
     private static final int NO_JOB = 0;
 
-    private ShuffleWarmUp() {}
+    private final AtomicInteger jobsLeft = new AtomicInteger();
+    private final AtomicBoolean running = new AtomicBoolean();
+
+    void executorJoined(int warmUpJobs) {
+        jobsLeft.set(Math.min(warmUpJobs, MOST_JOBS));
+    }
+
+    /** Whether jobs are left and none is running. If so, the caller must go on to {@link #runWhile}. */
+    boolean begin() {
+        return jobsLeft.get() > 0 && running.compareAndSet(false, true);
+    }
+
+    void runWhile(BooleanSupplier isIdle, JavaSparkContext spark, int cores) {
+        try {
+            while (isIdle.getAsBoolean() && jobsLeft.get() > 0) {
+                jobsLeft.decrementAndGet();
+                run(spark, cores);
+            }
+            LOG.info("The shuffle has warmed up, with {} jobs left", jobsLeft);
+        } catch (Exception e) {
+            jobsLeft.set(0);
+            LOG.warn(
+                    "The shuffle's warm-up ends early, so the first job will be slower: {}",
+                    SparkDriver.firstLineOf(e));
+        } finally {
+            running.set(false);
+        }
+    }
 
     /** Returns when the job has ended. */
-    static void run(JavaSparkContext spark, int cores) {
+    private static void run(JavaSparkContext spark, int cores) {
         int tasks = Ints.constrainToRange(cores, LEAST_TASKS, MOST_TASKS);
         JavaRDD<Tuple2<Integer, ShuffleBlock>> shuffle = JobShuffles.shuffle(
                 new PlacedRdd<>(

@@ -29,6 +29,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntFunction;
@@ -56,9 +57,6 @@ public final class SparkDriver {
     /** Spark asks where each batch of a stage should run, and one answer serves them all. */
     private static final long PLACEMENT_MILLIS = 100;
 
-    /** Of {@link ShuffleWarmUp}, after an executor has joined. */
-    private static final int SHUFFLE_WARM_UPS = 48;
-
     /** Gives one thread at a time the planner, and then does what the planner has decided. */
     public interface Owner {
         /** Empty if Spark is stopping, when nothing that it says counts. */
@@ -76,8 +74,7 @@ public final class SparkDriver {
     private final Owner owner;
     private final DynamicAllocation allocation;
     private final AtomicBoolean awaitingExecutor = new AtomicBoolean();
-    private final AtomicInteger warmUpsLeft = new AtomicInteger();
-    private final AtomicBoolean warmingUp = new AtomicBoolean();
+    private final ShuffleWarmUp warmUp = new ShuffleWarmUp();
     private final AtomicInteger datasetsBeingHashed = new AtomicInteger();
     private final AtomicInteger submissions = new AtomicInteger();
     private final JavaSparkContext spark;
@@ -125,28 +122,14 @@ public final class SparkDriver {
 
     /** Runs the warm-up jobs that new executors need, for as long as there is no real work. Returns at once. */
     public void warmUp(int cores) {
-        if (mayWarmUp() && warmingUp.compareAndSet(false, true)) {
+        BooleanSupplier isIdle = () -> jobs.isEmpty() && datasetsBeingHashed.get() == 0;
+        if (isIdle.getAsBoolean() && warmUp.begin()) {
             threads.execute(() -> {
-                try {
-                    label("warm-up", "Warming up", "warm-up");
-                    while (mayWarmUp()) {
-                        warmUpsLeft.decrementAndGet();
-                        ShuffleWarmUp.run(spark, cores);
-                    }
-                    freeBroadcasts();
-                    LOG.info("The shuffle has warmed up, with {} jobs left", warmUpsLeft);
-                } catch (Exception e) {
-                    warmUpsLeft.set(0);
-                    LOG.warn("The shuffle's warm-up ends early, so the first job will be slower: {}", firstLineOf(e));
-                } finally {
-                    warmingUp.set(false);
-                }
+                label("warm-up", "Warming up", "warm-up");
+                warmUp.runWhile(isIdle, spark, cores);
+                freeBroadcasts();
             });
         }
-    }
-
-    private boolean mayWarmUp() {
-        return warmUpsLeft.get() > 0 && jobs.isEmpty() && datasetsBeingHashed.get() == 0;
     }
 
     /** Returns at once. The hosts that have a batch's input are listed under its first task. */
@@ -335,7 +318,7 @@ public final class SparkDriver {
             long heapBytes = settings.isEmbedded() ? Runtime.getRuntime().maxMemory() : executorHeapBytes;
             shareBytes = MachineSettings.shareBytes(heapBytes, cores);
             int warmUpJobs = allocation.keepsExecutors() ? settings.warmUpJobs() : 0;
-            warmUpsLeft.set(Math.min(warmUpJobs, SHUFFLE_WARM_UPS));
+            warmUp.executorJoined(warmUpJobs);
             executors.put(
                     added.executorId(), new Messages.Welcome(host, cores, warmUpJobs, settings.machineSettings()));
         }

@@ -1,0 +1,54 @@
+package io.quorate.engine.plan;
+
+import static com.google.common.base.Preconditions.checkState;
+
+import io.quorate.engine.model.JobHandle;
+import io.quorate.protocol.wire.Attempt;
+import io.quorate.protocol.wire.EngineEvent;
+import io.quorate.protocol.wire.Mended;
+import io.quorate.protocol.wire.Trouble;
+import java.util.List;
+
+/** Tells the coordinator how one job's tasks have ended, under the numbers that it knows them by. */
+record AttemptReporter(JobHandle job, PlannerEffects effects) {
+
+    /** Gives each stripe's attempt the number that the coordinator knows. */
+    void report(RoundState round, List<Attempt> attempts, RoundInput input, boolean repeated) {
+        checkState(
+                attempts.size() == round.stripes().size(),
+                "%s attempts for the stripes %s",
+                attempts.size(),
+                round.stripes());
+        for (int index = 0; index < attempts.size(); index++) {
+            send(attempts.get(index).toBuilder()
+                    .setTask(job.jobTask(
+                            attempts.get(index).getTask(), round.stripes().get(index)))
+                    .setConsumed(input.wanted().lineage())
+                    .setRepeated(repeated)
+                    .build());
+        }
+    }
+
+    static Attempt trouble(String jobId, int task, String machine, String description) {
+        return Attempt.newBuilder()
+                .setJobId(jobId)
+                .setTask(task)
+                .setMachine(machine)
+                .setTrouble(Trouble.newBuilder().setDescription(description))
+                .build();
+    }
+
+    void send(Attempt attempt) {
+        effects.events().add(EngineEvent.newBuilder().setAttempt(attempt).build());
+    }
+
+    /** The run's current task has met an error of its machine's disk. */
+    void diskFailed(RunState run, String description) {
+        Mended.Builder notice = Mended.newBuilder()
+                .setJobId(job.id())
+                .setTask(job.jobTask(run.tasks.element(), run.stage.stripes().get(0)))
+                .setDescription(description)
+                .setMachineWithDiskError(run.machine.name());
+        effects.events().add(EngineEvent.newBuilder().setMended(notice).build());
+    }
+}

@@ -1,0 +1,219 @@
+package io.quorate.engine.plan;
+
+import io.quorate.engine.model.JobHandle;
+import io.quorate.engine.model.MachineInfo;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalInt;
+import java.util.Set;
+import java.util.TreeSet;
+
+/**
+ * Makes stages of one job's waiting tasks, and knows which of them Spark has not finished.
+ *
+ * <p>A stage cannot be changed once Spark has it. So when it no longer fits, it is <em>withdrawn</em>: its tasks that
+ * have not started wait for a new stage, and its remaining batches run nothing. That happens when a batch is slow or
+ * too large, when a batch lands on a machine that it must avoid, when the stage names too few of the machines that it
+ * could now use, and when an output that the stage reads has been replaced.
+ */
+final class StageTable {
+    /** Beyond this, tasks are collected for a tick, so that a trickle of requests does not make a shuffle of each. */
+    private static final int MOST_STAGES_AT_ONCE = 6;
+
+    private final JobHandle job;
+    private final JobRounds rounds;
+    private final ExecutorRegistry executors;
+    private final Batching batching;
+    private final Placement placement;
+    private final IsolatedRetries isolatedRetries;
+    private final AttemptReporter reporter;
+
+    private final List<Stage> stages = new ArrayList<>();
+
+    private final List<BatchQueue> batchQueues = new ArrayList<>();
+
+    /** By stage number. */
+    private final List<RoundState> roundsOfStages = new ArrayList<>();
+
+    private final Set<Integer> unfinishedStages = new HashSet<>();
+
+    /** The unfinished stages that name their machines, until they are withdrawn. */
+    private final Set<Integer> restrictedStages = new TreeSet<>();
+
+    /** A stage of the first round that Spark has not started. The next stripe's waits, so that stripes end in turn. */
+    private OptionalInt stageInFront = OptionalInt.empty();
+
+    StageTable(
+            JobRounds rounds,
+            ExecutorRegistry executors,
+            Batching batching,
+            Placement placement,
+            IsolatedRetries isolatedRetries,
+            AttemptReporter reporter) {
+        this.job = reporter.job();
+        this.rounds = rounds;
+        this.executors = executors;
+        this.batching = batching;
+        this.placement = placement;
+        this.isolatedRetries = isolatedRetries;
+        this.reporter = reporter;
+    }
+
+    /** In the order of their numbers. */
+    List<Stage> all() {
+        return Collections.unmodifiableList(stages);
+    }
+
+    boolean hasUnfinished() {
+        return !unfinishedStages.isEmpty();
+    }
+
+    /** The unfinished stages that name their machines, and have not been withdrawn. */
+    List<Stage> restricted() {
+        return restrictedStages.stream().map(stages::get).toList();
+    }
+
+    /** Spark has started a task of this stage. Returns the queue from which that takes its batch. */
+    BatchQueue started(Stage stage) {
+        leaveFront(stage.number());
+        return batchQueues.get(stage.number());
+    }
+
+    void ended(Stage stage) {
+        leaveFront(stage.number());
+        unfinishedStages.remove(stage.number());
+        restrictedStages.remove(stage.number());
+    }
+
+    void step() {
+        if (unfinishedStages.size()
+                < MOST_STAGES_AT_ONCE + 2 * job.specification().getStripes()) {
+            submitWaiting(true);
+        }
+    }
+
+    void submitWaiting(boolean inTurn) {
+        for (RoundState round : rounds.all()) {
+            boolean waitsForTurn = inTurn && round.round() == 1 && stageInFront.isPresent();
+            if (round.hasWaiting()
+                    && !waitsForTurn
+                    && (round.round() == 0
+                            ? !batching.isLocating()
+                            : rounds.before(round).isComplete())) {
+                submitWaiting(round);
+            }
+        }
+    }
+
+    /** Answers from the outputs that are still good, and makes stages of the other tasks. */
+    private void submitWaiting(RoundState state) {
+        int round = state.round();
+        int stripe = state.stripes().get(0);
+        RoundInput input = round == 0 ? RoundInput.NONE : rounds.before(state).asInput(stripe);
+        Map<Stage.Request, List<Integer>> alike = new LinkedHashMap<>();
+        Set<Stage.Request> placeable = state.waitingRequests();
+        placeable.removeIf(placement::needsReleasedMachine);
+        if (placeable.isEmpty()) {
+            return;
+        }
+        state.takeWaiting(placeable).forEach((task, request) -> {
+            Optional<RoundState.Output> good = state.output(task)
+                    .filter(output -> !request.again() && output.inputFingerprint() == inputFingerprint(state, task));
+            if (good.isPresent()) {
+                reporter.report(state, good.get().attempts(), input, true);
+            } else {
+                alike.computeIfAbsent(request, key -> new ArrayList<>()).add(task);
+            }
+        });
+        alike.forEach((request, tasks) -> {
+            List<MachineInfo> machines = placement.restriction(request);
+            int scan = rounds.of(0, stripe).stripes().get(0);
+            Stage stage = new Stage(
+                    job,
+                    stages.size(),
+                    round,
+                    state.stripes(),
+                    scan,
+                    batches(round, tasks),
+                    input,
+                    request,
+                    machines,
+                    pairs(round, request, tasks));
+            stages.add(stage);
+            roundsOfStages.add(state);
+            if (round == 1 && rounds.before(state).stripes().size() > 1) {
+                stageInFront = OptionalInt.of(stage.number());
+            }
+            batchQueues.add(new BatchQueue(stage.batches(), batching::hostsOf));
+            unfinishedStages.add(stage.number());
+            if (!machines.isEmpty()) {
+                restrictedStages.add(stage.number());
+            }
+            tasks.forEach(task -> state.assign(task, stage));
+            reporter.effects().stages().add(stage);
+        });
+    }
+
+    private int pairs(int round, Stage.Request request, List<Integer> tasks) {
+        int ahead = rounds.all().stream()
+                .filter(other -> other.round() == round)
+                .mapToInt(RoundState::assignedCount)
+                .sum();
+        boolean mayPair = round > 0 && tasks.stream().noneMatch(isolatedRetries::covers);
+        return mayPair ? placement.pairs(request, tasks.size(), ahead) : 0;
+    }
+
+    private List<List<Integer>> batches(int round, List<Integer> tasks) {
+        return round == 0
+                ? batching.cut(tasks, executors.mostCores())
+                : tasks.stream().map(List::of).toList();
+    }
+
+    long inputFingerprint(RoundState round, int task) {
+        return round.round() == 0
+                ? 0
+                : rounds.before(round).fingerprintOf(job.layout().indexOf(task));
+    }
+
+    RoundState roundOf(Stage stage) {
+        return roundsOfStages.get(stage.number());
+    }
+
+    boolean inputIsCurrent(Stage stage) {
+        return stage.round() == 0 || rounds.before(roundOf(stage)).isCurrent(stage.input());
+    }
+
+    List<Integer> assignedTasks(Stage stage, int batch) {
+        return stage.batches().get(batch).stream()
+                .filter(task -> roundOf(stage).isAssigned(task, stage))
+                .toList();
+    }
+
+    private void leaveFront(int stageNumber) {
+        if (stageInFront.equals(OptionalInt.of(stageNumber))) {
+            stageInFront = OptionalInt.empty();
+        }
+    }
+
+    void withdraw(Stage stage, Collection<RunState> runs) {
+        restrictedStages.remove(stage.number());
+        Set<Integer> running = new HashSet<>();
+        for (RunState run : runs) {
+            if (run.stage.number() == stage.number() && !run.tasks.isEmpty()) {
+                running.add(run.tasks.peek());
+                run.tasks.retainAll(List.of(run.tasks.peek()));
+            }
+        }
+        for (int batch = 0; batch < stage.batches().size(); batch++) {
+            assignedTasks(stage, batch).stream()
+                    .filter(task -> !running.contains(task))
+                    .forEach(roundOf(stage)::putBack);
+        }
+    }
+}
