@@ -40,10 +40,13 @@ final class NightModel {
         engine.mapCost = stripes -> mapMillis(stripes, CORES) / mapMillis(1, CORES);
         engine.taskMillis = (open, task) -> {
             int round = open.job.roundOf(task);
-            int running = engine.machines().stream().mapToInt(machine -> machine.running).sum();
+            int running = engine.machines().stream()
+                    .mapToInt(machine -> machine.running)
+                    .sum();
             // A reduce reads from every disk of its site, and a map's neighbours are as busy as the site is.
             // Counting the maps that are left is slow, and matters only while cores are idle.
-            int busy = round == 0 && running > MACHINES * (CORES - 1) ? running : Math.max(running, open.pending(round));
+            int busy =
+                    round == 0 && running > MACHINES * (CORES - 1) ? running : Math.max(running, open.pending(round));
             double sharers = Math.min(CORES, busy / (double) MACHINES);
             double millis = round == 0 ? mapMillis(1, Math.max(1, sharers)) : reduceMillis(round, sharers);
             return Math.round(millis / (1 + JITTER_PERCENT / 200.0));

@@ -152,7 +152,8 @@ final class OpenedJob {
     }
 
     boolean hasWaitingMaps() {
-        return IntStream.range(0, stripes.count()).anyMatch(stripe -> round(stripe, 0).anyIn(waiting));
+        return IntStream.range(0, stripes.count())
+                .anyMatch(stripe -> round(stripe, 0).anyIn(waiting));
     }
 
     /** How many of the round's tasks are waiting or running, in all stripes. */

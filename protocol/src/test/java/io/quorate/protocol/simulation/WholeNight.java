@@ -75,7 +75,9 @@ final class WholeNight {
         int stripesAtA = sharing.stripes * 2 / sharing.sites;
         int maps = stripesAtA * MAPS;
         int reduces = stripesAtA * partitions(sharing).get(0);
-        int tasks = maps + stripesAtA * partitions(sharing).stream().mapToInt(size -> size).sum();
+        int tasks = maps
+                + stripesAtA
+                        * partitions(sharing).stream().mapToInt(size -> size).sum();
         List<Night> nights = new ArrayList<>();
         nights.add(new Night("No fault", (scenario, job) -> {}));
         nights.add(new Night("No fault, but a lacks one machine", (scenario, job) -> killAMachine(scenario)));
@@ -167,10 +169,16 @@ final class WholeNight {
         Scenario scenario = new Scenario(World.Shape.of(1, NightModel.MACHINES), MAPS, LIMITS);
         scenario.world.nodes().forEach(node -> NightModel.applyTo(node.engine()));
         int stripes = run.sharing().stripes;
-        Specification striped =
-                Specification.newBuilder().setStripes(stripes == 1 ? 0 : stripes).build();
+        Specification striped = Specification.newBuilder()
+                .setStripes(stripes == 1 ? 0 : stripes)
+                .build();
         FakeJob job = scenario.submit(new FakeJob(
-                        "night", "settlement", scenario.dataset, partitions(run.sharing()), NightModel.SPLIT_BYTES, striped)
+                        "night",
+                        "settlement",
+                        scenario.dataset,
+                        partitions(run.sharing()),
+                        NightModel.SPLIT_BYTES,
+                        striped)
                 .preferring(scenario.world.federation().sites())
                 .sharedBy(stripes == 1 ? 0 : run.sharing().sites)
                 .writing(NightModel.MAP_OUTPUT_BYTES / stripes, 3_400_000 / stripes)
