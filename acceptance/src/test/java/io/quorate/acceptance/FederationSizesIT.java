@@ -30,6 +30,25 @@ class FederationSizesIT {
     }
 
     @Test
+    void sevenSitesShareTheStripesAndOutliveTwoOfThem() {
+        Lab lab = Lab.shared("--sites 7 --faults 2");
+        String expected = lab.generate("striped", "--size 4M");
+        String job = "--input striped --job settlement --stripes 7 --partitions 7 --sharing-sites 7";
+
+        Finished.Status status = lab.commit("shared", job);
+        lab.run("lab corrupt a --at reduce --rate 1").expect(0);
+        lab.run("lab lie b --how withhold").expect(0);
+        Finished.Status struck = lab.commit("struck", job);
+        lab.run("lab heal").expect(0);
+
+        assertThat(status.attempts().values()).containsOnly(3 * status.tasks() / 7);
+        assertThat(struck.resultDigest()).isEqualTo(status.resultDigest());
+        Path result = lab.get("struck");
+        assertThat(Lab.joinParts(result)).isEqualTo(expected);
+        lab.run("verify %s", result).expect(0);
+    }
+
+    @Test
     void fewerThanThreeFPlusOneSitesAreRefusedWithTheReason() {
         Lab lab = Lab.unstarted("too few");
         assertThat(lab.run("lab up --sites 3 --faults 1").expect(2).err()).contains("3f+1");
