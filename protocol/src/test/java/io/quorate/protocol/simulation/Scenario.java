@@ -44,9 +44,13 @@ final class Scenario {
     }
 
     Scenario(World.Shape shape, int maps, QueueLimits limits) {
+        this(shape, FakeDataset.of("night", "payments", maps), limits);
+    }
+
+    Scenario(World.Shape shape, FakeDataset dataset, QueueLimits limits) {
         world = new World(shape, new Dice(1));
         world.queueLimits = limits;
-        dataset = FakeDataset.of("night", "payments", maps);
+        this.dataset = dataset;
         world.start();
         await(() -> world.nodes().stream().allMatch(Node::isCaughtUp));
         world.client().adopt(dataset, world.federation().sites());

@@ -1,0 +1,71 @@
+package io.quorate.protocol.simulation;
+
+import io.quorate.protocol.voting.QueueLimits;
+import java.util.List;
+import java.util.function.IntPredicate;
+
+/** A shape of job and of site that the takeover rules must suit. Each machine runs one task at a time. */
+enum Setting {
+    /** 16 GiB in the page cache. */
+    STANDARD(8, 128, 32, List.of(16, 1), List.of(330L, 900L, 200L)),
+    /** Four workers whose disks set the pace, and one wave of long reduces. */
+    TARGET_SHAPED(4, 400, 32, List.of(4, 1), List.of(2_200L, 50_000L, 1_000L)),
+    /** Nearly all of the time is one wave of reduces. */
+    ONE_LONG_WAVE(4, 4, 1, List.of(4, 1), List.of(5_000L, 200_000L, 1_000L)),
+    /** Nearly all of the time is eight waves of reduces. */
+    MANY_WAVES(4, 4, 1, List.of(32, 1), List.of(50_000L, 50_000L, 50_000L)),
+    /** One compressed file that cannot be split. */
+    ONE_GZIP_FILE(4, 1, 4_000, List.of(4, 1), List.of(900_000L, 20_000L, 1_000L)),
+    /** Four such files and four small ones, on fewer cores. Site a begins with the large ones, the others end with them. */
+    GZIP_FILES(4, 8, 500, List.of(4, 1), List.of(200_000L, 20_000L, 1_000L)) {
+        @Override
+        long taskMillis(Node node, int round, int task) {
+            boolean isSmall = round == 0 && task < 4 != node.site().equals("a");
+            return isSmall ? 2_000 : super.taskMillis(node, round, task);
+        }
+    };
+
+    private static final int JITTER_PERCENT = 10;
+
+    private final int machines;
+    private final int maps;
+    private final int sizeFactor;
+    private final List<Integer> partitions;
+    private final List<Long> millisByRound;
+
+    Setting(int machines, int maps, int sizeFactor, List<Integer> partitions, List<Long> millisByRound) {
+        this.machines = machines;
+        this.maps = maps;
+        this.sizeFactor = sizeFactor;
+        this.partitions = partitions;
+        this.millisByRound = millisByRound;
+    }
+
+    long taskMillis(Node node, int round, int task) {
+        return millisByRound.get(round);
+    }
+
+    Scenario newScenario() {
+        Scenario scenario = new Scenario(
+                World.Shape.of(1, machines),
+                FakeDataset.of("night", "payments", maps).enlarged(sizeFactor),
+                QueueLimits.DEFAULT);
+        for (Node node : scenario.world.nodes()) {
+            node.engine().machines().forEach(machine -> machine.slots = 1);
+            node.engine().jitterPercent = JITTER_PERCENT;
+            node.engine().taskMillis =
+                    (open, task) -> taskMillis(node, open.job.layout().roundOf(task), task);
+        }
+        return scenario;
+    }
+
+    /** Sites a and b are active. */
+    FakeJob job(Scenario scenario, String id) {
+        return new FakeJob(id, id, scenario.dataset, partitions, scenario.dataset.fileBytes() * 32)
+                .preferring(scenario.world.federation().sites());
+    }
+
+    static void afflict(Scenario scenario, String site, Machine.Defect defect, IntPredicate tasks) {
+        scenario.engine(site).machines().forEach(machine -> machine.afflict(defect, tasks, Integer.MAX_VALUE));
+    }
+}
