@@ -11,7 +11,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** A flipped bit is mended by the cheapest step that works. */
 abstract class Outvoting {
-    /** These tests count attempts, so on a crowded host the backstop must not add its own. */
+    /** These tests count attempts, so on a crowded host a standby must not add its own. */
     static final String PATIENT = " --set timing.allowance=3m --set timing.silence=1m";
 
     abstract Lab lab();

@@ -1,66 +1,42 @@
 package io.quorate.protocol.voting;
 
-import io.quorate.protocol.core.Context;
 import io.quorate.protocol.wire.JobProgress;
 import io.quorate.protocol.wire.JobRecord;
+import java.util.List;
 import java.util.Optional;
-import java.util.OptionalLong;
 
-/** What this site's heartbeats say of its own part in one job. */
+/** What this site's heartbeats say of its own part in one stripe. */
 final class Claims {
     private final String self;
     private final BoundJob job;
     private final JobClock clock;
     private final Announcer announcer;
     private final Recovery recovery;
-    private final Lineup lineup;
+    private final List<Claims> allStripes;
+    private final Standby standby;
     private final Jobs.Host host;
     private JobProgress announced = JobProgress.getDefaultInstance();
-    private OptionalLong firstRunMillis = OptionalLong.empty();
-    private boolean running;
-    private boolean hasOutcome;
+    private boolean hasRunLastRound;
     private int attempts;
 
+    /** @param allStripes this site's claims on every stripe of the job, since one that cannot go on says so in all */
     Claims(
-            Context context,
-            BoundJob job,
+            Surroundings site,
             JobRecord recovered,
             JobClock clock,
             Announcer announcer,
             Recovery recovery,
-            Lineup lineup,
-            Jobs.Host host) {
-        this.self = context.self();
-        this.job = job;
+            Standby standby,
+            List<Claims> allStripes) {
+        self = site.context().self();
+        host = site.host();
+        job = standby.job();
         this.clock = clock;
         this.announcer = announcer;
         this.recovery = recovery;
-        this.lineup = lineup;
-        this.host = host;
-        running = recovered.getRunning() || job.active().contains(self);
+        this.allStripes = allStripes;
+        this.standby = standby;
         attempts = recovered.getAttempts();
-    }
-
-    /** Whether this site runs the whole job. */
-    boolean isRunning() {
-        return running;
-    }
-
-    void takeOver() {
-        running = true;
-    }
-
-    boolean hasTakenOver() {
-        return running && !job.active().contains(self);
-    }
-
-    /** Whether this site has offered the register an outcome. */
-    boolean hasOutcome() {
-        return hasOutcome;
-    }
-
-    void outcomeOffered() {
-        hasOutcome = true;
     }
 
     void countAttempt() {
@@ -68,22 +44,20 @@ final class Claims {
     }
 
     void roundAnswered() {
-        if (firstRunMillis.isEmpty() && recovery.hasRunLastRound()) {
-            firstRunMillis = OptionalLong.of(clock.millis());
-        }
+        hasRunLastRound |= recovery.hasRunLastRound();
     }
 
     /** This site also holds them against itself when it explains a stall. */
     JobProgress current() {
         JobProgress progress = announcer.announced().toBuilder()
                 .setAttempts(attempts)
-                .setRunning(running)
+                .setRunning(standby.isRunning())
                 .setSteppedAside(Texts.fromPeer(reasonToStepAside().orElse("")))
-                .setDeadlocked(recovery.isDeadlocked())
+                .setRedoing(recovery.isRedoing())
                 .addAllInsistsOn(recovery.insistsOn())
-                .setKeptWaiting(isKeptWaiting())
+                .setHasRun(standby.isRunning() && hasRun())
                 .build();
-        lineup.claimed(self, progress, clock.millis());
+        standby.lineup().claimed(self, progress, clock.millis());
         return progress;
     }
 
@@ -93,39 +67,35 @@ final class Claims {
         return announced;
     }
 
-    /** Whether the standbys should hear now, not at the next heartbeat: this site has begun, or needs help. */
+    /** Whether the standbys should hear now, not at the next heartbeat: this site has begun, or may need help. */
     boolean areUrgent() {
-        return (hasTakenOver() && !announced.getRunning())
-                || (!announced.getDeadlocked() && recovery.isDeadlocked())
+        return (standby.hasTakenOver() && !announced.getRunning())
+                || announced.getRedoing() != recovery.isRedoing()
                 || (announced.getInsistsOnCount() == 0 && !recovery.insistsOn().isEmpty())
-                || (!announced.getKeptWaiting() && isKeptWaiting())
                 || (announced.getSteppedAside().isEmpty() && reasonToStepAside().isPresent());
     }
 
     JobRecord.Builder record() {
         return JobRecord.newBuilder()
-                .setRunning(running)
+                .setRunning(standby.isRunning())
                 .setAttempts(attempts)
                 .setSentBytes(announcer.sentBytes())
                 .setElapsedMillis(clock.millis());
     }
 
-    /**
-     * A standby times each round apart, so a liar could use up one allowance after another. Only a
-     * site that has run the job knows how long all of it should take. A dispute earns a little more.
-     */
-    private boolean isKeptWaiting() {
-        if (hasOutcome || firstRunMillis.isEmpty()) {
-            return false;
-        }
-        long runMillis = firstRunMillis.getAsLong();
-        long allowanceMillis = lineup.disputesOf(self).isEmpty()
-                ? clock.allowanceMillisAt(runMillis)
-                : clock.disputedAllowanceMillisAt(runMillis);
-        return clock.millis() > runMillis + allowanceMillis;
+    /** Sites run their stripes in different orders, so only the ends of their whole shares can be compared. */
+    private boolean hasRun() {
+        return allStripes.stream().anyMatch(each -> each.recovery.isBlocked())
+                || allStripes.stream()
+                        .filter(each -> each == this || each.job.active().contains(self))
+                        .allMatch(each ->
+                                each.hasRunLastRound || each.standby.progress().hasEnded());
     }
 
     private Optional<String> reasonToStepAside() {
-        return host.cannotServe(job.id()).or(recovery::reasonToStepAside);
+        return host.cannotServe(job.id())
+                .or(() -> allStripes.stream()
+                        .flatMap(each -> each.recovery.reasonToStepAside().stream())
+                        .findFirst());
     }
 }

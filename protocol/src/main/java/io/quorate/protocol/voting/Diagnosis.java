@@ -20,7 +20,8 @@ final class Diagnosis {
     private final Tally tally;
     private final Presence presence;
     private final Lineup lineup;
-    private final Backstop backstop;
+    private final Progress progress;
+    private final Findings findings;
     private final Jobs.Host host;
     private OptionalInt randomTask = OptionalInt.empty();
 
@@ -31,7 +32,8 @@ final class Diagnosis {
             Tally tally,
             Presence presence,
             Lineup lineup,
-            Backstop backstop,
+            Progress progress,
+            Findings findings,
             Jobs.Host host) {
         this.host = host;
         this.federation = context.federation();
@@ -40,7 +42,8 @@ final class Diagnosis {
         this.tally = tally;
         this.presence = presence;
         this.lineup = lineup;
-        this.backstop = backstop;
+        this.progress = progress;
+        this.findings = findings;
     }
 
     /** Whether 2f+1 sites have each given the task several results, no two of them alike. */
@@ -88,21 +91,21 @@ final class Diagnosis {
                                     + " numbers, clocks and identity hashes in it. If it has none, every site has bad machines; it is retried meanwhile")
                             .formatted(job.describe(nondeterministicTask().getAsInt())));
         }
-        return backstop.millisWithoutProgress() > clock.allowanceMillisAt(0)
+        return progress.millisWithoutProgress() > clock.allowanceMillisAt(0)
                 ? disagreement().or(this::missingVotes)
                 : Optional.empty();
     }
 
     /** Believes no site's claim to be working on it, once every standby has had the time for a whole run. */
     private Optional<String> missingVotes() {
-        if (!backstop.isBeyondEveryStandby(federation.size())) {
+        if (!progress.isBeyondEveryStandby(federation.size())) {
             return Optional.empty();
         }
         if (tally.isAllAgreed()) {
             return Optional.of(
                     ("every task is agreed here, but after %s too few sites vouch for that result. Either they cannot store"
                                     + " it, or the job is nondeterministic and they agreed on another; if all sites are well, cancel it and mend it")
-                            .formatted(Texts.seconds(backstop.millisWithoutProgress())));
+                            .formatted(Texts.seconds(progress.millisWithoutProgress())));
         }
         return tally.unagreed().stream()
                 .filter(task -> !tally.ballot(task).voters().isEmpty())
@@ -111,7 +114,7 @@ final class Diagnosis {
                                 .formatted(
                                         federation.witnesses(),
                                         job.describe(task),
-                                        Texts.seconds(backstop.millisWithoutProgress()),
+                                        Texts.seconds(progress.millisWithoutProgress()),
                                         Texts.list(tally.ballot(task).voters())))
                 .findFirst();
     }
@@ -121,8 +124,8 @@ final class Diagnosis {
         List<String> present = lineup.present(job.order());
         BitSet unagreed = tally.unagreed();
         List<String> tasks = unagreed.stream()
-                .filter(task ->
-                        backstop.isDisputed(task) && tally.ballot(task).voters().containsAll(present))
+                .filter(task -> findings.disputed().get(task)
+                        && tally.ballot(task).voters().containsAll(present))
                 .mapToObj(job::describe)
                 .toList();
         if (tasks.isEmpty()) {

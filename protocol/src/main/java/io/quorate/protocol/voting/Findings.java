@@ -30,7 +30,23 @@ final class Findings {
         history.note(job.id(), incident(Incident.Kind.NOTE, sentence).build());
     }
 
-    void takeover(String sentence) {
+    /** @param absences what is known of the suspects that are absent, in words */
+    void takeover(String self, Suspicion suspicion, String absences) {
+        String suspects = "site " + Texts.list(suspicion.suspects());
+        String reason = switch (suspicion.sign()) {
+            case ABSENCE -> suspicion.isFirm() ? absences : suspects + " has gone quiet";
+            case DISPUTE ->
+                suspicion.suspects().isEmpty()
+                        ? "a disputed task was run again, and is still open"
+                        : suspects + " is in the disputes of several stripes";
+            case LAG ->
+                !suspicion.isFirm()
+                        ? suspects + " is behind, and finishes no tasks"
+                        : "a site finished its run an allowance ago"
+                                + (suspicion.suspects().isEmpty() ? "" : ", and still waits for " + suspects);
+            case DEADLINE -> "there is only just time left to meet the deadline if another site fails";
+        };
+        String sentence = "Site " + self + " takes over" + job.inWords() + " from its own input: " + reason + ".";
         history.note(job.id(), incident(Incident.Kind.TAKEOVER, sentence).build());
     }
 

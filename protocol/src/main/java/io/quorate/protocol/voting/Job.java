@@ -15,6 +15,7 @@ import io.quorate.protocol.wire.VotingMessage;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.ToIntFunction;
 import java.util.function.ToLongFunction;
 
 /**
@@ -27,6 +28,8 @@ final class Job {
     private final Stripes numbers;
     private final EngineCommands engine;
     private final List<Stripe> stripes = new ArrayList<>();
+    private final List<Claims> claims = new ArrayList<>();
+    private final Takeovers takeovers;
     private boolean hasBlobs;
     private boolean hasOutcome;
 
@@ -37,6 +40,7 @@ final class Job {
             String datasetRoot,
             Recovered journal,
             ToLongFunction<String> pendingElsewhere,
+            ToIntFunction<String> otherJobsAt,
             long nowMillis) {
         this.site = site;
         job = bound.get(0);
@@ -45,8 +49,13 @@ final class Job {
         for (BoundJob each : bound) {
             ToLongFunction<String> pendingBeside = peer -> pendingElsewhere.applyAsLong(peer)
                     + sum(other -> other.number() == each.stripe() ? 0 : other.pendingBytesOf(peer));
-            stripes.add(new Stripe(site, each, engine, journal, pendingBeside, nowMillis));
+            stripes.add(new Stripe(site, each, engine, claims, journal, pendingBeside, nowMillis));
         }
+        takeovers = new Takeovers(
+                site,
+                stripes.get(0).clock(),
+                stripes.stream().map(Stripe::standby).toList(),
+                otherJobsAt);
     }
 
     void onMessage(String from, VotingMessage message, long nowMillis) {
@@ -94,12 +103,13 @@ final class Job {
     }
 
     void note(String sentence) {
-        site.history().note(job.id(), stripes.get(0).elapsedMillis(), sentence);
+        site.history().note(job.id(), stripes.get(0).clock().millis(), sentence);
     }
 
     void advance(long nowMillis, boolean engineAttached) {
         stripes.forEach(stripe -> stripe.advance(nowMillis));
-        stripes.forEach(Stripe::standBy);
+        takeovers.advance();
+        stripes.forEach(Stripe::followTakeover);
         boolean mayAsk = engineAttached && stripes.stream().anyMatch(Stripe::wantsAnything) && hasWhatTasksRead();
         stripes.forEach(stripe -> stripe.act(mayAsk));
         engine.flush();
@@ -148,6 +158,11 @@ final class Job {
         return sum;
     }
 
+    boolean isActiveAt(String name) {
+        return stripes.stream()
+                .anyMatch(stripe -> stripe.standby().job().active().contains(name));
+    }
+
     long pendingBytesOf(String peer) {
         return sum(stripe -> stripe.pendingBytesOf(peer));
     }
@@ -168,7 +183,7 @@ final class Job {
     }
 
     List<Claims> claims() {
-        return stripes.stream().map(Stripe::claims).toList();
+        return claims;
     }
 
     void blameTheSilent() {

@@ -111,10 +111,23 @@ public final class Jobs {
 
     private void start(List<BoundJob> stripes, String datasetRoot, long nowMillis) {
         BoundJob bound = stripes.get(0);
-        Job job = new Job(site, stripes, datasetRoot, votes, peer -> pendingBytesBeside(bound.id(), peer), nowMillis);
+        Job job = new Job(
+                site,
+                stripes,
+                datasetRoot,
+                votes,
+                peer -> pendingBytesBeside(bound.id(), peer),
+                name -> jobsBeside(bound.id(), name),
+                nowMillis);
         recoveredVotes(bound.id()).clear();
         open.put(bound.id(), job);
         early.deliver(bound.id(), (from, message) -> job.onMessage(from, message, nowMillis));
+    }
+
+    private int jobsBeside(String jobId, String name) {
+        return (int) open.entrySet().stream()
+                .filter(each -> !each.getKey().equals(jobId) && each.getValue().isActiveAt(name))
+                .count();
     }
 
     private long pendingBytesBeside(String jobId, String peer) {

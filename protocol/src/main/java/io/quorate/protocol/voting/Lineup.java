@@ -14,6 +14,8 @@ final class Lineup {
     private final Map<String, JobProgress> claims = new HashMap<>();
     private final Map<String, Long> runningSinceMillis = new HashMap<>();
     private final Map<String, BitSet> disputes = new HashMap<>();
+    private final Map<String, Long> redoingSinceMillis = new HashMap<>();
+    private boolean hasRedone;
     private boolean heedsStandbys;
 
     Lineup(BoundJob job, Presence presence) {
@@ -30,6 +32,12 @@ final class Lineup {
                         .build());
         if (claim.getRunning()) {
             runningSinceMillis.putIfAbsent(site, atMillis);
+        }
+        if (claim.getRedoing() && job.active().contains(site)) {
+            redoingSinceMillis.putIfAbsent(site, atMillis);
+            hasRedone = true;
+        } else {
+            redoingSinceMillis.remove(site);
         }
     }
 
@@ -81,11 +89,23 @@ final class Lineup {
         return sites.stream().filter(site -> absence(site).isEmpty()).toList();
     }
 
-    /** Those that are present, and have been heard lately. */
-    List<String> prompt(List<String> sites, long leastQuietMillis) {
-        return present(sites).stream()
-                .filter(site -> !presence.isQuiet(site, leastQuietMillis))
+    /** Whether an active site has ever said that it runs a disputed task again. */
+    boolean hasRedone() {
+        return hasRedone;
+    }
+
+    /** For how long an active site has been saying so without a break. */
+    long millisOfRedoing(long nowMillis) {
+        return nowMillis - redoingSinceMillis.values().stream().reduce(nowMillis, Math::min);
+    }
+
+    /** Whether all of these sites that are present have run the same disputed reduce again, in vain. */
+    boolean doAllInsist(List<String> sites) {
+        List<List<Integer>> tasks = present(sites).stream()
+                .map(site -> claimOf(site).getInsistsOnList())
+                .distinct()
                 .toList();
+        return tasks.size() == 1 && !tasks.get(0).isEmpty();
     }
 
     /** Such as "site a is silent; site b stepped aside (...)". Empty if all are present. */

@@ -40,6 +40,10 @@ final class Recovery {
     private final BitSet wanted = new BitSet();
     private final BitSet toReview = new BitSet();
     private final BitSet disputed = new BitSet();
+    /** The tasks that were run again because of a dispute, until they are agreed and the engine has answered. */
+    private final BitSet redone = new BitSet();
+
+    private final BitSet failed = new BitSet();
     private final BitSet awaitingTieBreak = new BitSet();
     private final BitSet paused = new BitSet();
     private final BitSet stuck = new BitSet();
@@ -113,12 +117,14 @@ final class Recovery {
         review(task);
         if (task < layout.maps()) {
             awaitingTieBreak.set(task);
-            remind(task, clock.taskAllowanceMillisAt(clock.millis()));
+            // No map has taken longer than the job so far.
+            remind(task, clock.millis() + clock.allowanceMillisAt(0));
         }
     }
 
     void agreed(int task) {
         disputed.clear(task);
+        redone.set(task, redone.get(task) && engine.isUnanswered(task));
         if (stuck.get(task) && results.matches(task)) {
             if (changedByProbe.get(task)) {
                 // Sites that were mended together probe in step, so each has its result before the other's vote.
@@ -137,6 +143,8 @@ final class Recovery {
     void answered(Attempt attempt, boolean endsTrouble) {
         int task = attempt.getTask();
         engine.answered(task);
+        redone.set(task, redone.get(task) && disputed.get(task));
+        failed.set(task, attempt.hasTrouble() || Tally.isFailure(attempt.getResult()));
         review(task);
         if (attempt.hasTrouble()) {
             paused.set(task);
@@ -207,6 +215,7 @@ final class Recovery {
         } else if (disputed.get(task) && !awaitsTieBreak(task)) {
             // After the same result twice, it is the other site's turn to change its mind,
             // unless a probe has just shown that this site is mended.
+            redone.set(task);
             redo(task, state.timesAlike() < 2 || state.redos() == 0);
         }
     }
@@ -280,21 +289,19 @@ final class Recovery {
         return Optional.empty();
     }
 
-    /** Whether running a disputed reduce again has failed to settle it, so that only a takeover can. */
-    boolean isDeadlocked() {
-        for (int task = disputed.nextSetBit(layout.maps()); task >= 0; task = disputed.nextSetBit(task + 1)) {
-            TaskState state = results.state(task);
-            if (state.hasWavered() || state.timesAlike() > REDOS_BEFORE_STUCK) {
-                return true;
-            }
-        }
-        return false;
+    /** Whether a task gives no output and is not being tried again, so that this site's run has come as far as it can alone. */
+    boolean isBlocked() {
+        return failed.stream().anyMatch(task -> stuck.get(task) || !engine.isUnanswered(task));
     }
 
-    /** The lowest disputed reduce, if any, that gave the same result when it was run again. */
+    boolean isRedoing() {
+        return !redone.isEmpty();
+    }
+
+    /** The lowest reduce, if any, that is still disputed after it was run again. */
     List<Integer> insistsOn() {
         for (int task = disputed.nextSetBit(layout.maps()); task >= 0; task = disputed.nextSetBit(task + 1)) {
-            if (results.state(task).timesAlike() > 1) {
+            if (results.state(task).timesAlike() > 1 || results.state(task).hasWavered()) {
                 return List.of(task);
             }
         }

@@ -1,209 +1,182 @@
 package io.quorate.protocol.voting;
 
+import static com.google.common.base.Preconditions.checkState;
+
 import io.quorate.protocol.core.Context;
-import io.quorate.protocol.wire.JobProgress;
 import java.util.BitSet;
 import java.util.List;
-import java.util.Optional;
-import java.util.OptionalInt;
 import java.util.function.Predicate;
 
 /**
- * Decides when a standby breaks a tie, and when it takes over. Each standby decides alone, from its
- * place in the job's order, and the worst that a wrong decision does is add work.
+ * This site's role in one stripe. {@link Takeovers} decides when it changes.
+ *
+ * <pre>
+ * ACTIVE       from the binding on, and never anything else
+ * WAITING      to HEAD_START   on a first sign of trouble at a site ahead
+ *              to TAKEN_OVER   on a firm sign
+ * HEAD_START   to WAITING      when the sign has passed
+ *              to TAKEN_OVER   on a firm sign, or when the head start has reached its last maps
+ * TAKEN_OVER   is journaled, and never left
+ * </pre>
+ *
+ * A standby that has not taken over also breaks ties: it runs a disputed map alone. Nothing begins once the stripe has ended.
  */
 final class Standby {
-    /** With more disputed maps than this and than a quarter of all, some site will not get its reduces right. */
-    private static final int TIE_BREAKS_WITHOUT_TAKEOVER = 8;
+    enum State {
+        ACTIVE,
+        WAITING,
+        HEAD_START,
+        TAKEN_OVER
+    }
 
-    private final Context context;
+    private final String self;
     private final BoundJob job;
     private final Tally tally;
     private final Lineup lineup;
-    private final Backstop backstop;
+    private final Progress progress;
+    private final Recovery recovery;
+    private final StatementBook statements;
+    private final Findings findings;
     private final Forecast forecast;
     private final HeadStart headStart;
-    private final List<String> ahead;
-    private final BitSet disputedReduces = new BitSet();
-    private final BitSet openDisputes = new BitSet();
+    private final BitSet disputedMaps = new BitSet();
     private final BitSet tiesBroken = new BitSet();
-
-    /** @param suspects the sites whose fault the takeover seems to be */
-    record Takeover(String reason, List<String> suspects) {}
+    private State state;
 
     Standby(
             Context context,
             BoundJob job,
+            boolean wasRunning,
+            JobClock clock,
             Tally tally,
             Lineup lineup,
-            Backstop backstop,
-            Forecast forecast,
-            HeadStart headStart) {
-        this.context = context;
+            Recovery recovery,
+            StatementBook statements,
+            Findings findings) {
+        self = context.self();
         this.job = job;
         this.tally = tally;
         this.lineup = lineup;
-        this.backstop = backstop;
-        this.forecast = forecast;
-        this.headStart = headStart;
-        ahead = job.order().subList(0, job.order().indexOf(context.self()));
+        this.statements = statements;
+        progress = new Progress(job, clock, tally);
+        this.recovery = recovery;
+        this.findings = findings;
+        forecast = new Forecast(job, clock);
+        headStart = new HeadStart(clock, job.layout().maps(), context.timing().heartbeatMillis());
+        state = job.active().contains(self) ? State.ACTIVE : wasRunning ? State.TAKEN_OVER : State.WAITING;
     }
 
     void voted(String site, int task) {
-        if (lineup.heeds(site) && backstop.voted(site, task)) {
+        progress.count(site, task);
+        if (lineup.heeds(site) && progress.begin(task)) {
             headStart.firstVote(task);
             forecast.firstVote(task);
         }
     }
 
     void dispute(int task) {
-        backstop.dispute(task);
-        if (task < job.layout().maps()) {
-            openDisputes.set(task);
-        } else {
-            disputedReduces.set(task);
+        disputedMaps.set(task, task < job.layout().maps() && !tiesBroken.get(task));
+    }
+
+    /** Runs the disputed maps that are now this site's turn: every standby ahead has tried, or cannot. */
+    void breakTies() {
+        if (disputedMaps.isEmpty()) {
+            return;
         }
-    }
-
-    /** The tasks to begin now, because a site ahead has gone quiet. */
-    BitSet takeHeadStart() {
-        long leastQuietMillis = headStart.leastQuietMillis();
-        int faults = context.federation().faults();
-        // If more than f peers are quiet, the fault is more likely here.
-        boolean isAnotherSiteQuiet = lineup.prompt(ahead, leastQuietMillis).size() <= faults
-                && lineup.prompt(context.peers(), leastQuietMillis).size()
-                        >= context.peers().size() - faults;
-        return headStart.advance(isAnotherSiteQuiet);
-    }
-
-    /** The disputed maps that are now this site's turn: every standby ahead has tried, or cannot. */
-    BitSet takeTieBreaks() {
-        BitSet turn = (BitSet) openDisputes.clone();
-        standbysAhead().forEach(site -> turn.and(lineup.disputesOf(site)));
-        openDisputes.andNot(turn);
-        turn.stream()
-                .filter(task -> tally.agreed(task).isPresent())
-                .boxed()
-                .toList()
-                .forEach(turn::clear);
-        turn.andNot(tiesBroken);
+        BitSet turn = (BitSet) disputedMaps.clone();
+        standbysAhead(job.order()).forEach(site -> turn.and(lineup.disputesOf(site)));
+        disputedMaps.andNot(turn);
+        turn.and(tally.unagreed());
         tiesBroken.or(turn);
-        return turn;
+        turn.stream().forEach(task -> findings.ofTask(task, "is run at standby site " + self + " to break the tie."));
+        recovery.want(turn);
     }
 
-    /** Adds overdue disputed maps to {@code tieBreaks}; any other overdue task is a reason to take over. */
-    Optional<Takeover> takeover(StatementBook statements, BitSet tieBreaks) {
-        if (lineup.present(ahead).size() < context.federation().witnesses()) {
-            return because(
-                    lineup.describeAbsences(ahead),
-                    ahead.stream()
-                            .filter(site -> lineup.absence(site).isPresent())
-                            .toList());
-        }
-        if (!disputedReduces.isEmpty()) {
-            disputedReduces.and(tally.unagreed());
-        }
-        List<String> standbys = standbysAhead();
-        if (isCalledFor(JobProgress::getDeadlocked) || (standbys.isEmpty() && doAllInsist())) {
-            return because("a reduce is still disputed after it was run again", List.of());
-        }
-        if (isCalledFor(JobProgress::getKeptWaiting)) {
-            return because(
-                    "a site finished its run an allowance ago, and still waits for its peers",
-                    job.active().stream()
-                            .filter(site -> !lineup.claimOf(site).getKeptWaiting())
-                            .toList());
-        }
-        if (tiesBroken.cardinality()
-                > Math.max(TIE_BREAKS_WITHOUT_TAKEOVER, job.layout().maps() / 4)) {
-            return because(tiesBroken.cardinality() + " maps were disputed", List.of());
-        }
-        if (standbys.isEmpty() && isMostOfARoundDisputed()) {
-            return because(disputedReduces.cardinality() + " reduces are disputed", List.of());
-        }
-        List<String> late = standbys.isEmpty() ? backstop.lateForARound(job.active()) : List.of();
-        if (!late.isEmpty()) {
-            return because("site " + Texts.list(late) + " is overdue with its first vote on a round", late);
-        }
-        if (standbys.isEmpty() && forecast.isLastMomentForStandby()) {
-            return because("there is only just time left to meet the deadline if another site fails", List.of());
-        }
-        long shiftMillis = standbys.stream()
-                .flatMap(site -> lineup.runningSinceMillis(site).stream())
-                .max(Long::compare)
-                .orElse(0L);
-        return overdue(new Backstop.Patience(standbys.size() + 1, shiftMillis), statements, tieBreaks);
+    void keepWaiting() {
+        transitionTo(State.WAITING);
     }
 
-    /** Whether every active site has run the same open reduce again, and kept its result. */
-    private boolean doAllInsist() {
-        return disputedReduces.stream()
-                .limit(1)
-                .anyMatch(task -> job.active().stream()
-                        .allMatch(
-                                site -> lineup.claimOf(site).getInsistsOnList().contains(task)));
-    }
-
-    /** That is a bad site and not a bad machine, and running them all again would only put the takeover off. */
-    private boolean isMostOfARoundDisputed() {
-        int count = disputedReduces.cardinality();
-        return count > TIE_BREAKS_WITHOUT_TAKEOVER
-                && count > job.layout().size(job.layout().roundOf(disputedReduces.nextSetBit(0))) * 3L / 4;
-    }
-
-    private Optional<Takeover> overdue(Backstop.Patience patience, StatementBook statements, BitSet tieBreaks) {
-        for (OptionalInt next = backstop.takeOverdue(patience);
-                next.isPresent();
-                next = backstop.takeOverdue(patience)) {
-            int task = next.getAsInt();
-            if (task < job.layout().maps() && backstop.isDisputed(task)) {
-                tieBreaks.set(task, tieBreaks.get(task) || !tiesBroken.get(task));
-            } else {
-                var voters = tally.ballot(task).voters();
-                return because(
-                        job.layout().describe(task) + " is still not agreed, with votes from " + Texts.list(voters)
-                                + " only",
-                        job.active().stream()
-                                .filter(site -> !voters.contains(site))
-                                .toList());
-            }
+    /** Returns whether the head start is used up, so that a takeover would add little to it. */
+    boolean startEarly() {
+        transitionTo(State.HEAD_START);
+        BitSet maps = headStart.next(progress.votesOf(self));
+        if (maps.get(0)) {
+            findings.ofJob("Site " + self + " begins a few tasks, in case it has to take over" + job.inWords() + ".");
         }
-        if (backstop.areStatementsOverdue(patience)) {
-            return because(
-                    "every task is agreed, but statements are missing",
-                    job.active().stream()
-                            .filter(site -> !statements.hasStated(site))
-                            .toList());
+        recovery.want(maps);
+        return headStart.isUsedUp(progress.votesOf(self));
+    }
+
+    void takeOver(Suspicion suspicion, boolean mayBlame) {
+        checkState(
+                job.order().containsAll(suspicion.suspects())
+                        && !suspicion.suspects().contains(self),
+                "site %s cannot replace %s",
+                self,
+                suspicion.suspects());
+        transitionTo(State.TAKEN_OVER);
+        findings.takeover(self, suspicion, lineup.describeAbsences(suspicion.suspects()));
+        if (mayBlame) {
+            suspicion.suspects().forEach(suspect -> findings.demerit(suspect, "had to be replaced"));
         }
-        if (backstop.isIdle(patience) && awaitsAFirstVote()) {
-            return because(
-                    "no site has voted on a new task for " + Texts.seconds(backstop.millisWithoutProgress()),
-                    List.of());
-        }
-        return Optional.empty();
     }
 
-    /** Later rounds cannot be voted on yet, and a task that has a vote has a timer of its own. */
-    private boolean awaitsAFirstVote() {
-        BitSet unagreed = tally.unagreed();
-        if (unagreed.isEmpty()) {
-            return false;
-        }
-        int end = job.layout().end(job.layout().roundOf(unagreed.nextSetBit(0)));
-        return unagreed.stream().takeWhile(task -> task < end).anyMatch(task -> !backstop.hasVote(task));
+    private void transitionTo(State next) {
+        checkState(isStandingBy(), "stripe %s of %s cannot go from %s to %s", job.stripe(), job.id(), state, next);
+        state = next;
     }
 
-    private static Optional<Takeover> because(String reason, List<String> suspects) {
-        return Optional.of(new Takeover(reason, suspects));
+    boolean isStandingBy() {
+        return !isRunning() && !progress.hasEnded();
     }
 
-    /** Whether a site ahead claims it, and every standby ahead has tried and claims it too. */
-    private boolean isCalledFor(Predicate<JobProgress> trouble) {
-        return ahead.stream().filter(lineup::heeds).map(lineup::claimOf).anyMatch(trouble)
-                && standbysAhead().stream().map(lineup::claimOf).allMatch(trouble);
+    /** Whether this site runs the whole stripe. */
+    boolean isRunning() {
+        return state == State.ACTIVE || state == State.TAKEN_OVER;
     }
 
-    private List<String> standbysAhead() {
-        return lineup.present(ahead.subList(Math.min(job.replicas(), ahead.size()), ahead.size()));
+    /** The active sites that owe a vote that a peer has cast, or their statement. */
+    List<String> sitesThatHoldItUp() {
+        return job.active().stream()
+                .filter(site -> tally.isAllAgreed() ? !statements.hasStated(site) : progress.isBehind(site))
+                .toList();
+    }
+
+    boolean hasTakenOver() {
+        return state == State.TAKEN_OVER;
+    }
+
+    /** The order that spreads the stripes of a lost site over all survivors. */
+    List<String> orderWithout(Predicate<String> isLost) {
+        return job.active().stream()
+                .filter(isLost)
+                .findFirst()
+                .map(job::orderReplacing)
+                .orElse(job.order());
+    }
+
+    List<String> ahead(List<String> order) {
+        return order.subList(0, order.indexOf(self));
+    }
+
+    /** The standbys that come before this one in the order, and are present. */
+    List<String> standbysAhead(List<String> order) {
+        return lineup.present(order.subList(job.replicas(), order.indexOf(self)));
+    }
+
+    BoundJob job() {
+        return job;
+    }
+
+    Lineup lineup() {
+        return lineup;
+    }
+
+    Progress progress() {
+        return progress;
+    }
+
+    Forecast forecast() {
+        return forecast;
     }
 }

@@ -15,7 +15,7 @@ import io.quorate.protocol.wire.Reveal;
 import io.quorate.protocol.wire.TaskResult;
 import io.quorate.protocol.wire.Trouble;
 import io.quorate.protocol.wire.VotingMessage;
-import java.util.BitSet;
+import java.util.List;
 import java.util.Optional;
 import java.util.SortedSet;
 import java.util.function.ToLongFunction;
@@ -45,20 +45,21 @@ final class Stripe {
     private final VoteIntake intake;
     private final Lineup lineup;
     private final Exchange exchange;
-    private final Backstop backstop;
-    private final Forecast forecast;
+    private final Progress progress;
     private final Standby standby;
     private final Diagnosis diagnosis;
     private final Disputes disputes;
     private final Claims claims;
     private final Chart chart;
     private boolean statementsChanged = true;
+    private boolean hasBegun;
     private Optional<Failed> failure = Optional.empty();
 
     Stripe(
             Surroundings site,
             BoundJob job,
             EngineCommands commands,
+            List<Claims> allClaims,
             Recovered journal,
             ToLongFunction<String> pendingElsewhere,
             long nowMillis) {
@@ -69,8 +70,7 @@ final class Stripe {
         layout = job.layout();
         log = new VoteLog(context.outbox(), job);
         JobRecord record = log.readRecord(journal);
-        clock = new JobClock(
-                context.timing(), job.specification().getSplitBytes(), nowMillis, record.getElapsedMillis());
+        clock = new JobClock(context.timing(), nowMillis, record.getElapsedMillis());
         tally = new Tally(job, context.federation());
         findings = new Findings(job, clock, site.trust(), site.history());
         results = new LocalResults(layout, tally, findings);
@@ -83,19 +83,12 @@ final class Stripe {
         intake = new VoteIntake(context, job, tally, log, pendingElsewhere);
         lineup = new Lineup(job, site.presence());
         exchange = new Exchange(context, job, clock, tally, lineup, announcer);
-        backstop = new Backstop(
-                clock,
-                tally,
-                new RoundPace(layout, clock, context.federation().witnesses()),
-                layout.maps(),
-                job.specification().getSplitBytes());
-        forecast = new Forecast(job, clock);
-        HeadStart headStart =
-                new HeadStart(context.timing(), clock, layout, site.host().inputBytes(job.id()));
-        standby = new Standby(context, job, tally, lineup, backstop, forecast, headStart);
-        diagnosis = new Diagnosis(context, job, clock, tally, site.presence(), lineup, backstop, site.host());
+        standby = new Standby(context, job, record.getRunning(), clock, tally, lineup, recovery, statements, findings);
+        progress = standby.progress();
+        diagnosis = new Diagnosis(context, job, clock, tally, site.presence(), lineup, progress, findings, site.host());
         disputes = new Disputes(context, job, tally, lineup, voter, recovery, standby, findings);
-        claims = new Claims(context, job, record, clock, announcer, recovery, lineup, site.host());
+        claims = new Claims(site, record, clock, announcer, recovery, standby, allClaims);
+        allClaims.add(claims);
         chart = new Chart(self, job, clock, tally, lineup, findings);
         replay(journal, record);
     }
@@ -116,7 +109,7 @@ final class Stripe {
             tally.recallConflict(record.getConflict());
         }
         log.discardNext();
-        backstop.progressed();
+        progress.moved();
         if (!entries.isEmpty()) {
             announcer.resume(record.getSentBytes());
         }
@@ -245,7 +238,7 @@ final class Stripe {
             standby.voted(voted.site(), voted.task());
             chart.voted(voted.site(), voted.task());
         } else if (change instanceof Tally.Settled) {
-            backstop.progressed();
+            progress.moved();
         } else if (change instanceof Tally.RoundAgreed && tally.isAllAgreed()) {
             statements.allAgreed(tally.result(), tally.hasCounters());
             statementsChanged = true;
@@ -279,7 +272,7 @@ final class Stripe {
             announcer.hurry();
             return;
         }
-        if (backstop.isDisputed(task)) {
+        if (findings.disputed().get(task)) {
             announcer.hurry();
         }
         blameLosers(task, result);
@@ -308,15 +301,18 @@ final class Stripe {
         parts.takeAnswer().ifPresent(this::onPartsChecked);
         chart.watchSites();
         statementsChanged |= voter.state(recovery.isDone());
-        if (!lineup.heedsStandbys() && (claims.hasTakenOver() || lineup.isAnActiveSiteAbsent() || backstop.isStuck())) {
+        if (!lineup.heedsStandbys()
+                && (standby.hasTakenOver() || lineup.isAnActiveSiteAbsent() || progress.isStuck())) {
             disputes.heedStandbys();
         }
         followStatements();
     }
 
-    void standBy() {
-        if (!claims.isRunning() && !claims.hasOutcome()) {
-            decideAsStandby();
+    /** Called after {@link Takeovers} has decided. */
+    void followTakeover() {
+        if (standby.isRunning() && !hasBegun) {
+            hasBegun = true;
+            statementsChanged = true;
             followStatements();
         }
     }
@@ -350,40 +346,19 @@ final class Stripe {
         }
     }
 
-    private void decideAsStandby() {
-        BitSet early = standby.takeHeadStart();
-        if (early.get(0)) {
-            findings.ofJob("Site " + self + " begins a few tasks, in case it has to take over.");
-        }
-        recovery.want(early);
-        BitSet tieBreaks = standby.takeTieBreaks();
-        standby.takeover(statements, tieBreaks).ifPresent(takeover -> {
-            claims.takeOver();
-            statementsChanged = true;
-            findings.takeover(
-                    "Site " + self + " takes over" + job.inWords() + " from its own input: " + takeover.reason() + ".");
-            if (!site.presence().seemsCutOff()) {
-                takeover.suspects().forEach(suspect -> findings.demerit(suspect, "had to be replaced"));
-            }
-        });
-        tieBreaks.stream()
-                .forEach(task -> findings.ofTask(task, "is run at standby site " + self + " to break the tie."));
-        recovery.want(tieBreaks);
-    }
-
     private void followStatements() {
         if (!statementsChanged || isCertified()) {
             return;
         }
         statementsChanged = false;
-        if (claims.isRunning()) {
+        if (standby.isRunning()) {
             recovery.want(statements.stillNeeded());
         }
         if (statements.certify()) {
             onCertified();
         } else if (failure.isEmpty()) {
             failure = statements.failure(tally);
-            failure.ifPresent(any -> claims.outcomeOffered());
+            failure.ifPresent(any -> progress.end());
         }
     }
 
@@ -392,7 +367,7 @@ final class Stripe {
             log.next().addAllCertificate(statements.toHandOn());
             announcer.certified();
         }
-        claims.outcomeOffered();
+        progress.end();
     }
 
     boolean isCertified() {
@@ -415,8 +390,12 @@ final class Stripe {
         return tally;
     }
 
-    long elapsedMillis() {
-        return clock.millis();
+    Standby standby() {
+        return standby;
+    }
+
+    JobClock clock() {
+        return clock;
     }
 
     long sentBytes() {
@@ -429,10 +408,6 @@ final class Stripe {
 
     Optional<String> stallReason() {
         return diagnosis.stallReason();
-    }
-
-    Claims claims() {
-        return claims;
     }
 
     /** Holds it against the active sites that are dark as the job ends, which every site can see for itself. */
@@ -462,7 +437,7 @@ final class Stripe {
                         .setCertified(isCertified())
                         .addAllCounters(results.counterTotals()));
         job.order().forEach(each -> view.putAttempts(each, lineup.claimOf(each).getAttempts()));
-        forecast.warning().ifPresent(view::addWarnings);
+        standby.forecast().warning().ifPresent(view::addWarnings);
         return view.build();
     }
 }

@@ -21,7 +21,6 @@ final class Voter {
     private final Announcer announcer;
     private final PartCheck parts;
     private final Backoff partialStatements = new Backoff(2_000, 30_000);
-    private final BitSet roundsBegun = new BitSet();
     private BitSet stated = new BitSet();
 
     Voter(
@@ -53,19 +52,9 @@ final class Voter {
             Sealed vote = new Sealed(task, job.seal(self, task, own.get()));
             if (tally.add(task, new Ballot.Vote(self, vote.seal(), Optional.empty()))) {
                 announcer.vote(vote);
-                hurryIfFirstOfItsRound(task);
             }
         }
         tally.propose(self, task, own.get());
-    }
-
-    /** Standbys time a site by its first vote on each reduce round. */
-    private void hurryIfFirstOfItsRound(int task) {
-        int round = job.layout().roundOf(task);
-        if (round > 0 && !roundsBegun.get(round)) {
-            roundsBegun.set(round);
-            announcer.hurry();
-        }
     }
 
     /** The sites whose votes on an unsettled task do not open with this site's result. */

@@ -18,6 +18,7 @@ import io.quorate.protocol.wire.TaskResult;
 import io.quorate.protocol.wire.Trouble;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -44,6 +45,8 @@ final class FakeEngine {
     int jitterPercent;
     /** Whether a machine runs one reduce more than it has slots, if that saves a second wave, as the real engine does. */
     boolean pairsReduces;
+    /** Whether the job with the fewest running tasks goes first, as in Spark's fair pools, and not the oldest. */
+    boolean sharesFairly;
     /** The next so many attempts that succeed lose their machine's JVM instead. */
     int jvmDeaths;
     /** A task's time at full pace. For a map, that of a job with one stripe. */
@@ -153,7 +156,9 @@ final class FakeEngine {
     }
 
     private void startTasks() {
-        for (OpenedJob open : jobs.values()) {
+        List<OpenedJob> inTurn = new ArrayList<>(jobs.values());
+        inTurn.sort(Comparator.comparingInt(open -> sharesFairly ? open.running.cardinality() : 0));
+        for (OpenedJob open : inTurn) {
             boolean changed = !open.waiting.isEmpty();
             while (changed) {
                 open.replaceWhatIsLost();

@@ -167,7 +167,8 @@ final class Liar {
         Heartbeat.Builder heartbeat = honest.toBuilder().clearImpediment();
         heartbeat
                 .getJobsBuilderList()
-                .forEach(job -> job.setRunning(true).clearSteppedAside().clearDeadlocked());
+                .forEach(job ->
+                        job.setRunning(true).clearSteppedAside().clearRedoing().clearInsistsOn());
         return PeerMessage.newBuilder().setHeartbeat(heartbeat).build();
     }
 

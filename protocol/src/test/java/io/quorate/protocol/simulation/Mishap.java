@@ -9,7 +9,7 @@ import java.util.function.ToLongBiFunction;
 enum Mishap {
     NONE(false, (scenario, job, site) -> {}),
     A_FIFTH_SLOWER(false, (scenario, job, site) -> scenario.engine(site).pacePercent = 125),
-    NEARLY_A_THIRD_SLOWER(false, (scenario, job, site) -> scenario.engine(site).pacePercent = 140),
+    A_THIRD_SLOWER(false, (scenario, job, site) -> scenario.engine(site).pacePercent = 133),
     /** Its first tasks wait six seconds for their executors, and all run in JVMs that are not warm. */
     COLD(false, (scenario, job, site) -> {
         ToLongBiFunction<OpenedJob, Integer> warm = scenario.engine(site).taskMillis;

@@ -61,12 +61,7 @@ enum PlantedBug {
                     "custody/Budget",
                     "private long share(long intermediate) {",
                     "private long share(long intermediate) { if (true) return 1L << 40;")),
-    NO_BACKSTOP(
-            COMPLETION,
-            new Edit(
-                    "voting/Backstop",
-                    "return clock.millis() > sinceMillis",
-                    "return false && clock.millis() > sinceMillis"));
+    NO_BACKSTOP(COMPLETION, new Edit("voting/Takeovers", "return watchdog.isOverdue(stripe)", "return false"));
 
     final Violation.Promise broken;
     final ImmutableList<Edit> edits;

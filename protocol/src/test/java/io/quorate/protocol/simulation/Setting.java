@@ -25,6 +25,33 @@ enum Setting {
         }
     };
 
+    /** How the job is cut, and how many sites own its stripes. */
+    enum Sharing {
+        ONE_STRIPE(0, 2),
+        TWO_OWNERS(6, 2),
+        FOUR_OWNERS(6, 4),
+        /** Stripe 2, of sites a and c, has 30% of the records. Stripe 0, of a and b, parses every line. */
+        QUARTER_END(6, 4);
+
+        final int stripes;
+        final int sites;
+
+        Sharing(int stripes, int sites) {
+            this.stripes = stripes;
+            this.sites = sites;
+        }
+
+        double shareOf(int stripe) {
+            return this == QUARTER_END ? (stripe == 2 ? 0.3 : 0.14) : 1.0 / Math.max(1, stripes);
+        }
+
+        double mapCost(String site, double share) {
+            boolean isUneven = this == QUARTER_END && share > 0.4;
+            return (isUneven && "ab".contains(site) ? 0.35 : 0.186)
+                    + 0.886 * (isUneven ? share + ("ac".contains(site) ? 0.08 : -0.08) : share);
+        }
+    }
+
     private static final int JITTER_PERCENT = 10;
 
     private final int machines;
@@ -45,24 +72,29 @@ enum Setting {
         return millisByRound.get(round);
     }
 
-    Scenario newScenario() {
+    Scenario newScenario(Sharing sharing) {
         Scenario scenario = new Scenario(
                 World.Shape.of(1, machines),
                 FakeDataset.of("night", "payments", maps).enlarged(sizeFactor),
                 QueueLimits.DEFAULT);
         for (Node node : scenario.world.nodes()) {
-            node.engine().machines().forEach(machine -> machine.slots = 1);
-            node.engine().jitterPercent = JITTER_PERCENT;
-            node.engine().taskMillis =
-                    (open, task) -> taskMillis(node, open.job.layout().roundOf(task), task);
+            FakeEngine engine = node.engine();
+            engine.machines().forEach(machine -> machine.slots = 1);
+            engine.jitterPercent = JITTER_PERCENT;
+            engine.mapCost = share -> this == TARGET_SHAPED ? 1 : sharing.mapCost(node.site(), share);
+            engine.taskMillis = (open, task) -> {
+                int round = open.job.roundOf(task);
+                double share =
+                        round == 0 ? 1 : sharing.shareOf(open.job.stripes().stripeOf(task));
+                return (long) (share * taskMillis(node, round, open.job.indexOf(task)));
+            };
         }
         return scenario;
     }
 
-    /** Sites a and b are active. */
-    FakeJob job(Scenario scenario, String id) {
-        return new FakeJob(id, id, scenario.dataset, partitions, scenario.dataset.fileBytes() * 32)
-                .preferring(scenario.world.federation().sites());
+    /** The sites are in the order of their names. */
+    FakeJob job(Scenario scenario, Sharing sharing) {
+        return scenario.stripedJob("night", sharing.stripes, partitions).sharedBy(sharing.sites);
     }
 
     static void afflict(Scenario scenario, String site, Machine.Defect defect, IntPredicate tasks) {

@@ -1,74 +1,83 @@
 package io.quorate.protocol.simulation;
 
+import io.quorate.protocol.simulation.Setting.Sharing;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /** Prints what each {@link Mishap} costs at its worst moment in each {@link Setting}, for journal/takeover-rules.md. */
 final class TakeoverTable {
     private static final List<Integer> PERCENTS_OF_A_RUN =
-            List.of(0, 20, 40, 55, 65, 70, 75, 80, 84, 87, 90, 92, 94, 95, 96, 97, 98, 99);
+            List.of(0, 30, 55, 65, 70, 75, 80, 84, 87, 90, 92, 94, 96, 97, 99);
 
-    /** @param standbyTasks the tasks that ran at other sites than a fault-free run uses for them */
-    record Cost(long millis, int standbyTasks, int percent) {}
+    /** @param extraTasks the attempts of all sites, less those of a run without faults */
+    record Cost(long millis, int extraTasks, boolean startedAStandby, String site, long atMillis) {}
 
     private TakeoverTable() {}
 
-    /** Runs the settings whose names contain the argument, or all. */
+    /** Prints the rows whose "setting sharing mishap" matches the argument somewhere, or all. */
     public static void main(String[] arguments) {
-        System.out.println("| Setting | Mishap | Worst, s | Runs | At, % of a run | Most tasks at standbys |");
+        Pattern wanted = Pattern.compile(arguments.length == 0 ? "" : arguments[0]);
+        System.out.println("| Case | Worst, s | Runs of one stripe | Site and moment, s | Most extra tasks |");
         for (Setting setting : Setting.values()) {
-            if (arguments.length == 0 || setting.name().contains(arguments[0])) {
+            for (Sharing sharing : Sharing.values()) {
                 Stream.of(Mishap.values())
                         .parallel()
-                        .map(mishap -> row(setting, mishap))
+                        .filter(mishap -> wanted.matcher(setting + " " + sharing + " " + mishap)
+                                .find())
+                        .map(mishap -> row(setting, sharing, mishap))
                         .forEachOrdered(System.out::println);
             }
         }
     }
 
-    private static String row(Setting setting, Mishap mishap) {
-        Cost worst = worst(setting, mishap, "a");
+    private static String row(Setting setting, Sharing sharing, Mishap mishap) {
+        List<Cost> costs = sweep(setting, sharing, mishap, PERCENTS_OF_A_RUN);
+        Cost worst = Collections.max(costs, Comparator.comparingLong(Cost::millis));
         return String.format(
                 Locale.ROOT,
-                "| %s | %s | %.1f | %.2f | %d | %d |",
+                "| %s %s %s | %.1f | %.2f | %s %.1f | %d%s |",
                 setting,
+                sharing,
                 mishap,
                 worst.millis() / 1e3,
-                (double) worst.millis() / faultFreeMillis(setting),
-                worst.percent(),
-                worst.standbyTasks());
+                (double) worst.millis() / faultFreeMillis(setting, Sharing.ONE_STRIPE),
+                worst.site(),
+                worst.atMillis() / 1e3,
+                costs.stream().mapToInt(Cost::extraTasks).max().orElseThrow(),
+                costs.stream().anyMatch(Cost::startedAStandby) ? ", standby" : "");
     }
 
-    static long faultFreeMillis(Setting setting) {
-        return run(setting, Mishap.NONE, "a", 0, 0).millis();
+    static long faultFreeMillis(Setting setting, Sharing sharing) {
+        return run(setting, sharing, Mishap.NONE, "a", 0).millis();
     }
 
-    /** The longest time and the most tasks, over all moments. */
-    static Cost worst(Setting setting, Mishap mishap, String site) {
-        long runMillis = faultFreeMillis(setting);
-        List<Cost> costs = (mishap.isFault ? PERCENTS_OF_A_RUN : List.of(0))
-                .stream()
-                        .map(percent -> run(setting, mishap, site, percent, runMillis))
-                        .toList();
-        Cost slowest = costs.stream().max(Comparator.comparingLong(Cost::millis)).orElseThrow();
-        int mostTasks = costs.stream().mapToInt(Cost::standbyTasks).max().orElseThrow();
-        return new Cost(slowest.millis(), mostTasks, slowest.percent());
+    /** The mishap at each of the moments, and at each site that differs from the others. */
+    static List<Cost> sweep(Setting setting, Sharing sharing, Mishap mishap, List<Integer> percents) {
+        long runMillis = faultFreeMillis(setting, sharing);
+        return (sharing.sites == 2 ? Stream.of("a") : Stream.of("a", "b", "c", "d"))
+                .flatMap(site -> (mishap.isFault ? percents : List.of(0))
+                        .stream().map(percent -> run(setting, sharing, mishap, site, runMillis * percent / 100)))
+                .toList();
     }
 
-    static Cost run(Setting setting, Mishap mishap, String site, int percent, long runMillis) {
-        Scenario scenario = setting.newScenario();
-        FakeJob job = scenario.submit(setting.job(scenario, "night"));
-        scenario.pass(runMillis * percent / 100);
+    static Cost run(Setting setting, Sharing sharing, Mishap mishap, String site, long atMillis) {
+        Scenario scenario = setting.newScenario(sharing);
+        FakeJob job = scenario.submit(setting.job(scenario, sharing));
+        scenario.pass(atMillis);
         mishap.befall(scenario, job, site);
         long millis = scenario.awaitCommit(job);
-        int standbyTasks = Stream.of("c", "d")
-                .mapToInt(standby -> scenario.attempts(standby).size()
-                        + scenario.engine(standby).machines().stream()
-                                .mapToInt(machine -> machine.running)
-                                .sum())
-                .sum();
-        return new Cost(millis, standbyTasks, percent);
+        List<String> sites = scenario.world.federation().sites();
+        int attempts =
+                sites.stream().mapToInt(each -> scenario.attempts(each).size()).sum();
+        boolean started = sites.stream()
+                .filter(each ->
+                        scenario.site(each).core().jobView(job.id(), false).isPresent())
+                .map(each -> scenario.explanation(each, job))
+                .anyMatch(story -> story.contains("takes over") || story.contains("take over"));
+        return new Cost(millis, attempts - 2 * job.stripes().tasks(), started, site, atMillis);
     }
 }

@@ -133,8 +133,8 @@ class TakeoverTimingScenarioTest {
 
     /** The maps take 130 s. The last of them has its vote from b then, and an allowance of 52 s. */
     @ParameterizedTest
-    @CsvSource({"0, 27000", "400, 184000", "519, 184000"})
-    void aMapThatIsWithheldAtFullPaceGetsThreeAllowancesAndNoLongerThanTheLast(int map, long takeoverMillis) {
+    @CsvSource({"0, 141000", "400, 184000", "519, 184000"})
+    void aMapThatIsWithheldAtFullPaceGetsNoLongerThanTheLast(int map, long takeoverMillis) {
         scenario.site("a").turnByzantine().boasts = true;
         scenario.engine("a").machines().get(0).slots++;
         scenario.strikeOnce("a", map, Defect.NEVER_FINISHES);

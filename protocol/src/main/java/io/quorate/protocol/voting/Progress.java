@@ -1,0 +1,85 @@
+package io.quorate.protocol.voting;
+
+import io.quorate.protocol.model.TaskLayout;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.Map;
+
+/** How far the sites have come in one stripe, as far as their votes show. It decides nothing. */
+final class Progress {
+    private final BoundJob job;
+    private final JobClock clock;
+    private final Tally tally;
+    private final BitSet voted = new BitSet();
+    private final Map<String, BitSet> tasksBySite = new HashMap<>();
+    private final Map<String, Integer> counts = new HashMap<>();
+    private long movedAtMillis;
+    private boolean hasEnded;
+
+    Progress(BoundJob job, JobClock clock, Tally tally) {
+        this.job = job;
+        this.clock = clock;
+        this.tally = tally;
+    }
+
+    void count(String site, int task) {
+        BitSet tasks = tasksBySite.computeIfAbsent(site, any -> new BitSet());
+        counts.merge(site, tasks.get(task) ? 0 : 1, Integer::sum);
+        tasks.set(task);
+    }
+
+    /** Notes a vote that is heeded. Returns whether it is the first on its task. */
+    boolean begin(int task) {
+        boolean isFirst = !voted.get(task);
+        if (isFirst) {
+            voted.set(task);
+            moved();
+        }
+        return isFirst;
+    }
+
+    /** A task got its first vote, or was settled. */
+    void moved() {
+        movedAtMillis = clock.millis();
+    }
+
+    /** The stripe is certified, or has failed. */
+    void end() {
+        hasEnded = true;
+    }
+
+    boolean hasEnded() {
+        return hasEnded;
+    }
+
+    /** The number of tasks that the site has voted on. */
+    int votesOf(String site) {
+        return counts.getOrDefault(site, 0);
+    }
+
+    /** Only numbers are compared, because sites run their tasks in different orders. */
+    boolean isBehind(String site) {
+        return job.active().stream().anyMatch(other -> votesOf(other) > votesOf(site));
+    }
+
+    /** Whether the site has voted on some tasks of a round, and so must be at work on the others. */
+    boolean isInsideARound(String site) {
+        TaskLayout layout = job.layout();
+        int votes = votesOf(site);
+        return votes < layout.tasks() && votes > layout.first(layout.roundOf(votes));
+    }
+
+    long millisWithoutProgress() {
+        return clock.millis() - movedAtMillis;
+    }
+
+    /** Whether a task that has a vote is open, and nothing has moved for an allowance. */
+    boolean isStuck() {
+        return millisWithoutProgress() > clock.allowanceMillis() && voted.intersects(tally.unagreed());
+    }
+
+    /** Whether so many sites could each have waited its turn, and then redone all that was done so far. */
+    boolean isBeyondEveryStandby(int sites) {
+        return millisWithoutProgress() > sites * (clock.allowanceMillisAt(movedAtMillis) + movedAtMillis);
+    }
+}
