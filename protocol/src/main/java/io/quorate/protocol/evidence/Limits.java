@@ -14,6 +14,11 @@ public final class Limits {
     /** Enough for one stripe for each set of f+1 sites among seven. Each adds a result, and a statement for each site. */
     public static final int MAX_STRIPES = 64;
 
+    public static final int MAX_STRIPE_START_BYTES = 256;
+
+    /** For so many roots or datasets, programs and layouts an engine keeps map outputs. The least recent give way. */
+    public static final int MAX_KEPT_LAYOUTS = 16;
+
     /** For one round of all stripes together. A result lists each part in at most 47 bytes, so this many take 1.5 MiB. */
     public static final int MAX_PARTITIONS = 32_768;
 

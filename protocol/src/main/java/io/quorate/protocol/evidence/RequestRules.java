@@ -147,6 +147,13 @@ public final class RequestRules {
                 Limits.MAX_ROUNDS);
         long stripes = Math.max(1, Integer.toUnsignedLong(specification.getStripes()));
         require(stripes <= Limits.MAX_STRIPES, "a job has at most %s stripes", Limits.MAX_STRIPES);
+        List<ByteString> starts = specification.getStripeStartsList();
+        require(
+                (starts.isEmpty() || starts.size() == stripes - 1)
+                        && starts.stream().allMatch(start -> start.size() <= Limits.MAX_STRIPE_START_BYTES)
+                        && Comparators.isInOrder(starts, ByteString.unsignedLexicographicalComparator()),
+                "each stripe but the first has one start of at most %s bytes, in order, or else none has",
+                Limits.MAX_STRIPE_START_BYTES);
         long tasks = stripes * Integer.toUnsignedLong(specification.getMaps());
         for (int partitions : specification.getPartitionsList()) {
             require(

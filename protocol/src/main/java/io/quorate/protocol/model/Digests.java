@@ -37,6 +37,10 @@ public final class Digests {
         if (specification.getStripes() != 0 || specification.getSplitsPerMap() != 0) {
             hasher.add(specification.getStripes()).add(specification.getSplitsPerMap());
         }
+        if (specification.getStripeStartsCount() != 0) {
+            hasher.add(specification.getStripeStartsCount());
+            specification.getStripeStartsList().forEach(hasher::add);
+        }
         return hasher.finish();
     }
 
