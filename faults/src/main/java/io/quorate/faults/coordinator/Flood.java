@@ -62,7 +62,7 @@ final class Flood implements Deceit {
     private List<PeerMessage> messagesOn(KnownJob job) {
         BitSet all = new BitSet();
         all.set(0, job.tasks());
-        VotingMessage.Builder resend = plot.about(job)
+        VotingMessage.Builder resend = plot.about(job.id())
                 .setResend(Resend.newBuilder()
                         .setTasks(ByteString.copyFrom(all.toByteArray()))
                         .setWithBacking(true));
@@ -70,7 +70,7 @@ final class Flood implements Deceit {
                 .setTransfer(serial)
                 .setBlob(job.specification().getCodeDigest());
         return List.of(
-                Plot.wrap(plot.about(job).setSequence(serial).addBatches(plot.sign(Plot.inventVotes(job)))),
+                Plot.wrap(plot.about(job.id()).setSequence(serial).addBatches(plot.sign(Plot.inventVotes(job)))),
                 Plot.wrap(resend),
                 prevoteOn(Names.OUTCOME + job.id()),
                 PeerMessage.newBuilder()

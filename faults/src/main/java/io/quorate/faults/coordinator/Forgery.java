@@ -49,7 +49,7 @@ final class Forgery implements Deceit {
             List<PeerMessage> messages = new ArrayList<>(replaysInto(job));
             messages.addAll(List.of(falseAgreement(job), falseDisputes(job), falseDecision(job)));
             failureStatements(job)
-                    .forEach(each -> messages.add(Plot.wrap(plot.about(job).setFailureStatement(each))));
+                    .forEach(each -> messages.add(Plot.wrap(plot.about(job.id()).setFailureStatement(each))));
             messages.forEach(message -> plot.sendToVictims(effects, message));
             plot.note("forged votes, reveals, disputes, statements and a decision on job " + job.id());
         }
@@ -58,7 +58,7 @@ final class Forgery implements Deceit {
     /** Reveals a made-up result, with every site's vote for it. The seals are right, and one signature is. */
     private PeerMessage falseAgreement(KnownJob job) {
         List<Integer> tasks = firstTasks(job);
-        VotingMessage.Builder message = plot.about(job);
+        VotingMessage.Builder message = plot.about(job.id());
         tasks.forEach(
                 task -> message.addReveals(Reveal.newBuilder().setTask(task).setResult(madeUp)));
         for (String site : plot.context().federation().sites()) {
@@ -77,18 +77,17 @@ final class Forgery implements Deceit {
     }
 
     private PeerMessage falseDisputes(KnownJob job) {
-        return Plot.wrap(plot.about(job).addAllDisputed(firstTasks(job)));
+        return Plot.wrap(plot.about(job.id()).addAllDisputed(firstTasks(job)));
     }
 
-    /** Genuine votes and statements of other jobs and stripes, under this one's name. */
+    /** Genuine votes and statements of other jobs, under this one's ID. */
     private List<PeerMessage> replaysInto(KnownJob job) {
         return Stream.of(plot.overheard().votes(), plot.overheard().statements())
                 .flatMap(messages -> messages.stream()
-                        .filter(message -> !message.getJobId().equals(job.id()) || message.getStripe() != job.stripe())
+                        .filter(message -> !message.getJobId().equals(job.id()))
                         .limit(REPLAYS_AT_ONCE))
                 .map(message -> Plot.wrap(message.toBuilder()
                         .setJobId(job.id())
-                        .setStripe(job.stripe())
                         .setIncarnation(plot.context().incarnation())))
                 .toList();
     }
@@ -97,7 +96,6 @@ final class Forgery implements Deceit {
         return inEveryName(FailureStatement.newBuilder()
                 .setJobId(job.id())
                 .setSpecificationDigest(job.specificationDigest())
-                .setTask(job.stripe() * job.tasks())
                 .setKind(FailureKind.FAILURE_KIND_EXCEPTION)
                 .setDigest(madeUp.getDigest())
                 .setDetail("made up by site " + plot.context().self())

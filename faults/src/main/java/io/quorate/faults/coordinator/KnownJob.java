@@ -12,11 +12,9 @@ import io.quorate.protocol.site.SiteCore;
 import io.quorate.protocol.wire.Proposal;
 import io.quorate.protocol.wire.Specification;
 import java.util.Optional;
-import java.util.stream.IntStream;
-import java.util.stream.Stream;
 
-/** One stripe of a job that is bound and has no outcome yet. */
-record KnownJob(String id, Specification specification, int stripe) {
+/** A job that is bound and has no outcome yet. */
+record KnownJob(String id, Specification specification) {
 
     static Optional<KnownJob> running(String id, SiteCore core) {
         if (core.decision(Names.OUTCOME + id).isPresent()) {
@@ -25,16 +23,11 @@ record KnownJob(String id, Specification specification, int stripe) {
         return core.decision(Names.JOB + id).map(decision -> {
             try {
                 Proposal binding = Proposal.parseFrom(decision.getProposal());
-                return new KnownJob(id, Requests.submitOf(binding.getJob()).getSpecification(), 0);
+                return new KnownJob(id, Requests.submitOf(binding.getJob()).getSpecification());
             } catch (InvalidProtocolBufferException e) {
                 throw new IllegalStateException("the core decided a value that it cannot have read", e);
             }
         });
-    }
-
-    Stream<KnownJob> everyStripe() {
-        return IntStream.range(0, new Stripes(specification).count())
-                .mapToObj(each -> new KnownJob(id, specification, each));
     }
 
     ByteString specificationDigest() {
@@ -42,11 +35,11 @@ record KnownJob(String id, Specification specification, int stripe) {
     }
 
     ByteString key() {
-        return Digests.stripeKey(id, specificationDigest(), stripe);
+        return Digests.jobKey(id, specificationDigest());
     }
 
     int tasks() {
-        return new TaskLayout(specification).tasks();
+        return new Stripes(specification).tasks();
     }
 
     TaskPlace placeOf(int jobTask) {

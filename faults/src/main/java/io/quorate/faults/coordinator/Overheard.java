@@ -43,7 +43,6 @@ final class Overheard {
     List<KnownJob> runningJobs() {
         return jobIds.stream()
                 .flatMap(id -> KnownJob.running(id, core).stream())
-                .flatMap(KnownJob::everyStripe)
                 .toList();
     }
 

@@ -78,10 +78,6 @@ record Plot(Context context, SiteCore core, Overheard overheard, Node node, Faul
         return VotingMessage.newBuilder().setJobId(jobId).setIncarnation(context.incarnation());
     }
 
-    VotingMessage.Builder about(KnownJob job) {
-        return about(job.id()).setStripe(job.stripe());
-    }
-
     static PeerMessage wrap(VotingMessage.Builder voting) {
         return PeerMessage.newBuilder().setVoting(voting).build();
     }

@@ -67,14 +67,6 @@ public final class Digests {
         return new Hasher("quorate job").add(jobId).add(specificationDigest).finish();
     }
 
-    /** Ties a vote to one stripe of the job. The first stripe has the job's own key. */
-    public static ByteString stripeKey(String jobId, ByteString specificationDigest, int stripe) {
-        ByteString jobKey = jobKey(jobId, specificationDigest);
-        return stripe == 0
-                ? jobKey
-                : new Hasher("quorate stripe").add(jobKey).add(stripe).finish();
-    }
-
     /** A vote. Making or checking one takes the result, so it cannot be copied. A guess at the result can be checked. */
     public static ByteString seal(String site, ByteString jobKey, int task, TaskResult result) {
         Hasher hasher = new Hasher("quorate seal")

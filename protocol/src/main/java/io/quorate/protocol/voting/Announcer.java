@@ -10,9 +10,11 @@ import io.quorate.protocol.wire.Signed;
 import io.quorate.protocol.wire.VotingMessage;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.NavigableMap;
 import java.util.Set;
+import java.util.TreeMap;
 
-/** This site's stream of messages about one stripe: gathers what there is to say, and says it in batches. */
+/** This site's stream of messages about one job: gathers what there is to say, and says it in batches. */
 final class Announcer {
     /** TLS, HTTP/2 and gRPC add about this much to a message. */
     private static final int FRAMING_BYTES = 48;
@@ -22,24 +24,25 @@ final class Announcer {
 
     private final Context context;
     private final BoundJob job;
-    private final Tally tally;
+    private final Tallies tallies;
     private final VoteLog log;
     private final Pacer pacer;
     private final List<Sealed> votes = new ArrayList<>();
     private final List<Revelation> revelations = new ArrayList<>();
     private final List<Integer> disputes = new ArrayList<>();
-    private final VotingMessage.Builder statements = VotingMessage.newBuilder();
+    private final NavigableMap<Integer, VotingMessage.Builder> statements = new TreeMap<>();
     private final JobProgress.Builder announced = JobProgress.newBuilder();
     private boolean urgent;
+    private long certifiedStripes;
     private long sentBytes;
 
-    Announcer(Context context, BoundJob job, JobClock clock, Tally tally, VoteLog log) {
+    Announcer(Context context, BoundJob job, JobClock clock, Tallies tallies, VoteLog log) {
         this.context = context;
         this.job = job;
-        this.tally = tally;
+        this.tallies = tallies;
         this.log = log;
-        this.pacer = new Pacer(clock, job.stripes().count());
-        announced.setJobId(job.id()).setStripe(job.stripe()).setIncarnation(context.incarnation());
+        this.pacer = new Pacer(clock);
+        announced.setJobId(job.id()).setIncarnation(context.incarnation());
     }
 
     /** What was journaled may never have arrived. Starting the stream with a gap makes every peer ask. */
@@ -61,19 +64,23 @@ final class Announcer {
         hurry();
     }
 
-    void stateResult(Signed statement) {
-        statements.setResultStatement(statement);
+    void stateResult(int stripe, Signed statement) {
+        statements
+                .computeIfAbsent(stripe, any -> VotingMessage.newBuilder().setStripe(stripe))
+                .setResultStatement(statement);
         hurry();
     }
 
-    void stateFailure(Signed statement) {
-        statements.setFailureStatement(statement);
+    void stateFailure(int stripe, Signed statement) {
+        statements
+                .computeIfAbsent(stripe, any -> VotingMessage.newBuilder().setStripe(stripe))
+                .setFailureStatement(statement);
         hurry();
     }
 
     /** Peers that lack the stripe's certificate will ask for it. */
-    void certified() {
-        announced.setCertified(true);
+    void certified(int stripe) {
+        certifiedStripes |= 1L << stripe;
     }
 
     /** Another site is waiting for what has been gathered. */
@@ -82,7 +89,7 @@ final class Announcer {
     }
 
     void flush() {
-        if (waiting() > 0 && pacer.isDue(waiting(), urgent, tally.intermediateBytes())) {
+        if (waiting() > 0 && pacer.isDue(waiting(), urgent, tallies.sum(Tally::intermediateBytes))) {
             pacer.sent(waiting());
             while (waiting() > 0) {
                 broadcastNext();
@@ -90,19 +97,22 @@ final class Announcer {
         }
         if (waiting() == 0) {
             urgent = false;
-            announced.setSettled(tally.settlements()).setSettledFingerprint(tally.fingerprint());
+            announced
+                    .setSettled(tallies.settlements())
+                    .setSettledFingerprint(tallies.fingerprint())
+                    .setCertifiedStripes(certifiedStripes);
         }
     }
 
     private int waiting() {
-        boolean hasStatement = statements.hasResultStatement() || statements.hasFailureStatement();
-        return votes.size() + revelations.size() + disputes.size() + (hasStatement ? 1 : 0);
+        return votes.size() + revelations.size() + disputes.size() + statements.size();
     }
 
     private void broadcastNext() {
-        VotingMessage.Builder common =
-                statements.clone().setSequence(announced.getMessages()).addAllDisputed(take(disputes));
-        statements.clear();
+        VotingMessage.Builder common = statements.isEmpty()
+                ? VotingMessage.newBuilder()
+                : statements.pollFirstEntry().getValue();
+        common.setSequence(announced.getMessages()).addAllDisputed(take(disputes));
         announced.setMessages(announced.getMessages() + 1);
         if (!votes.isEmpty()) {
             Signed batch = new VoteBatches(context, job).sign(take(votes));
@@ -128,7 +138,7 @@ final class Announcer {
 
     void send(String peer, VotingMessage.Builder message) {
         PeerMessage envelope = PeerMessage.newBuilder()
-                .setVoting(message.setJobId(job.id()).setStripe(job.stripe()).setIncarnation(context.incarnation()))
+                .setVoting(message.setJobId(job.id()).setIncarnation(context.incarnation()))
                 .build();
         sentBytes += envelope.getSerializedSize() + FRAMING_BYTES;
         context.outbox().send(peer, envelope);

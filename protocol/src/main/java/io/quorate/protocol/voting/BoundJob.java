@@ -17,8 +17,6 @@ import java.util.stream.IntStream;
 
 /**
  * What the register has fixed about one stripe of a job. The same at every site.
- *
- * @param key differs from stripe to stripe, so that no vote or seal is valid in another
  */
 record BoundJob(
         String id,
@@ -43,7 +41,7 @@ record BoundJob(
                         digest,
                         stripes,
                         stripe,
-                        Digests.stripeKey(submit.getId(), digest, stripe),
+                        Digests.jobKey(submit.getId(), digest),
                         orders,
                         submit.getDeadlineMillis()))
                 .toList();
@@ -70,7 +68,7 @@ record BoundJob(
         return active().size();
     }
 
-    /** The task's number in the whole job, which is what the engine, failure statements and views use. */
+    /** The task's number in the whole job, which is what peers, the engine and views use. */
     int jobTask(int task) {
         return stripes.jobTask(stripe, task);
     }
@@ -85,7 +83,8 @@ record BoundJob(
         return stripes.count() == 1 ? "" : " stripe " + stripe;
     }
 
+    /** It covers the task's number in the whole job, so it is valid in no other stripe. */
     ByteString seal(String site, int task, TaskResult result) {
-        return Digests.seal(site, key, task, result);
+        return Digests.seal(site, key, jobTask(task), result);
     }
 }

@@ -49,8 +49,10 @@ final class Claims {
 
     /** This site also holds them against itself when it explains a stall. */
     JobProgress current() {
-        JobProgress progress = announcer.announced().toBuilder()
-                .setAttempts(attempts)
+        JobProgress.Builder base = job.stripe() == 0
+                ? announcer.announced().toBuilder()
+                : JobProgress.newBuilder().setJobId(job.id()).setStripe(job.stripe());
+        JobProgress progress = base.setAttempts(attempts)
                 .setRunning(standby.isRunning())
                 .setSteppedAside(Texts.fromPeer(reasonToStepAside().orElse("")))
                 .setRedoing(recovery.isRedoing())
@@ -76,11 +78,7 @@ final class Claims {
     }
 
     JobRecord.Builder record() {
-        return JobRecord.newBuilder()
-                .setRunning(standby.isRunning())
-                .setAttempts(attempts)
-                .setSentBytes(announcer.sentBytes())
-                .setElapsedMillis(clock.millis());
+        return JobRecord.newBuilder().setRunning(standby.isRunning()).setAttempts(attempts);
     }
 
     /** Sites run their stripes in different orders, so only the ends of their whole shares can be compared. */

@@ -1,48 +1,50 @@
 package io.quorate.protocol.voting;
 
 import io.quorate.protocol.core.Context;
+import io.quorate.protocol.wire.JobProgress;
 import io.quorate.protocol.wire.Resend;
 import io.quorate.protocol.wire.VotingMessage;
+import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.Function;
+import java.util.function.IntPredicate;
 
-/** Makes up for lost and withheld messages about one stripe. While nothing is missing it sends nothing. */
+/** Makes up for lost and withheld messages about one job. While nothing is missing it sends nothing. */
 final class Exchange {
     private final Context context;
     private final BoundJob job;
-    private final Tally tally;
-    private final Lineup lineup;
+    private final Tallies tallies;
     private final Announcer announcer;
     private final SortedMap<String, PeerStream> streams = new TreeMap<>();
 
-    Exchange(Context context, BoundJob job, JobClock clock, Tally tally, Lineup lineup, Announcer announcer) {
+    Exchange(Context context, BoundJob job, JobClock clock, Tallies tallies, Announcer announcer) {
         this.context = context;
         this.job = job;
-        this.tally = tally;
-        this.lineup = lineup;
+        this.tallies = tallies;
         this.announcer = announcer;
-        context.peers().forEach(peer -> streams.put(peer, new PeerStream(clock, tally)));
+        context.peers().forEach(peer -> streams.put(peer, new PeerStream(clock, tallies)));
     }
 
     void received(String from, VotingMessage message) {
         streams.get(from).received(message);
     }
 
-    void answer(String peer, Resend request, StatementBook statements) {
+    void answer(String peer, Resend request, IntPredicate ownDisputes, List<VotingMessage> statements) {
         if (streams.get(peer).mayAnswer()) {
             int sequence = announcer.announced().getMessages();
-            new Resender(context, job, tally)
-                    .answer(request, lineup.disputesOf(context.self()), statements)
+            new Resender(context, job, tallies)
+                    .answer(request, ownDisputes, statements)
                     .forEach(page -> announcer.send(peer, page.setSequence(sequence)));
         }
     }
 
-    void askForWhatIsMissing(Presence presence) {
+    void askForWhatIsMissing(Presence presence, Function<String, JobProgress> claims) {
         streams.forEach((peer, stream) -> {
             if (presence.isSilent(peer)) {
                 stream.wasSilent();
             } else {
-                stream.check(lineup.claimOf(peer), announcer.announced().getCertified())
+                stream.check(claims.apply(peer), announcer.announced().getCertifiedStripes())
                         .ifPresent(resend ->
                                 announcer.send(peer, VotingMessage.newBuilder().setResend(resend)));
             }

@@ -1,6 +1,9 @@
 package io.quorate.protocol.voting;
 
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
 import com.google.protobuf.ByteString;
+import io.quorate.protocol.core.Context;
 import io.quorate.protocol.core.Recovered;
 import io.quorate.protocol.model.Names;
 import io.quorate.protocol.model.Stripes;
@@ -8,11 +11,14 @@ import io.quorate.protocol.wire.Attempt;
 import io.quorate.protocol.wire.Committed;
 import io.quorate.protocol.wire.JobChart;
 import io.quorate.protocol.wire.JobProgress;
+import io.quorate.protocol.wire.JobRecord;
 import io.quorate.protocol.wire.JobView;
 import io.quorate.protocol.wire.Mended;
 import io.quorate.protocol.wire.Proposal;
+import io.quorate.protocol.wire.Signed;
 import io.quorate.protocol.wire.VotingMessage;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.ToIntFunction;
@@ -20,12 +26,21 @@ import java.util.function.ToLongFunction;
 
 /**
  * One running job at one site. Each {@link Stripe} is voted on and certified by itself. The job passes events to them,
- * joins their requests to the engine, and offers the register an outcome when all are certified or one has failed.
+ * gives them one stream of messages and one journal, joins their requests to the engine, and offers the register an outcome when all are certified or one has failed.
  */
 final class Job {
+    /** What all stripes of a job have in common. */
+    record Shared(JobClock clock, VoteLog log, Announcer announcer, EngineCommands engine, List<Claims> claims) {}
+
     private final Surroundings site;
     private final BoundJob job;
     private final Stripes numbers;
+    private final JobClock clock;
+    private final VoteLog log;
+    private final Tallies tallies;
+    private final Announcer announcer;
+    private final VoteIntake intake;
+    private final Exchange exchange;
     private final EngineCommands engine;
     private final List<Stripe> stripes = new ArrayList<>();
     private final List<Claims> claims = new ArrayList<>();
@@ -45,21 +60,61 @@ final class Job {
         this.site = site;
         job = bound.get(0);
         numbers = job.stripes();
-        engine = new EngineCommands(job, datasetRoot, site.context().outbox());
+        Context context = site.context();
+        log = new VoteLog(context.outbox(), job.id());
+        JobRecord record = log.readRecord(journal);
+        clock = new JobClock(context.timing(), nowMillis, record.getElapsedMillis());
+        tallies = new Tallies(
+                numbers,
+                bound.stream()
+                        .map(each -> new Tally(each, context.federation()))
+                        .toList());
+        announcer = new Announcer(context, job, clock, tallies, log);
+        intake = new VoteIntake(context, job, tallies, log, pendingElsewhere);
+        exchange = new Exchange(context, job, clock, tallies, announcer);
+        engine = new EngineCommands(job, datasetRoot, context.outbox());
+        Shared shared = new Shared(clock, log, announcer, engine, claims);
         for (BoundJob each : bound) {
-            ToLongFunction<String> pendingBeside = peer -> pendingElsewhere.applyAsLong(peer)
-                    + sum(other -> other.number() == each.stripe() ? 0 : other.pendingBytesOf(peer));
-            stripes.add(new Stripe(site, each, engine, claims, journal, pendingBeside, nowMillis));
+            stripes.add(new Stripe(
+                    site, each, tallies.all().get(each.stripe()), VoteLog.ofStripe(record, each.stripe()), shared));
         }
-        takeovers = new Takeovers(
-                site,
-                stripes.get(0).clock(),
-                stripes.stream().map(Stripe::standby).toList(),
-                otherJobsAt);
+        replay(log.readEntries(journal), record);
+        takeovers =
+                new Takeovers(site, clock, stripes.stream().map(Stripe::standby).toList(), otherJobsAt);
+    }
+
+    private void replay(Collection<VotingMessage> entries, JobRecord record) {
+        ListMultimap<Integer, Signed> certificates = ArrayListMultimap.create();
+        for (VotingMessage entry : entries) {
+            intake.fromJournal(entry);
+            tallies.all().forEach(Tally::compact);
+            certificates.putAll(entry.getStripe(), entry.getCertificateList());
+        }
+        stripes.forEach(
+                stripe -> stripe.resume(VoteLog.ofStripe(record, stripe.number()), certificates.get(stripe.number())));
+        log.discardNext();
+        if (!entries.isEmpty()) {
+            announcer.resume(record.getSentBytes());
+        }
     }
 
     void onMessage(String from, VotingMessage message, long nowMillis) {
-        stripe(message.getStripe()).ifPresent(stripe -> stripe.onMessage(from, message, nowMillis));
+        clock.advanceTo(nowMillis);
+        if (message.hasResend()) {
+            exchange.answer(
+                    from,
+                    message.getResend(),
+                    task -> stripes.get(numbers.stripeOf(task)).disputes(numbers.taskInStripe(task)),
+                    stripes.stream().map(Stripe::statementsToResend).toList());
+            return;
+        }
+        exchange.received(from, message);
+        intake.fromPeer(from, message);
+        stripes.forEach(Stripe::followTally);
+        message.getDisputedList().stream()
+                .filter(numbers::contains)
+                .forEach(task -> stripes.get(numbers.stripeOf(task)).onDispute(from, numbers.taskInStripe(task)));
+        stripe(message.getStripe()).ifPresent(stripe -> stripe.onStatements(message));
     }
 
     void onProgress(String from, JobProgress claim) {
@@ -71,6 +126,7 @@ final class Job {
     }
 
     void onAttempt(Attempt attempt, long nowMillis) {
+        clock.advanceTo(nowMillis);
         int task = attempt.getTask();
         if (numbers.contains(task)) {
             // Half a million attempts may be kept, so they share their names.
@@ -80,7 +136,7 @@ final class Job {
                     .setMachine(attempt.getMachine().intern());
             inStripe.getCountersBuilderList()
                     .forEach(counter -> counter.setName(counter.getName().intern()));
-            stripes.get(numbers.stripeOf(task)).onAttempt(inStripe.build(), nowMillis);
+            stripes.get(numbers.stripeOf(task)).onAttempt(inStripe.build());
         }
     }
 
@@ -103,16 +159,24 @@ final class Job {
     }
 
     void note(String sentence) {
-        site.history().note(job.id(), stripes.get(0).clock().millis(), sentence);
+        site.history().note(job.id(), clock.millis(), sentence);
     }
 
     void advance(long nowMillis, boolean engineAttached) {
-        stripes.forEach(stripe -> stripe.advance(nowMillis));
+        clock.advanceTo(nowMillis);
+        stripes.forEach(Stripe::advance);
         takeovers.advance();
         stripes.forEach(Stripe::followTakeover);
         boolean mayAsk = engineAttached && stripes.stream().anyMatch(Stripe::wantsAnything) && hasWhatTasksRead();
         stripes.forEach(stripe -> stripe.act(mayAsk));
         engine.flush();
+        announcer.flush();
+        exchange.askForWhatIsMissing(site.presence(), stripes.get(0).standby().lineup()::claimOf);
+        JobRecord.Builder record = stripes.get(0).record();
+        stripes.subList(1, stripes.size()).forEach(stripe -> record.addLaterStripes(stripe.record()));
+        log.save(record.setSentBytes(announcer.sentBytes())
+                .setElapsedMillis(clock.millis())
+                .build());
         if (!hasOutcome) {
             outcome().ifPresent(outcome -> {
                 hasOutcome = true;
@@ -123,9 +187,9 @@ final class Job {
         site.host()
                 .accrued(
                         job.id(),
-                        sum(stripe -> stripe.tally().intermediateBytes()),
-                        (int) sum(stripe -> stripe.tally().mapsAgreed()),
-                        sum(Stripe::sentBytes));
+                        tallies.sum(Tally::intermediateBytes),
+                        (int) tallies.sum(Tally::mapsAgreed),
+                        announcer.sentBytes());
     }
 
     private Optional<Proposal.Builder> outcome() {
@@ -150,21 +214,13 @@ final class Job {
                 && (engine.isOpened() || site.host().cannotServe(job.id()).isEmpty());
     }
 
-    private long sum(ToLongFunction<Stripe> amount) {
-        long sum = 0;
-        for (Stripe stripe : stripes) {
-            sum += amount.applyAsLong(stripe);
-        }
-        return sum;
-    }
-
     boolean isActiveAt(String name) {
         return stripes.stream()
                 .anyMatch(stripe -> stripe.standby().job().active().contains(name));
     }
 
     long pendingBytesOf(String peer) {
-        return sum(stripe -> stripe.pendingBytesOf(peer));
+        return intake.pendingBytesOf(peer);
     }
 
     Stripes numbers() {
@@ -190,6 +246,10 @@ final class Job {
         stripes.forEach(Stripe::blameTheSilent);
     }
 
+    long sentBytes() {
+        return announcer.sentBytes();
+    }
+
     JobChart chart() {
         return JobViews.joinCharts(stripes.stream().map(Stripe::chart).toList());
     }
@@ -199,7 +259,7 @@ final class Job {
     }
 
     JobView view() {
-        JobView.Builder view = JobViews.join(stripeViews());
+        JobView.Builder view = JobViews.join(stripeViews()).setSentBytes(sentBytes());
         unfinished().stream()
                 .flatMap(stripe -> stripe.stallReason().stream())
                 .findFirst()

@@ -55,8 +55,7 @@ final class JobViews {
             job.setMapsAgreed(job.getMapsAgreed() + stripe.getMapsAgreed())
                     .setReducesAgreed(job.getReducesAgreed() + stripe.getReducesAgreed())
                     .setDisputes(job.getDisputes() + view.getDisputes())
-                    .setIntermediateBytes(job.getIntermediateBytes() + view.getIntermediateBytes())
-                    .setSentBytes(job.getSentBytes() + view.getSentBytes());
+                    .setIntermediateBytes(job.getIntermediateBytes() + view.getIntermediateBytes());
             view.getAttemptsMap()
                     .forEach((site, attempts) -> job.putAttempts(site, job.getAttemptsOrDefault(site, 0) + attempts));
             active.addAll(stripe.getActiveSitesList());

@@ -154,7 +154,10 @@ public final class Jobs {
             JobView view = history.withCounters(views.get(stripe.stripe()), stripe.stripe());
             views.set(stripe.stripe(), outcome.hasCommitted() ? JobViews.committed(view, stripe, output) : view);
         }
-        history.ended(JobViews.join(views).setEnded(true).build());
+        history.ended(JobViews.join(views)
+                .setSentBytes(job.map(Job::sentBytes).orElse(0L))
+                .setEnded(true)
+                .build());
         job.ifPresent(ended -> history.keepChart(bound.id(), ended.chart()));
         job.ifPresent(Job::blameTheSilent);
         site.trust().jobEnded(bound.id());

@@ -8,7 +8,7 @@ package io.quorate.protocol.voting;
 final class Pacer {
     private static final long INTERVAL_MILLIS = 100;
 
-    /** Some 70 KB for three sites in all, of a small job's floor of 256 KB. A job's stripes share them. */
+    /** Some 70 KB for three sites in all, of a small job's floor of 256 KB. */
     private static final int FREE_MESSAGES = 24;
 
     /** Kept for what others are waiting for: a round's last vote, a dispute, a statement. */
@@ -25,18 +25,16 @@ final class Pacer {
     private static final long UNEARNED_URGENT_MILLIS = 500;
 
     private final JobClock clock;
-    private final int freeMessages;
     private long sentAtMillis = -INTERVAL_MILLIS;
     private long messages;
     private long items;
 
-    Pacer(JobClock clock, int stripes) {
-        this.freeMessages = FREE_MESSAGES / stripes;
+    Pacer(JobClock clock) {
         this.clock = clock;
     }
 
     boolean isDue(int waitingItems, boolean urgent, long intermediateBytes) {
-        long credit = freeMessages
+        long credit = FREE_MESSAGES
                 + (items + waitingItems) / ITEMS_PER_MESSAGE
                 + intermediateBytes / INTERMEDIATE_BYTES_PER_MESSAGE
                 - messages;

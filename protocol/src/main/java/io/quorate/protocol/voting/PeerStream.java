@@ -9,7 +9,7 @@ import java.util.BitSet;
 import java.util.Optional;
 
 /**
- * Notices that this site has missed something that one peer knows about one stripe. Either the peer's
+ * Notices that this site has missed something that one peer knows about one job. Either the peer's
  * stream has a gap, or the peer has votes or statements that a third site withheld from this one.
  */
 final class PeerStream {
@@ -23,7 +23,7 @@ final class PeerStream {
     private static final int MAX_PAGES = 32_768;
 
     private final JobClock clock;
-    private final Tally tally;
+    private final Tallies tallies;
     private final Backoff asks = new Backoff(1_000, 30_000);
     private final Backoff answers = new Backoff(250, 15_000);
 
@@ -40,9 +40,9 @@ final class PeerStream {
     private JobProgress agedClaim = JobProgress.getDefaultInstance();
     private long checkAtMillis;
 
-    PeerStream(JobClock clock, Tally tally) {
+    PeerStream(JobClock clock, Tallies tallies) {
         this.clock = clock;
-        this.tally = tally;
+        this.tallies = tallies;
     }
 
     void received(VotingMessage message) {
@@ -85,7 +85,7 @@ final class PeerStream {
     }
 
     /** What to ask the peer for now, if anything. */
-    Optional<Resend> check(JobProgress latestClaim, boolean certified) {
+    Optional<Resend> check(JobProgress latestClaim, long certifiedStripes) {
         if (clock.millis() < checkAtMillis) {
             return Optional.empty();
         }
@@ -94,16 +94,18 @@ final class PeerStream {
         agedClaim = latestClaim;
         boolean gap = claim.getIncarnation() == latestClaim.getIncarnation()
                 && claim.getMessages() > (claim.getIncarnation() == incarnation ? firstMissing : 0);
-        boolean behind = (claim.getCertified() && !certified)
-                || claim.getSettled() > tally.settlements()
-                || (claim.getSettled() == tally.settlements() && claim.getSettledFingerprint() != tally.fingerprint());
+        boolean behind = (claim.getCertifiedStripes() & ~certifiedStripes) != 0
+                || claim.getSettled() > tallies.settlements()
+                || (claim.getSettled() == tallies.settlements()
+                        && claim.getSettledFingerprint() != tallies.fingerprint());
         if (!(gap || behind) || !asks.isDue(clock.millis())) {
             return Optional.empty();
         }
         asks.startWait(clock.millis());
         return Optional.of(Resend.newBuilder()
-                .setTasks(ByteString.copyFrom(tally.unagreed().toByteArray()))
+                .setTasks(ByteString.copyFrom(tallies.unagreed().toByteArray()))
                 .setWithBacking(!gap)
+                .setCertifiedStripes(certifiedStripes)
                 .build());
     }
 

@@ -12,6 +12,7 @@ import java.util.BitSet;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.IntPredicate;
 
 /** Builds the answer to one {@link Resend} from the tally as it is now, so no sent message need be kept. */
 final class Resender {
@@ -28,7 +29,7 @@ final class Resender {
 
     private final Context context;
     private final BoundJob job;
-    private final Tally tally;
+    private final Tallies tallies;
     private final List<VotingMessage.Builder> pages = new ArrayList<>();
     private final List<Sealed> votes = new ArrayList<>();
     private final Set<Signed> backing = new HashSet<>();
@@ -37,27 +38,35 @@ final class Resender {
     private int earlierBackingBytes;
     private int tasksOnPage;
 
-    Resender(Context context, BoundJob job, Tally tally) {
+    Resender(Context context, BoundJob job, Tallies tallies) {
         this.context = context;
         this.job = job;
-        this.tally = tally;
+        this.tallies = tallies;
     }
 
-    List<VotingMessage.Builder> answer(Resend request, BitSet ownDisputes, StatementBook statements) {
-        statements.ownResult().ifPresent(page::setResultStatement);
-        statements.ownFailure().ifPresent(page::setFailureStatement);
+    /** @param statements for each stripe, a message with nothing but its statements */
+    List<VotingMessage.Builder> answer(Resend request, IntPredicate ownDisputes, List<VotingMessage> statements) {
         BitSet tasks = BitSet.valueOf(request.getTasks().asReadOnlyByteBuffer());
-        for (int task = tasks.nextSetBit(0); job.layout().contains(task); task = tasks.nextSetBit(task + 1)) {
+        for (int task = tasks.nextSetBit(0); job.stripes().contains(task); task = tasks.nextSetBit(task + 1)) {
             if (isPageFull()) {
                 turnPage();
             }
             add(
                     task,
                     request.getWithBacking() && earlierBackingBytes < MAX_BACKING_BYTES_PER_ANSWER,
-                    ownDisputes.get(task));
+                    ownDisputes.test(task));
         }
-        // On the last page, since the peer can use it only once it knows every task to be agreed.
-        page.addAllCertificate(statements.toHandOn());
+        // Statements come last, since the peer can use a certificate only once it knows the stripe's tasks to be
+        // agreed.
+        for (int stripe = 0; stripe < statements.size(); stripe++) {
+            if ((request.getCertifiedStripes() & 1L << stripe) == 0
+                    && statements.get(stripe).getSerializedSize() > 0) {
+                if (page.hasResultStatement() || page.hasFailureStatement() || page.getCertificateCount() > 0) {
+                    turnPage();
+                }
+                page.mergeFrom(statements.get(stripe)).setStripe(stripe);
+            }
+        }
         turnPage();
         for (int number = 0; number < pages.size(); number++) {
             pages.get(number).setPage(number).setPages(pages.size());
@@ -73,15 +82,15 @@ final class Resender {
     }
 
     private void add(int task, boolean withBacking, boolean disputed) {
-        Ballot ballot = tally.ballot(task);
+        Ballot ballot = tallies.ballot(task);
         List<Ballot.Vote> own = ballot.votesOf(context.self());
         own.forEach(vote -> votes.add(new Sealed(task, vote.seal())));
-        if (disputed && tally.agreed(task).isEmpty()) {
+        if (disputed && tallies.agreed(task).isEmpty()) {
             page.addDisputed(task);
         }
-        if (!own.isEmpty() || (withBacking && tally.settled(task).isPresent())) {
+        if (!own.isEmpty() || (withBacking && tallies.settled(task).isPresent())) {
             tasksOnPage++;
-            tally.settled(task).ifPresent(result -> reveal(task, ballot, result, withBacking));
+            tallies.settled(task).ifPresent(result -> reveal(task, ballot, result, withBacking));
         }
     }
 

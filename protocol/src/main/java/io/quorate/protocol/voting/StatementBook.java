@@ -20,6 +20,7 @@ import io.quorate.protocol.wire.Part;
 import io.quorate.protocol.wire.ResultStatement;
 import io.quorate.protocol.wire.Signed;
 import io.quorate.protocol.wire.TaskResult;
+import io.quorate.protocol.wire.VotingMessage;
 import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -150,12 +151,14 @@ final class StatementBook {
                 .build();
     }
 
-    Optional<Signed> ownResult() {
-        return Optional.ofNullable(onResult.get(context.self())).map(OnResult::signed);
-    }
-
-    Optional<Signed> ownFailure() {
-        return Optional.ofNullable(onFailure.get(context.self())).map(OnFailure::signed);
+    /** What a peer that has missed something needs: the certificate, or else this site's own statements. */
+    VotingMessage toResend() {
+        VotingMessage.Builder message = VotingMessage.newBuilder().addAllCertificate(toHandOn());
+        if (message.getCertificateCount() == 0 && onResult.containsKey(context.self())) {
+            message.setResultStatement(onResult.get(context.self()).signed());
+        }
+        Optional.ofNullable(onFailure.get(context.self())).ifPresent(own -> message.setFailureStatement(own.signed()));
+        return message.build();
     }
 
     /** The most that vouch for the same counters too. Only the right counters can have f+1. */

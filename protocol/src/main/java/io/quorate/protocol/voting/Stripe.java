@@ -1,7 +1,6 @@
 package io.quorate.protocol.voting;
 
 import io.quorate.protocol.core.Context;
-import io.quorate.protocol.core.Recovered;
 import io.quorate.protocol.model.TaskLayout;
 import io.quorate.protocol.wire.Attempt;
 import io.quorate.protocol.wire.Committed;
@@ -12,13 +11,13 @@ import io.quorate.protocol.wire.JobRecord;
 import io.quorate.protocol.wire.JobView;
 import io.quorate.protocol.wire.Mended;
 import io.quorate.protocol.wire.Reveal;
+import io.quorate.protocol.wire.Signed;
 import io.quorate.protocol.wire.TaskResult;
 import io.quorate.protocol.wire.Trouble;
 import io.quorate.protocol.wire.VotingMessage;
 import java.util.List;
 import java.util.Optional;
 import java.util.SortedSet;
-import java.util.function.ToLongFunction;
 
 /**
  * One stripe of a running job at one site. It holds no rule of its own, but passes each event to the parts that
@@ -42,9 +41,7 @@ final class Stripe {
     private final Announcer announcer;
     private final PartCheck parts;
     private final Voter voter;
-    private final VoteIntake intake;
     private final Lineup lineup;
-    private final Exchange exchange;
     private final Progress progress;
     private final Standby standby;
     private final Diagnosis diagnosis;
@@ -55,76 +52,63 @@ final class Stripe {
     private boolean hasBegun;
     private Optional<Failed> failure = Optional.empty();
 
-    Stripe(
-            Surroundings site,
-            BoundJob job,
-            EngineCommands commands,
-            List<Claims> allClaims,
-            Recovered journal,
-            ToLongFunction<String> pendingElsewhere,
-            long nowMillis) {
+    Stripe(Surroundings site, BoundJob job, Tally tally, JobRecord record, Job.Shared shared) {
         Context context = site.context();
         this.site = site;
         this.job = job;
         self = context.self();
         layout = job.layout();
-        log = new VoteLog(context.outbox(), job);
-        JobRecord record = log.readRecord(journal);
-        clock = new JobClock(context.timing(), nowMillis, record.getElapsedMillis());
-        tally = new Tally(job, context.federation());
+        this.tally = tally;
+        log = shared.log();
+        clock = shared.clock();
+        announcer = shared.announcer();
         findings = new Findings(job, clock, site.trust(), site.history());
         results = new LocalResults(layout, tally, findings);
-        engine = new EngineRequests(job, commands);
+        engine = new EngineRequests(job, shared.engine());
         recovery = new Recovery(job, context.federation(), clock, tally, results, engine, findings);
         statements = new StatementBook(context, job);
-        announcer = new Announcer(context, job, clock, tally, log);
         parts = new PartCheck(job, clock, site.host());
         voter = new Voter(context, job, clock, tally, results, statements, announcer, parts);
-        intake = new VoteIntake(context, job, tally, log, pendingElsewhere);
         lineup = new Lineup(job, site.presence());
-        exchange = new Exchange(context, job, clock, tally, lineup, announcer);
         standby = new Standby(context, job, record.getRunning(), clock, tally, lineup, recovery, statements, findings);
         progress = standby.progress();
         diagnosis = new Diagnosis(context, job, clock, tally, site.presence(), lineup, progress, findings, site.host());
         disputes = new Disputes(context, job, tally, lineup, voter, recovery, standby, findings);
-        claims = new Claims(site, record, clock, announcer, recovery, standby, allClaims);
-        allClaims.add(claims);
+        claims = new Claims(site, record, clock, announcer, recovery, standby, shared.claims());
+        shared.claims().add(claims);
         chart = new Chart(self, job, clock, tally, lineup, findings);
-        replay(journal, record);
     }
 
-    private void replay(Recovered journal, JobRecord record) {
-        var entries = log.readEntries(journal);
-        for (VotingMessage entry : entries) {
-            intake.fromJournal(entry);
-            tally.compact();
-        }
+    /** Called once the tally has the journal's votes again. */
+    void resume(JobRecord record, List<Signed> certificate) {
         for (var change = tally.takeChange(); change.isPresent(); change = tally.takeChange()) {
             keepTrack(change.get());
         }
-        if (entries.stream().anyMatch(entry -> statements.addCertificate(entry.getCertificateList()))) {
-            onCertified();
+        if (statements.addCertificate(certificate)) {
+            announcer.certified(job.stripe());
+            progress.end();
         }
         if (record.hasConflict()) {
             tally.recallConflict(record.getConflict());
         }
-        log.discardNext();
         progress.moved();
-        if (!entries.isEmpty()) {
-            announcer.resume(record.getSentBytes());
-        }
     }
 
-    void onMessage(String from, VotingMessage message, long nowMillis) {
-        clock.advanceTo(nowMillis);
-        if (message.hasResend()) {
-            exchange.answer(from, message.getResend(), statements);
-            return;
-        }
-        exchange.received(from, message);
-        intake.fromPeer(from, message);
-        followTally();
-        message.getDisputedList().stream().filter(layout::contains).forEach(task -> disputes.announcedBy(from, task));
+    JobRecord.Builder record() {
+        JobRecord.Builder record = claims.record();
+        tally.conflict().ifPresent(record::setConflict);
+        return record;
+    }
+
+    void onDispute(String from, int task) {
+        disputes.announcedBy(from, task);
+    }
+
+    boolean disputes(int task) {
+        return lineup.disputesOf(self).get(task);
+    }
+
+    void onStatements(VotingMessage message) {
         statementsChanged |= message.hasResultStatement() && statements.addResult(message.getResultStatement());
         statementsChanged |= message.hasFailureStatement() && statements.addFailure(message.getFailureStatement());
         if (statements.addCertificate(message.getCertificateList())) {
@@ -132,12 +116,15 @@ final class Stripe {
         }
     }
 
+    VotingMessage statementsToResend() {
+        return statements.toResend();
+    }
+
     void onProgress(String from, JobProgress claim) {
         lineup.claimed(from, claim, clock.millis());
     }
 
-    void onAttempt(Attempt attempt, long nowMillis) {
-        clock.advanceTo(nowMillis);
+    void onAttempt(Attempt attempt) {
         int task = attempt.getTask();
         TaskState state = results.state(task);
         // What the engine finished while this site was restarting is a repeat to the engine, and new here.
@@ -218,7 +205,7 @@ final class Stripe {
         }
     }
 
-    private void followTally() {
+    void followTally() {
         for (var next = tally.takeChange(); next.isPresent(); next = tally.takeChange()) {
             Tally.Change change = next.get();
             keepTrack(change);
@@ -260,7 +247,8 @@ final class Stripe {
     }
 
     private void onSettled(int task, TaskResult result) {
-        Reveal reveal = Reveal.newBuilder().setTask(task).setResult(result).build();
+        Reveal reveal =
+                Reveal.newBuilder().setTask(job.jobTask(task)).setResult(result).build();
         log.next().addReveals(reveal);
         SortedSet<String> supporters = tally.ballot(task).supporters(result);
         if (supporters.contains(self)) {
@@ -296,8 +284,7 @@ final class Stripe {
     }
 
     /** The first of the three parts of a step. Every stripe of the job takes each part before any takes the next. */
-    void advance(long nowMillis) {
-        clock.advanceTo(nowMillis);
+    void advance() {
         parts.takeAnswer().ifPresent(this::onPartsChecked);
         chart.watchSites();
         statementsChanged |= voter.state(recovery.isDone());
@@ -326,11 +313,6 @@ final class Stripe {
         if (mayAskEngine && wantsAnything()) {
             recovery.askEngine();
         }
-        announcer.flush();
-        exchange.askForWhatIsMissing(site.presence());
-        JobRecord.Builder record = claims.record();
-        tally.conflict().ifPresent(record::setConflict);
-        log.save(record.build());
         tally.compact();
         results.compact();
     }
@@ -364,8 +346,8 @@ final class Stripe {
 
     private void onCertified() {
         if (!statements.toHandOn().isEmpty()) {
-            log.next().addAllCertificate(statements.toHandOn());
-            announcer.certified();
+            log.addCertificate(job.stripe(), statements.toHandOn());
+            announcer.certified(job.stripe());
         }
         progress.end();
     }
@@ -386,24 +368,8 @@ final class Stripe {
         return job.stripe();
     }
 
-    Tally tally() {
-        return tally;
-    }
-
     Standby standby() {
         return standby;
-    }
-
-    JobClock clock() {
-        return clock;
-    }
-
-    long sentBytes() {
-        return announcer.sentBytes();
-    }
-
-    long pendingBytesOf(String peer) {
-        return intake.pendingBytesOf(peer);
     }
 
     Optional<String> stallReason() {
@@ -429,7 +395,6 @@ final class Stripe {
                 .setJobId(job.id())
                 .setDisputes(findings.disputes())
                 .setIntermediateBytes(tally.intermediateBytes())
-                .setSentBytes(announcer.sentBytes())
                 .addStripes(JobViews.describe(job)
                         .addAllActiveSites(lineup.running())
                         .setMapsAgreed(tally.mapsAgreed())

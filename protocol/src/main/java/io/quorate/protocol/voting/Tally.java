@@ -142,7 +142,7 @@ final class Tally {
         } else if (!failure) {
             agree(task, result);
         } else if (failures.putIfAbsent(task, result) == null) {
-            noteSettlement(~task, 1);
+            noteSettlement(~job.jobTask(task), 1);
             changes.add(new Settled(task, result));
         }
     }
@@ -156,9 +156,9 @@ final class Tally {
         ballot(task).dropCandidates();
         // A task that f+1 sites finished does not fail, whatever happened to it earlier.
         if (failures.remove(task) != null) {
-            noteSettlement(~task, -1);
+            noteSettlement(~job.jobTask(task), -1);
         }
-        noteSettlement(task, 2);
+        noteSettlement(job.jobTask(task), 2);
         int round = layout.roundOf(task);
         if (round < layout.lastRound()) {
             intermediateBytes += result.getOutputBytes();

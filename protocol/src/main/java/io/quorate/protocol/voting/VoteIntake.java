@@ -40,25 +40,25 @@ final class VoteIntake {
     private final String self;
     private final BoundJob job;
     private final VoteBatches batches;
-    private final Tally tally;
+    private final Tallies tallies;
     private final VoteLog log;
     private final ToLongFunction<String> pendingElsewhere;
     private final Map<String, Long> keptBytes = new HashMap<>();
 
     /** @param pendingElsewhere the sum of {@link #pendingBytesOf} over the other open jobs */
-    VoteIntake(Context context, BoundJob job, Tally tally, VoteLog log, ToLongFunction<String> pendingElsewhere) {
+    VoteIntake(Context context, BoundJob job, Tallies tallies, VoteLog log, ToLongFunction<String> pendingElsewhere) {
         this.pendingElsewhere = pendingElsewhere;
         this.self = context.self();
         this.job = job;
         this.batches = new VoteBatches(context, job);
-        this.tally = tally;
+        this.tallies = tallies;
         this.log = log;
     }
 
     /** What is kept for the site that no agreement accounts for. */
     long pendingBytesOf(String site) {
-        long earnedBytes = (long) KEPT_BYTES_PER_TASK * (tally.mapsAgreed() + tally.reducesAgreed());
-        return (long) ENTRY_BYTES * tally.pendingEntriesOf(site)
+        long earnedBytes = (long) KEPT_BYTES_PER_TASK * tallies.sum(each -> each.mapsAgreed() + each.reducesAgreed());
+        return (long) ENTRY_BYTES * tallies.sum(each -> each.pendingEntriesOf(site))
                 + Math.max(0, keptBytes.getOrDefault(site, 0L) - earnedBytes);
     }
 
@@ -80,36 +80,38 @@ final class VoteIntake {
                     batch,
                     vote -> signer.equals(from)
                             || (reveals.containsKey(vote.task())
-                                    && vote.seal().equals(job.seal(signer, vote.task(), reveals.get(vote.task())))));
+                                    && vote.seal()
+                                            .equals(Digests.seal(
+                                                    signer, job.key(), vote.task(), reveals.get(vote.task())))));
         }
         boolean hasRoom = hasRoom(from);
         reveals.forEach((task, result) -> {
             if (hasRoom || isBacked(task)) {
-                tally.propose(from, task, result);
+                tallies.propose(from, task, result);
             }
         });
     }
 
     void fromJournal(VotingMessage entry) {
         entry.getBatchesList().forEach(batch -> add(batch, vote -> true));
-        revealsOf(entry).forEach((task, result) -> tally.propose(self, task, result));
+        revealsOf(entry).forEach((task, result) -> tallies.propose(self, task, result));
     }
 
     private void add(Signed batch, Predicate<Sealed> counts) {
         long allowedBytes =
-                KEPT_BYTES_BASE + (long) KEPT_BYTES_PER_TASK * job.layout().tasks();
+                KEPT_BYTES_BASE + (long) KEPT_BYTES_PER_TASK * job.stripes().tasks();
         boolean hasRoom = hasRoom(batch.getSigner());
         Optional<Signed> proof = Optional.of(batch)
                 .filter(any -> hasRoom && keptBytes.getOrDefault(batch.getSigner(), 0L) < allowedBytes);
         boolean news = false;
         for (Sealed vote : batches.open(batch)) {
             // Votes after the agreement are still wanted, as evidence against their site, but only a few.
-            boolean wanted = tally.agreed(vote.task()).isEmpty()
-                    || tally.ballot(vote.task()).votesOf(batch.getSigner()).size() < Ballot.MAX_VOTES_PER_SITE;
+            boolean wanted = tallies.agreed(vote.task()).isEmpty()
+                    || tallies.ballot(vote.task()).votesOf(batch.getSigner()).size() < Ballot.MAX_VOTES_PER_SITE;
             news |= wanted
                     && (hasRoom || isBacked(vote.task()))
                     && counts.test(vote)
-                    && tally.add(vote.task(), new Ballot.Vote(batch.getSigner(), vote.seal(), proof));
+                    && tallies.add(vote.task(), new Ballot.Vote(batch.getSigner(), vote.seal(), proof));
         }
         if (news && proof.isPresent()) {
             keptBytes.merge(batch.getSigner(), (long) batch.getSerializedSize() + BATCH_BYTES, Long::sum);
@@ -124,7 +126,7 @@ final class VoteIntake {
 
     /** Whether a correct site is known to have run the task. */
     private boolean isBacked(int task) {
-        return tally.agreed(task).isPresent() || tally.ballot(task).entriesOf(self) > 0;
+        return tallies.agreed(task).isPresent() || tallies.ballot(task).entriesOf(self) > 0;
     }
 
     private Map<Integer, TaskResult> revealsOf(VotingMessage message) {
@@ -132,7 +134,7 @@ final class VoteIntake {
         for (Reveal reveal : message.getRevealsList()) {
             TaskResult result = reveal.getResult();
             // A seal does not cover unknown fields, and they would make one result look like two.
-            if (job.layout().contains(reveal.getTask())
+            if (job.stripes().contains(reveal.getTask())
                     && result.getDigest().size() <= Digests.BYTES
                     && result.getPartSha256().size() <= Digests.BYTES
                     && result.getFailure() != FailureKind.UNRECOGNIZED

@@ -4,10 +4,13 @@ import com.google.common.base.Strings;
 import io.quorate.protocol.core.Outbox;
 import io.quorate.protocol.core.Recovered;
 import io.quorate.protocol.wire.JobRecord;
+import io.quorate.protocol.wire.Signed;
 import io.quorate.protocol.wire.VotingMessage;
+import java.util.BitSet;
 import java.util.Collection;
+import java.util.List;
 
-/** One stripe's part of the journal: the votes and agreed results that it took in, in order. */
+/** One running job's part of the journal: the votes and agreed results that it took in, in order. */
 final class VoteLog {
     static final String PREFIX = "voting/";
 
@@ -17,9 +20,9 @@ final class VoteLog {
     private JobRecord savedRecord = JobRecord.getDefaultInstance();
     private int entries;
 
-    VoteLog(Outbox outbox, BoundJob job) {
+    VoteLog(Outbox outbox, String jobId) {
         this.outbox = outbox;
-        this.prefix = prefixOf(job.id()) + (job.stripe() == 0 ? "" : "stripe-" + job.stripe() + "/");
+        this.prefix = prefixOf(jobId);
     }
 
     static String prefixOf(String jobId) {
@@ -43,8 +46,9 @@ final class VoteLog {
         return unsaved;
     }
 
-    void discardNext() {
-        unsaved.clear();
+    /** The statements that certify a stripe. They follow the entries whose votes they need. */
+    void addCertificate(int stripe, List<Signed> statements) {
+        saveEntry(unsaved.setStripe(stripe).addAllCertificate(statements).build());
     }
 
     /** The record's counters are worth saving only when a sync is due anyway. */
@@ -52,14 +56,37 @@ final class VoteLog {
         VotingMessage entry = unsaved.build();
         boolean hasEntry = entry.getSerializedSize() > 0;
         if (hasEntry) {
-            outbox.save(prefix + "log/" + Strings.padStart(Integer.toString(entries++), 10, '0'), entry);
-            unsaved.clear();
+            saveEntry(entry);
         }
-        if (hasEntry
-                || record.getRunning() != savedRecord.getRunning()
-                || record.hasConflict() != savedRecord.hasConflict()) {
+        if (hasEntry || !flagsOf(record).equals(flagsOf(savedRecord))) {
             outbox.save(prefix + "record", record);
             savedRecord = record;
         }
+    }
+
+    void discardNext() {
+        unsaved.clear();
+    }
+
+    private void saveEntry(VotingMessage entry) {
+        outbox.save(prefix + "log/" + Strings.padStart(Integer.toString(entries++), 10, '0'), entry);
+        unsaved.clear();
+    }
+
+    static JobRecord ofStripe(JobRecord job, int stripe) {
+        if (stripe > job.getLaterStripesCount()) {
+            return JobRecord.getDefaultInstance();
+        }
+        return stripe == 0 ? job : job.getLaterStripes(stripe - 1);
+    }
+
+    /** What must be saved at once: in which stripes this site runs, and in which it has seen a conflict. */
+    private static BitSet flagsOf(JobRecord job) {
+        BitSet flags = new BitSet();
+        for (int stripe = 0; stripe <= job.getLaterStripesCount(); stripe++) {
+            flags.set(2 * stripe, ofStripe(job, stripe).getRunning());
+            flags.set(2 * stripe + 1, ofStripe(job, stripe).hasConflict());
+        }
+        return flags;
     }
 }

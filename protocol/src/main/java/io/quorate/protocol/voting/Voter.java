@@ -49,7 +49,7 @@ final class Voter {
         }
         // A result that is already known to have lost would only take up room.
         if (tally.agreed(task).map(own.get()::equals).orElse(true)) {
-            Sealed vote = new Sealed(task, job.seal(self, task, own.get()));
+            Sealed vote = new Sealed(job.jobTask(task), job.seal(self, task, own.get()));
             if (tally.add(task, new Ballot.Vote(self, vote.seal(), Optional.empty()))) {
                 announcer.vote(vote);
             }
@@ -69,7 +69,7 @@ final class Voter {
     }
 
     void dispute(int task) {
-        announcer.dispute(task);
+        announcer.dispute(job.jobTask(task));
     }
 
     /**
@@ -100,7 +100,7 @@ final class Voter {
         stated.andNot(answer.lost());
         Optional<Signed> signed =
                 tally.conflict().isEmpty() ? statements.signResult(stated, results.counterTotals()) : Optional.empty();
-        signed.ifPresent(announcer::stateResult);
+        signed.ifPresent(statement -> announcer.stateResult(job.stripe(), statement));
         return signed.isPresent();
     }
 
@@ -113,7 +113,7 @@ final class Voter {
                                 .stream())
                 .findFirst()
                 .flatMap(statements::signFailure);
-        signed.ifPresent(announcer::stateFailure);
+        signed.ifPresent(statement -> announcer.stateFailure(job.stripe(), statement));
         return signed.isPresent();
     }
 }

@@ -53,12 +53,12 @@ final class Forger {
                 VotingMessage.newBuilder().setJobId(job.id()).setStripe(stripe);
         return switch (world.dice().below(job.stripes().count() == 1 ? 8 : 9)) {
             case 0 -> List.of(voting(wrongVotes(audit, task)));
-            case 1 -> List.of(voting(voting.addDisputed(job.stripes().taskInStripe(task))));
+            case 1 -> List.of(voting(voting.addDisputed(task)));
             case 2 -> List.of(voting(voting.setResultStatement(sign(claimsAll(job, job.result(stripe))))));
             case 3 -> List.of(voting(voting.setFailureStatement(sign(claimsFailure(job, task)))));
             case 4 ->
                 List.of(voting(voting.setResend(Resend.newBuilder()
-                        .setTasks(allOf(job.layout().tasks()))
+                        .setTasks(allOf(job.stripes().tasks()))
                         .setWithBacking(true))));
             case 5 -> List.of(drainBudget(job));
             case 6 ->
@@ -74,20 +74,17 @@ final class Forger {
     }
 
     /** Every liar's vote for one wrong result, more than once, and its reveal. */
-    private VotingMessage.Builder wrongVotes(WorkAudit audit, int jobTask) {
-        int stripe = audit.job().stripes().stripeOf(jobTask);
-        int task = audit.job().stripes().taskInStripe(jobTask);
+    private VotingMessage.Builder wrongVotes(WorkAudit audit, int task) {
         TaskResult wrong = world.dice().chance(0.5)
-                ? audit.job().output(jobTask, FORGED_ERROR)
+                ? audit.job().output(task, FORGED_ERROR)
                 : FakeJob.failure(FailureKind.FAILURE_KIND_EXCEPTION, "");
         VotingMessage.Builder message = VotingMessage.newBuilder()
                 .setJobId(audit.job().id())
-                .setStripe(stripe)
                 .addReveals(Reveal.newBuilder().setTask(task).setResult(wrong));
         for (String liar : world.byzantineSites()) {
-            ByteString seal = audit.seal(liar, jobTask, wrong);
+            ByteString seal = audit.seal(liar, task, wrong);
             VoteBatch once = VoteBatch.newBuilder()
-                    .setJobKey(audit.keys().get(stripe))
+                    .setJobKey(audit.key())
                     .addTasks(task)
                     .setSeals(seal)
                     .build();

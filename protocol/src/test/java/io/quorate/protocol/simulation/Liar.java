@@ -10,6 +10,7 @@ import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.BiPredicate;
+import java.util.function.IntUnaryOperator;
 import java.util.function.UnaryOperator;
 
 /** Stands between a Byzantine site's real core and the network. With no lie switched on, it changes nothing. */
@@ -88,8 +89,7 @@ final class Liar {
         }
         if (!withheld.isEmpty()
                 && victims.contains(to)
-                && (!message.hasVoting()
-                        || withholdsIn.test(to, message.getVoting().getStripe()))) {
+                && (!message.hasVoting() || withholdsIn.test(to, stripeOf(message.getVoting())))) {
             message = withhold(message);
         }
         Dice dice = world.dice();
@@ -118,15 +118,39 @@ final class Liar {
         }
     }
 
-    /** Genuine votes, reveals and statements, which must count in no stripe but their own. */
+    /** That of its first vote, or else that of its statements. */
+    private int stripeOf(VotingMessage message) {
+        FakeJob job = world.oracle().boundJob(message.getJobId());
+        return message.getBatchesList().stream()
+                .flatMap(batch -> world.keys().contentOf(batch, VoteBatch.class).stream())
+                .flatMap(batch -> batch.getTasksList().stream())
+                .filter(task -> job != null && job.stripes().contains(task))
+                .map(task -> job.stripes().stripeOf(task))
+                .findFirst()
+                .filter(any -> !message.hasResultStatement())
+                .orElse(message.getStripe());
+    }
+
+    /** Genuine seals, reveals and statements, which must count in no stripe but their own. */
     private void misfile(String to, VotingMessage genuine) {
         FakeJob job = world.oracle().boundJob(genuine.getJobId());
-        if (job != null) {
-            VotingMessage.Builder copy = genuine.toBuilder()
-                    .setStripe(world.dice().below(job.stripes().count() + 1));
-            world.network()
-                    .send(node, to, PeerMessage.newBuilder().setVoting(copy).build());
+        if (job == null) {
+            return;
         }
+        int stripes = job.stripes().count();
+        int shift = world.dice().between(1, Math.max(1, stripes - 1));
+        IntUnaryOperator moved =
+                task -> (task + shift * job.layout().tasks()) % job.stripes().tasks();
+        VotingMessage.Builder copy = genuine.toBuilder().setStripe((genuine.getStripe() + shift) % stripes);
+        copy.getRevealsBuilderList().forEach(reveal -> reveal.setTask(moved.applyAsInt(reveal.getTask())));
+        for (Signed signed : genuine.getBatchesList()) {
+            world.keys().contentOf(signed, VoteBatch.class).ifPresent(batch -> {
+                VoteBatch.Builder votes = batch.toBuilder().clearTasks();
+                batch.getTasksList().forEach(task -> votes.addTasks(moved.applyAsInt(task)));
+                copy.addBatches(world.keys().sign(node.site(), votes.build()));
+            });
+        }
+        world.network().send(node, to, PeerMessage.newBuilder().setVoting(copy).build());
     }
 
     private void keep(PeerMessage message) {

@@ -28,6 +28,7 @@ import io.quorate.protocol.wire.Signed;
 import io.quorate.protocol.wire.StoredPart;
 import io.quorate.protocol.wire.VoteBatch;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.List;
@@ -152,13 +153,12 @@ final class Oracle {
         resources.sent(node, message);
         if (message.getVoting().getRevealsCount() > 0) {
             WorkAudit audit = auditOf(node, message.getVoting().getJobId());
-            message.getVoting()
-                    .getRevealsList()
-                    .forEach(reveal -> audit.revealed(node, message.getVoting().getStripe(), reveal));
+            message.getVoting().getRevealsList().forEach(reveal -> audit.revealed(node, reveal));
         }
-        message.getHeartbeat().getJobsList().stream()
-                .filter(JobProgress::getCertified)
-                .forEach(claim -> auditOf(node, claim.getJobId()).certified(node, claim.getStripe()));
+        for (JobProgress claim : message.getHeartbeat().getJobsList()) {
+            BitSet.valueOf(new long[] {claim.getCertifiedStripes()}).stream()
+                    .forEach(stripe -> auditOf(node, claim.getJobId()).certified(node, stripe));
+        }
         if (!world.node(to).isByzantine()) {
             traffic.sent(node, to, message);
         }
@@ -214,7 +214,7 @@ final class Oracle {
         } else if (message instanceof VoteBatch batch) {
             require(node.core().isCaughtUp(), CAUGHT_UP_FIRST, "%s votes on tasks while it catches up", node);
             audits.values().stream()
-                    .filter(audit -> audit.keys().contains(batch.getJobKey()))
+                    .filter(audit -> audit.key().equals(batch.getJobKey()))
                     .findFirst()
                     .orElseThrow(
                             () -> new Violation(ONLY_WHAT_A_CLIENT_ASKED, node + " votes on a job that is not bound"))

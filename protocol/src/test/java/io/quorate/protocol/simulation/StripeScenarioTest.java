@@ -127,9 +127,7 @@ class StripeScenarioTest {
         FakeJob job = scenario.stripedJob("job", 6, PARTITIONS);
         scenario.run(job);
 
-        for (String site : List.of("b", "c", "d")) {
-            assertThat(scenario.view(site, job).getDisputes()).isZero();
-        }
+        assertThat(scenario.distrustedBy("b")).isSubsetOf("a");
     }
 
     @Test

@@ -39,7 +39,7 @@ final class WorkAudit {
     private final FakeJob job;
     private final TaskLayout layout;
     private final Stripes stripes;
-    private final List<ByteString> keys;
+    private final ByteString key;
     /** For a job that wavers, whichever result was committed. */
     private List<JobResult> truths;
 
@@ -51,9 +51,7 @@ final class WorkAudit {
         this.job = job;
         layout = job.layout();
         stripes = job.stripes();
-        keys = IntStream.range(0, stripes.count())
-                .mapToObj(stripe -> Digests.stripeKey(job.id(), job.specificationDigest(), stripe))
-                .toList();
+        key = Digests.jobKey(job.id(), job.specificationDigest());
         truths = job.results();
     }
 
@@ -61,17 +59,16 @@ final class WorkAudit {
         return job;
     }
 
-    /** One for each stripe. */
-    List<ByteString> keys() {
-        return keys;
+    ByteString key() {
+        return key;
     }
 
     /** Written out again here, so that a seal that forgot one of its fields would be noticed. */
     ByteString seal(String site, int task, TaskResult result) {
         Hasher fields = new Hasher("quorate seal")
                 .add(site)
-                .add(keys.get(stripes.stripeOf(task)))
-                .add(stripes.taskInStripe(task))
+                .add(key)
+                .add(task)
                 .add(result.getDigest())
                 .add(result.getOutputBytes())
                 .add(result.getPartSha256())
@@ -88,7 +85,7 @@ final class WorkAudit {
 
     void voted(Node node, VoteBatch batch) {
         for (int index = 0; index < batch.getTasksCount(); index++) {
-            int task = stripes.jobTask(keys.indexOf(batch.getJobKey()), batch.getTasks(index));
+            int task = batch.getTasks(index);
             ByteString seal = batch.getSeals().substring(index * Digests.BYTES, (index + 1) * Digests.BYTES);
             TaskResult result = attemptsOf(node, task).stream()
                     .map(Attempt::getResult)
@@ -105,11 +102,11 @@ final class WorkAudit {
     }
 
     /** A reveal says that a task is agreed, and gives an echoing site something to vote for. */
-    void revealed(Node node, int stripe, Reveal reveal) {
+    void revealed(Node node, Reveal reveal) {
         if (job.wavers() && reveal.getResult().getFailureValue() == 0) {
             return;
         }
-        int task = stripes.jobTask(stripe, reveal.getTask());
+        int task = reveal.getTask();
         require(
                 reveal.getResult().equals(job.truth(task)),
                 reveal.getResult().getFailureValue() == 0 ? NO_WRONG_RESULT : NO_FALSE_FAILURE,

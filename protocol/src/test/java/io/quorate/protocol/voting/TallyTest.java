@@ -22,8 +22,12 @@ class TallyTest {
     private final Context context = Fixtures.context("d");
     private final BoundJob job = Fixtures.job("night");
     private final Tally tally = new Tally(job, Fixtures.FEDERATION);
-    private final VoteIntake intake =
-            new VoteIntake(context, job, tally, new VoteLog(context.outbox(), job), peer -> 0);
+    private final VoteIntake intake = new VoteIntake(
+            context,
+            job,
+            new Tallies(job.stripes(), List.of(tally)),
+            new VoteLog(context.outbox(), job.id()),
+            peer -> 0);
 
     @Test
     void aTaskIsAgreedOnlyWhenOneResultOpensTheVotesOfTwoSites() {

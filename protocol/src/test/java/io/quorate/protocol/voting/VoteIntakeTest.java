@@ -16,7 +16,6 @@ import io.quorate.protocol.voting.VoteBatches.Sealed;
 import io.quorate.protocol.wire.Resend;
 import io.quorate.protocol.wire.Signed;
 import io.quorate.protocol.wire.VotingMessage;
-import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
 import java.util.TreeMap;
@@ -61,8 +60,8 @@ class VoteIntakeTest {
                 .setWithBacking(true)
                 .build();
 
-        new Resender(context("b"), job, tally)
-                .answer(request, new BitSet(), new StatementBook(context("b"), job))
+        new Resender(context("b"), job, new Tallies(job.stripes(), List.of(tally)))
+                .answer(request, task -> false, List.of())
                 .forEach(page -> intakeAt("c", behind).fromPeer("b", page.build()));
 
         assertThat(behind.mapsAgreed()).isEqualTo(MAPS);
@@ -83,7 +82,12 @@ class VoteIntakeTest {
                 Timing.DEFAULT,
                 new Outbox(),
                 new Recovered(new TreeMap<>()));
-        return new VoteIntake(context, job, itsTally, new VoteLog(context.outbox(), job), peer -> 0);
+        return new VoteIntake(
+                context,
+                job,
+                new Tallies(job.stripes(), List.of(itsTally)),
+                new VoteLog(context.outbox(), job.id()),
+                peer -> 0);
     }
 
     private static BoundJob largeJob() {
