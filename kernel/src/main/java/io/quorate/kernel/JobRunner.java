@@ -103,6 +103,9 @@ final class JobRunner {
                 } else {
                     mapper.map(lines.line(), context);
                 }
+                if (mapper instanceof StripedMapper striped) {
+                    striped.mapBufferedLines(lines, blame);
+                }
             } catch (Throwable thrown) {
                 throw blame.onJob(thrown, lines.describePlace());
             }

@@ -20,7 +20,7 @@ import java.util.List;
  */
 record JobSample(StripeRanges ranges, List<Partitioner> partitioners) {
     /** What validating a line costs, beside all other work on it. It is from the settlement job's profile. */
-    private static final int VALIDATION_PERCENT = 12;
+    private static final int VALIDATION_PERCENT = 10;
 
     /** Reads nothing for a job that has one stripe and does not sort. */
     static JobSample take(Task task, Plan plan, Dataset dataset, int stripes, int partitions)

@@ -2,7 +2,6 @@ package io.quorate.kernel;
 
 import io.quorate.api.Bytes;
 import java.io.IOException;
-import java.util.Arrays;
 
 /** Reads the lines that start within a split, holding no more than the longest one that the job allows. */
 final class LineReader {
@@ -16,17 +15,11 @@ final class LineReader {
 
     static final int BUFFER_BYTES = READ_BYTES + CHUNK_BYTES;
 
-    /** With the marks and the lines that they stand for, this fits the first-level cache. */
-    private static final byte[] NO_MARKS = new byte[8 * 1024];
-
     private final Dataset dataset;
     private final int longestLineBytes;
     private final Bytes line = new Bytes();
-    /** For the buffer from {@code markedStart} to {@code markedEnd}: zero, except where it has an LF. */
-    private final byte[] marks = new byte[NO_MARKS.length];
+    private final LineFeeds lineFeeds = new LineFeeds();
 
-    private int markedStart;
-    private int markedEnd;
     private byte[] buffer;
     private int position;
     private int limit;
@@ -104,6 +97,34 @@ final class LineReader {
         return true;
     }
 
+    /**
+     * Passes over the next lines for as long as they are in the buffer already and are not too long, and returns how
+     * many. {@link #lineAt} shows them until {@link #next} is called.
+     *
+     * @param starts gets where each starts, and then where the line after them does
+     */
+    int nextLines(int[] starts) {
+        int count = 0;
+        int start = position;
+        long stop = limit - (readEnd - splitEnd);
+        while (count < starts.length - 1 && start < stop) {
+            int end = findLineFeed(start);
+            if (end == limit || end - start > longestLineBytes) {
+                break;
+            }
+            starts[count++] = start;
+            start = end + 1;
+        }
+        starts[count] = start;
+        position = start;
+        return count;
+    }
+
+    Bytes lineAt(int[] starts, int index) {
+        lineStart = readEnd - (limit - starts[index]);
+        return line.view(buffer, starts[index], starts[index + 1] - starts[index] - 1);
+    }
+
     boolean isTooLong() {
         return tooLong;
     }
@@ -120,6 +141,7 @@ final class LineReader {
     private void startAt(long offset) {
         position = 0;
         limit = 0;
+        lineFeeds.forget();
         readEnd = offset;
     }
 
@@ -160,37 +182,11 @@ final class LineReader {
         readEnd += length;
         position = 0;
         limit = unread + length;
-        markedEnd = 0;
+        lineFeeds.forget();
     }
 
     /** Returns {@code limit} if there is none. */
     private int findLineFeed(int from) {
-        for (int index = from; index < limit; index = markedEnd) {
-            if (index < markedStart || index >= markedEnd) {
-                markLineFeeds(index);
-            }
-            int length = markedEnd - index;
-            int found = Arrays.mismatch(marks, index - markedStart, markedEnd - markedStart, NO_MARKS, 0, length);
-            if (found >= 0) {
-                return index + found;
-            }
-        }
-        return limit;
-    }
-
-    /**
-     * Java 17 has no vector search for a byte. But its compiler turns this loop into vector instructions, and the JDK
-     * has them for finding where two arrays differ.
-     */
-    private void markLineFeeds(int from) {
-        byte[] bytes = marks;
-        int length = Math.min(bytes.length, limit - from);
-        System.arraycopy(buffer, from, bytes, 0, length);
-        for (int index = 0; index < length; index++) {
-            int zeroIfLineFeed = bytes[index] ^ '\n';
-            bytes[index] = (byte) ((zeroIfLineFeed - 1) & (zeroIfLineFeed ^ -1) & -128);
-        }
-        markedStart = from;
-        markedEnd = from + length;
+        return lineFeeds.find(buffer, from, limit);
     }
 }

@@ -12,67 +12,80 @@ import java.util.List;
  */
 final class StripeRanges {
     private static final int SHORT_BYTES = 2 * Long.BYTES;
-    private static final int NUMBERS = 3;
 
-    /** The smallest key of each stripe but the first. Equal ones leave a stripe empty. */
-    private final List<Bytes> bounds;
+    /** The smallest key of a stripe. */
+    private record Bound(long start, long middle, long end, Bytes key) {
+        static final Bound ABOVE_ALL = new Bound(1L << 56, 0, 0, new Bytes());
 
-    private final long[] numbers;
+        static Bound of(Bytes key) {
+            return new Bound(high(key) >>> 8, middleOf(high(key), low(key)), endOf(low(key), key), key);
+        }
 
+        /** All ones if the key with these numbers is below the bound, and otherwise zero. */
+        int isAbove(long keyStart, long keyMiddle, long keyEnd, Bytes other) {
+            if (other.length() > SHORT_BYTES && keyStart == start) {
+                return other.compareTo(key) >> 31;
+            }
+            return (int) ((keyStart - start + ((keyMiddle - middle + ((keyEnd - end) >> 63)) >> 63)) >> 63);
+        }
+    }
+
+    private final int count;
+    /** By stripe, and filled up to a power of two for the search. Equal ones leave a stripe empty. */
+    private final Bound[] bounds;
+
+    /** @param starts the smallest key of each stripe but the first */
     StripeRanges(List<byte[]> starts) {
-        bounds = starts.stream().map(Bytes::of).toList();
-        numbers = new long[NUMBERS * starts.size()];
-        for (int index = 0; index < starts.size(); index++) {
-            byte[] padded = Arrays.copyOf(starts.get(index), SHORT_BYTES);
-            long high = Records.prefix(padded, 0, Long.BYTES);
-            long low = Records.prefix(padded, Long.BYTES, Long.BYTES);
-            numbers[NUMBERS * index] = high >>> 8;
-            numbers[NUMBERS * index + 1] = middle(high, low);
-            numbers[NUMBERS * index + 2] = end(low, starts.get(index).length);
+        count = starts.size() + 1;
+        bounds = new Bound[2 * Integer.highestOneBit(count)];
+        Arrays.fill(bounds, Bound.ABOVE_ALL);
+        for (int stripe = 0; stripe < count; stripe++) {
+            bounds[stripe] = Bound.of(stripe == 0 ? new Bytes() : Bytes.of(starts.get(stripe - 1)));
         }
     }
 
     int count() {
-        return bounds.size() + 1;
+        return count;
     }
 
     int stripeOf(Bytes key) {
-        return search(key, 0, bounds.size());
-    }
-
-    boolean holds(int stripe, Bytes key) {
-        return search(key, Math.max(0, stripe - 1), Math.min(bounds.size(), stripe + 1)) == stripe;
-    }
-
-    /** The key's stripe, or the nearest of those from {@code first} to {@code last}. */
-    private int search(Bytes key, int first, int last) {
-        int length = key.length();
-        long high = Records.prefix(key.array(), key.offset(), length);
-        long low =
-                length > Long.BYTES ? Records.prefix(key.array(), key.offset() + Long.BYTES, length - Long.BYTES) : 0;
-        long start = high >>> 8;
-        long middle = middle(high, low);
-        long end = end(low, length);
-        int stripe = last;
-        for (int index = NUMBERS * first; index < NUMBERS * last; index += NUMBERS) {
-            long borrow = (middle - numbers[index + 1] + ((end - numbers[index + 2]) >> 63)) >> 63;
-            stripe += (int) ((start - numbers[index] + borrow) >> 63);
-        }
-        // A long key has been taken for equal to the long bounds that start as it does.
-        while (length > SHORT_BYTES
-                && stripe > first
-                && numbers[NUMBERS * (stripe - 1)] == start
-                && key.compareTo(bounds.get(stripe - 1)) < 0) {
-            stripe--;
+        long high = high(key);
+        long low = low(key);
+        long middle = middleOf(high, low);
+        long end = endOf(low, key);
+        int stripe = 0;
+        for (int step = bounds.length >> 1; step > 0; step >>= 1) {
+            stripe += step & ~bounds[stripe + step].isAbove(high >>> 8, middle, end, key);
         }
         return stripe;
     }
 
-    private static long middle(long high, long low) {
+    boolean holds(int stripe, Bytes key) {
+        long high = high(key);
+        long low = low(key);
+        long middle = middleOf(high, low);
+        long end = endOf(low, key);
+        return bounds[stripe].isAbove(high >>> 8, middle, end, key)
+                != bounds[stripe + 1].isAbove(high >>> 8, middle, end, key);
+    }
+
+    private static long high(Bytes key) {
+        return key.length() >= SHORT_BYTES ? key.longAt(0) : Records.prefix(key.array(), key.offset(), key.length());
+    }
+
+    private static long low(Bytes key) {
+        int rest = key.length() - Long.BYTES;
+        if (rest >= Long.BYTES) {
+            return key.longAt(Long.BYTES);
+        }
+        return rest > 0 ? Records.prefix(key.array(), key.offset() + Long.BYTES, rest) : 0;
+    }
+
+    private static long middleOf(long high, long low) {
         return (high & 0xFF) << 48 | low >>> 16;
     }
 
-    private static long end(long low, int length) {
-        return (low & 0xFFFF) << 8 | Math.min(length, SHORT_BYTES + 1);
+    private static long endOf(long low, Bytes key) {
+        return (low & 0xFFFF) << 8 | Math.min(key.length(), SHORT_BYTES + 1);
     }
 }

@@ -2,6 +2,7 @@ package io.quorate.kernel;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.Arrays;
 import io.quorate.api.Bytes;
 import io.quorate.api.BytesBuilder;
 import io.quorate.api.Context;
@@ -17,6 +18,9 @@ import java.util.Map;
  * context of its own, so what it yields does not depend on its company. Invalid and over-long lines go to the last.
  */
 final class StripedMapper implements Mapper {
+    /** As many as a map of one stripe reads between two signs of progress. */
+    private static final int BATCH_LINES = 64;
+
     private final Plan plan;
     private final StripeKey stripeKey;
     private final StripeRanges ranges;
@@ -26,6 +30,12 @@ final class StripedMapper implements Mapper {
     private final Context[] contexts;
     private final Mapper[] mappers;
     private final ValidatingMapper[] validators;
+    /** By stripe: whether its lines are mapped, or validated for the last. */
+    private final int[] oneIfNeeded;
+
+    private final int[] starts = new int[BATCH_LINES + 1];
+    private final int[] picked = new int[BATCH_LINES];
+    private final int[] stripes = new int[BATCH_LINES];
 
     StripedMapper(Plan plan, StripeRanges ranges, Map<Integer, ? extends Context> byStripe) {
         this.plan = plan;
@@ -35,6 +45,7 @@ final class StripedMapper implements Mapper {
         this.contexts = new Context[ranges.count()];
         this.mappers = new Mapper[ranges.count()];
         this.validators = new ValidatingMapper[ranges.count()];
+        this.oneIfNeeded = new int[ranges.count()];
         byStripe.forEach((stripe, context) -> contexts[stripe] = context);
     }
 
@@ -55,11 +66,47 @@ final class StripedMapper implements Mapper {
                 mappers[stripe].start(contexts[stripe]);
             }
         }
+        Arrays.setAll(oneIfNeeded, stripe -> mappers[stripe] != null || validators[last] != null ? 1 : 0);
     }
 
     @Override
     public void map(Bytes line, Context unused) throws Exception {
-        int stripe = ranges.stripeOf(stripeKey.of(line, scratch.clear()));
+        deal(line, stripeOf(line));
+    }
+
+    /**
+     * Whether a line is skipped is a coin toss, and a mispredicted branch would wait for the line's key. So the stripes of
+     * a batch of lines are found first, without a branch.
+     */
+    void mapBufferedLines(LineReader lines, Blame blame) throws Exception {
+        for (int count = lines.nextLines(starts); count > 0; count = lines.nextLines(starts)) {
+            int kept = pick(lines, count);
+            for (int index = 0; index < kept; index++) {
+                deal(lines.lineAt(starts, picked[index]), stripes[picked[index]]);
+                blame.refuseAfterTrouble();
+            }
+            blame.reportProgress();
+        }
+    }
+
+    private int pick(LineReader lines, int count) {
+        for (int index = 0; index < count; index++) {
+            stripes[index] = stripeOf(lines.lineAt(starts, index));
+        }
+        // In a loop of its own, or each line's loads would wait to learn where the line before it was stored.
+        int kept = 0;
+        for (int index = 0; index < count; index++) {
+            picked[kept] = index;
+            kept += oneIfNeeded[stripes[index]];
+        }
+        return kept;
+    }
+
+    private int stripeOf(Bytes line) {
+        return ranges.stripeOf(stripeKey.of(line, scratch.clear()));
+    }
+
+    private void deal(Bytes line, int stripe) throws Exception {
         ValidatingMapper validator = validators[mappers[stripe] != null ? stripe : last];
         if (validator == null) {
             if (mappers[stripe] != null) {

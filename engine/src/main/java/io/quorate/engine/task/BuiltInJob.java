@@ -87,10 +87,6 @@ final class BuiltInJob {
     Optional<TaskResult> run(Specification specification, MachineInfo machine, BooleanSupplier mustGiveWay)
             throws IOException {
         JobHandle job = new JobHandle(SERIAL, ROOT, specification, ROOT);
-        // The first stripe of several is skipped, as some are at every site.
-        int count = job.stripes().count();
-        List<Integer> stripes =
-                IntStream.range(count > 1 ? 1 : 0, count).boxed().toList();
         InMemory streams = new InMemory();
         try {
             // The scan is what keeps a loader for the next run.
@@ -104,7 +100,7 @@ final class BuiltInJob {
                     }
                     streams.unread = upstream.get(job.layout().indexOf(task)).iterator();
                     TaskBatch taskBatch =
-                            new TaskBatch(job, round, stripes, List.of(task), List.of(), false, false, false);
+                            new TaskBatch(job, round, stripesOf(job, task), List.of(task), List.of(), false, false, false);
                     try (KernelTaskExecutor taskExecutor =
                             new KernelTaskExecutor(store, jobs, MachineSettings.Compression.NONE, Optional.empty())) {
                         new TaskLoop(taskBatch, machine, taskExecutor, new Progress(), streams).run();
@@ -116,6 +112,15 @@ final class BuiltInJob {
             jobs.forget(serial -> true);
             store.outputs().deleteAll(job.id());
         }
+    }
+
+    /** Each map of a striped job skips another stripe, as real ones do. The result is then of no use. */
+    private static List<Integer> stripesOf(JobHandle job, int task) {
+        int count = job.stripes().count();
+        int round = job.layout().roundOf(task);
+        return round > 0 || count == 1
+                ? List.of(job.layout().indexOf(task) / job.stripes().layout().size(round))
+                : IntStream.range(0, count).filter(stripe -> stripe != task % count).boxed().toList();
     }
 
     /** Takes the place of Spark's shuffle. */

@@ -25,6 +25,7 @@ final class JitWarmUp {
     private static final int SHORTEST_LINE_BYTES = 16;
     private static final int LONGEST_LINE_BYTES = 200;
     private static final int MAPS = 12;
+    private static final int STRIPES = 3;
     // More segments than the kernel merges, so that it sorts in slices. Only for one partition, where they cost least.
     private static final int MANY_MAPS = 72;
     // From segments of several pieces down to many small ones.
@@ -64,7 +65,10 @@ final class JitWarmUp {
     private Specification specificationOf(int number) {
         int partitions = PARTITIONS.get(number % PARTITIONS.size());
         int maps = partitions == 1 ? MANY_MAPS : MAPS;
+        // Only the first shape declares stripes, so that the compiler can still inline a real job's stripe key.
+        boolean striped = number % WarmUpJob.SHAPES == 0 && partitions != PARTITIONS.get(1);
         return job.specification(maps)
+                .setStripes(striped ? STRIPES : 0)
                 .addParameters(Parameter.newBuilder()
                         .setName(WarmUpJob.SHAPE)
                         .setValue(Integer.toString(number % WarmUpJob.SHAPES)))

@@ -1,5 +1,8 @@
 package io.quorate.engine.task;
 
+import io.quorate.api.Context;
+import java.util.function.ToLongFunction;
+import io.quorate.api.ValidatingMapper;
 import io.quorate.api.Bytes;
 import io.quorate.api.BytesBuilder;
 import io.quorate.api.Job;
@@ -15,41 +18,50 @@ import io.quorate.api.Values;
  * thrown away when it first meets a path that it has not seen. It is loaded from a jar like anyone's job, which holds
  * this one class file: so it may use the job API and the JDK only, and have no nested class.
  */
-public final class WarmUpJob implements Job {
+public final class WarmUpJob implements Job, ValidatingMapper {
     static final String SHAPE = "shape";
     static final int SHAPES = 3;
 
     private static final int SETS = 8192;
 
+    private final BytesBuilder recordKey = new BytesBuilder();
+    private final BytesBuilder recordValue = new BytesBuilder();
+
     @Override
     public Plan plan(Parameters parameters) {
-        Round sums = Round.of(WarmUpJob::sumsBySet);
+        Round sums = Round.of(() -> sumsBySet(key -> key.hash() % SETS));
         Plan first = switch ((int) parameters.getLong(SHAPE, 0)) {
             case 0 ->
-                Plan.map(WarmUpJob::records)
-                        .reduce(sums.combinedBy(() -> WarmUpJob::combine)
+                Plan.map(WarmUpJob::new)
+                        .stripedBy((line, set) -> set.appendLong(0).appendLong(setOf(line)))
+                        .reduce(Round.of(() -> sumsBySet(key -> key.longAt(2 * Long.BYTES))).combinedBy(() -> WarmUpJob::combine)
+                                .stripedBy((key, set) -> set.appendLong(0).appendLong(key.longAt(2 * Long.BYTES)))
                                 .partitionedBy((key, count) -> Math.floorMod(key.longAt(0), count)));
             case 1 -> Plan.map(WarmUpJob::words).reduce(sums.combinedBy(() -> WarmUpJob::combine));
             default -> Plan.map(WarmUpJob::lines).reduce(sums.partitionedByRange());
         };
-        return first.reduce(Round.of(WarmUpJob::sumsBySet));
+        return first.reduce(sums);
+    }
+
+    private static long setOf(Bytes line) {
+        return Math.floorMod(line.longAt(0), SETS - 1);
+    }
+
+    @Override
+    public boolean isValid(Bytes line) {
+        return line.length() % 64 != 0;
     }
 
     /** Keys of one length, most of which occur once in a map and in a few maps. */
-    private static Mapper records() {
-        BytesBuilder key = new BytesBuilder();
-        BytesBuilder value = new BytesBuilder();
-        Bytes start = new Bytes();
-        return (line, context) -> {
-            long hash = start.viewPart(line, 0, Long.BYTES).hash();
-            key.clear()
-                    .appendLong(hash)
-                    .appendLong(~hash)
-                    .appendLong(hash % SETS)
-                    .appendLong(0);
-            context.emit(key, value.clear().appendLong(line.length() % 4));
-        };
+    @Override
+    public void mapValid(Bytes line, Context context) {
+        long hash = recordKey.clear().appendLong(line.longAt(0)).hash();
+        recordKey.clear().appendLong(hash).appendLong(~hash).appendLong(setOf(line)).appendLong(0);
+        context.emit(recordKey, recordValue.clear().appendLong(line.length() % 4));
     }
+
+    @Override
+    public void mapInvalid(Bytes line, Context context) {}
 
     /** Short keys, which repeat. */
     private static Mapper words() {
@@ -71,7 +83,7 @@ public final class WarmUpJob implements Job {
         combined.appendLong(sum(values));
     }
 
-    private static Reducer sumsBySet() {
+    private static Reducer sumsBySet(ToLongFunction<Bytes> setOfKey) {
         BytesBuilder set = new BytesBuilder();
         BytesBuilder total = new BytesBuilder();
         return (key, values, context) -> {
@@ -80,7 +92,7 @@ public final class WarmUpJob implements Job {
             // As in most jobs, far less comes out of a round than went in.
             if (hash >>> 60 == 0) {
                 context.emit(
-                        set.clear().appendLong(0).appendLong(hash % SETS),
+                        set.clear().appendLong(0).appendLong(setOfKey.applyAsLong(key)),
                         total.clear().appendVarint(sum));
             }
         };

@@ -1,0 +1,106 @@
+package io.quorate.kernel;
+
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
+import java.util.Arrays;
+
+/**
+ * Finds the LFs in a buffer, a stretch at a time. Java 17 has no vector search for a byte, and a search for each line
+ * would end with a mispredicted branch. So a loop that the compiler turns into vector instructions marks them, and the
+ * marks of each 64 bytes are gathered into the bits of one word.
+ */
+final class LineFeeds {
+    private static final VarHandle WORDS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+
+    /** With its marks and positions, this fits the first-level cache. */
+    private static final int STRETCH_BYTES = 8 * 1024;
+
+    private final byte[] marks = new byte[STRETCH_BYTES];
+    private final int[] positions = new int[STRETCH_BYTES + 1];
+    private int count;
+    private int next;
+
+    // All LFs from start up to end are among the positions from next up to count.
+    private int start;
+    private int end = -1;
+
+    /** The buffer has changed. */
+    void forget() {
+        end = -1;
+    }
+
+    /** Returns {@code limit} if there is none. */
+    int find(byte[] buffer, int from, int limit) {
+        if (from < start || from > end) {
+            end = from;
+            count = 0;
+        }
+        start = from;
+        if (next < count && positions[next] < from) {
+            next++;
+        }
+        return next < count && positions[next] >= from ? positions[next] : search(buffer, from, limit);
+    }
+
+    private int search(byte[] buffer, int from, int limit) {
+        while (next < count ? positions[next] < from : end < limit) {
+            if (next < count) {
+                next++;
+            } else {
+                addStretch(buffer, Math.min(STRETCH_BYTES, limit - end));
+            }
+        }
+        return next < count ? positions[next] : limit;
+    }
+
+    private void addStretch(byte[] buffer, int length) {
+        mark(buffer, length);
+        int found = 0;
+        for (int block = 0; block < length; block += Long.SIZE) {
+            long bits = gather(block);
+            if ((bits & (bits - 1)) == 0) {
+                int bit = Long.numberOfTrailingZeros(bits);
+                positions[found] = end + block + ((bit & 7) << 3 | bit >> 3);
+                found += Long.bitCount(bits);
+            } else {
+                for (bits = transpose(bits); bits != 0; bits &= bits - 1) {
+                    positions[found++] = end + block + Long.numberOfTrailingZeros(bits);
+                }
+            }
+        }
+        next = 0;
+        count = found;
+        end += length;
+    }
+
+    /** An LF becomes 0x80, and all else zero. */
+    private void mark(byte[] buffer, int length) {
+        byte[] bytes = marks;
+        System.arraycopy(buffer, end, bytes, 0, length);
+        Arrays.fill(bytes, length, Math.min(STRETCH_BYTES, length + Long.SIZE), (byte) 0);
+        for (int index = 0; index < length; index++) {
+            int zeroIfLineFeed = bytes[index] ^ '\n';
+            bytes[index] = (byte) ((zeroIfLineFeed - 1) & (zeroIfLineFeed ^ -1) & -128);
+        }
+    }
+
+    /** The mark of byte 8w + b of the block becomes bit 8b + w. */
+    private long gather(int block) {
+        long bits = 0;
+        for (int word = 0; word < Long.BYTES; word++) {
+            bits |= (long) WORDS.get(marks, block + Long.BYTES * word) >>> (7 - word);
+        }
+        return bits;
+    }
+
+    /** Bit 8b + w becomes bit 8w + b. See Hacker's Delight, section 7-3. */
+    private static long transpose(long bits) {
+        return swap(swap(swap(bits, 7, 0x00AA00AA00AA00AAL), 14, 0x0000CCCC0000CCCCL), 28, 0x00000000F0F0F0F0L);
+    }
+
+    private static long swap(long bits, int distance, long mask) {
+        long differing = (bits ^ bits >>> distance) & mask;
+        return bits ^ differing ^ differing << distance;
+    }
+}
