@@ -1,5 +1,6 @@
 package io.quorate.client;
 
+import io.quorate.api.StripeKey;
 import io.quorate.api.Job;
 import io.quorate.api.Parameters;
 import io.quorate.api.Plan;
@@ -10,7 +11,8 @@ public final class ExampleJob implements Job {
     @Override
     public Plan plan(Parameters parameters) {
         parameters.getLong("limit", 0);
-        return Plan.map(() -> (line, context) -> context.emit(line, line))
+        Plan plan = Plan.map(() -> (line, context) -> context.emit(line, line))
                 .reduce(Round.of(() -> (key, values, context) -> context.emit(key, key)));
+        return parameters.find("striped").isPresent() ? plan.stripedBy(StripeKey.ITSELF) : plan;
     }
 }

@@ -4,6 +4,7 @@ import static io.quorate.client.QuorateException.Kind.CONFLICT;
 import static io.quorate.client.QuorateException.Kind.REFUSED;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.quorate.protocol.wire.Specification;
 import io.grpc.Status;
 import io.quorate.protocol.wire.Proposal;
 import io.quorate.transport.Busy;
@@ -34,6 +35,27 @@ class SubmitTest extends WithFakeSites {
         liar.dark = true;
         assertThat(federation.client().submit(request("third"), AMPLE).repeated())
                 .isFalse();
+    }
+
+    @Test
+    void dividesThePartitionsAmongTheStripesAndKeepsASmallJobInOne() {
+        Client client = federation.client();
+        Specification small = client.submit(request("small").parameter("striped", ""), AMPLE).job().getSpecification();
+        Specification forced = client.submit(request("forced").parameter("striped", "").partitions(6).stripes(3), AMPLE).job().getSpecification();
+
+        assertThat(small.getStripes()).isZero();
+        assertThat(forced.getStripes()).isEqualTo(3);
+        assertThat(forced.getPartitionsList()).containsExactly(2);
+        assertFails(QuorateException.Kind.REFUSED, "declares no stripe key", () -> client.submit(request("plain").stripes(2), AMPLE));
+        assertFails(QuorateException.Kind.REFUSED, "must divide", () -> client.submit(request("odd").parameter("striped", "").stripes(3), AMPLE));
+    }
+
+    @Test
+    void joinsSmallSplitsOnlyIfAStripedJobWouldHaveTooManyVotes() {
+        assertThat(Defaults.splitsPerMap(16_000, 128 << 20, 6)).isEqualTo(1);
+        assertThat(Defaults.splitsPerMap(80_000, 128 << 20, 6)).isEqualTo(5);
+        assertThat(Defaults.splitsPerMap(90_000, 667_000_000, 6)).isEqualTo(1);
+        assertThat(Defaults.splitsPerMap(500_000, 1 << 20, 1)).isEqualTo(1);
     }
 
     @Test

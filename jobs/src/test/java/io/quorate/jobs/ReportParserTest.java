@@ -154,6 +154,11 @@ class ReportParserTest {
         assertThat(parser.parse(line) ? Optional.of(parsed()) : Optional.<String>empty())
                 .as(text)
                 .isEqualTo(expected);
+        // The stripe key is asked for every line, and is that of the set for a valid one.
+        Bytes set = ReportParser.setOf(line, new BytesBuilder());
+        if (expected.isPresent()) {
+            assertThat(set).as(text).isEqualTo(new BytesBuilder().appendLong(parser.setHigh()).appendLong(parser.setLow()));
+        }
     }
 
     private static String digitsInOrder(long alternating) {

@@ -2,6 +2,7 @@ package io.quorate.kernel;
 
 import static java.util.Objects.requireNonNull;
 
+import io.quorate.api.PartitionReducer;
 import io.quorate.api.Bytes;
 import io.quorate.api.Context;
 import io.quorate.api.Reducer;
@@ -39,6 +40,9 @@ final class ReducerPerKey implements Reducer {
     private void run(Bytes key, Values values) throws Exception {
         part.acceptPairs(false);
         Reducer reducer = requireNonNull(reducers.get(), "the plan supplied no reducer");
+        if (reducer instanceof PartitionReducer) {
+            throw new IllegalArgumentException("a PartitionReducer sees keys of several stripes: leave out Plan.stripedBy");
+        }
         try (AutoCloseable unused = reducer::close) {
             reducer.start(part);
             if (key != null) {

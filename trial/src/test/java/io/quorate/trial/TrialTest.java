@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.toUnmodifiableSet;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.quorate.api.StripeKey;
 import io.quorate.api.Context;
 import io.quorate.api.Job;
 import io.quorate.api.Parameters;
@@ -82,6 +83,30 @@ class TrialTest {
                 default -> Map.of("none", "sound", "other", "").getOrDefault(flaw, "sound");
             };
         }
+    }
+
+    /** Declares stripes. With the flaw, its mapper numbers the lines that it sees. */
+    public static final class Striped implements Job {
+        @Override
+        public Plan plan(Parameters parameters) {
+            int step = (int) parameters.getLong("step", 0);
+            return Plan.map(() -> {
+                        AtomicInteger lines = new AtomicInteger();
+                        return (line, context) -> context.emit(line, STRING.encode("" + lines.addAndGet(step)));
+                    })
+                    .stripedBy(StripeKey.ITSELF)
+                    .reduce(Round.of(() -> (key, values, context) -> {
+                        values.next();
+                        context.emit(key, values.value());
+                    }));
+        }
+    }
+
+    @Test
+    void comparesOneStripeWithSeveral() throws Exception {
+        Trial trial = Trial.of(Striped.class).input(Files.writeString(folder.resolve("lines"), "a\nb\nc\nd\n"));
+        trial.assertRepeats();
+        assertThat(trial.parameter("step", "1").run().describe()).contains("it ran in several stripes", "b\\t2", "b\\t1");
     }
 
     @Test

@@ -1,5 +1,6 @@
 package io.quorate.engine.spark;
 
+import java.util.stream.IntStream;
 import com.google.common.base.Throwables;
 import com.google.common.collect.AbstractIterator;
 import com.google.common.collect.ImmutableList;
@@ -55,10 +56,9 @@ final class BatchRun extends AbstractIterator<Tuple2<Integer, ShuffleBlock>> imp
     private int round;
     private ShuffleOutput pieces;
 
-    /** Spark's, which are one for each slice. Zero if the run writes nothing. */
-    private int partitions;
+    /** Spark's that are left to write: one for each slice of each partition of the run's stripes. */
+    private Iterator<Integer> partitions = Collections.emptyIterator();
 
-    private int nextPartition;
     private boolean succeeded;
     private volatile boolean fetchFailed;
 
@@ -114,7 +114,12 @@ final class BatchRun extends AbstractIterator<Tuple2<Integer, ShuffleBlock>> imp
     private void launch(Assignment assignment, TaskBatch taskBatch) {
         layout = taskBatch.job().layout();
         round = taskBatch.round();
-        partitions = round == layout.lastRound() ? 0 : layout.size(round + 1) * slices;
+        if (round < layout.lastRound()) {
+            int size = taskBatch.job().stripes().layout().size(round + 1) * slices;
+            partitions = taskBatch.stripes().stream()
+                    .flatMap(stripe -> IntStream.range(stripe * size, (stripe + 1) * size).boxed())
+                    .iterator();
+        }
         long limitBytes = services.taskRunner().heldOutputBytes(assignment.machine());
         pieces = ShuffleOutput.open(run, Iterables.getLast(taskBatch.tasks()), slices, limitBytes, output);
         services.threads().execute(() -> {
@@ -198,8 +203,8 @@ final class BatchRun extends AbstractIterator<Tuple2<Integer, ShuffleBlock>> imp
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
-        if (nextPartition < partitions) {
-            return new Tuple2<>(nextPartition++, block);
+        if (partitions.hasNext()) {
+            return new Tuple2<>(partitions.next(), block);
         }
         succeeded = true;
         return endOfData();
