@@ -213,10 +213,47 @@ final class HadoopVolume implements Volume {
         fileSystem.close();
     }
 
-    private record HadoopSource(FSDataInputStream in) implements Source {
-        /** Seeks and streams, because each of HDFS's positioned reads is a new request to a datanode. */
+    private static final class HadoopSource implements Source {
+        /**
+         * A DataNode sends a stream megabytes more than was asked for, which a sample of small windows would throw away.
+         * A positioned read gets only its own bytes, but is a new request. So a reader streams once it has read so much in a row.
+         */
+        private static final long STREAM_AFTER_BYTES = 256 * 1024;
+
+        private final FSDataInputStream in;
+        private long runStart;
+        private long runEnd;
+
+        HadoopSource(FSDataInputStream in) {
+            this.in = in;
+        }
+
         @Override
         public int read(long position, byte[] buffer, int offset, int length) throws IOException {
+            runStart = position == runEnd ? runStart : position;
+            runEnd = position + length;
+            try {
+                return in instanceof HdfsDataInputStream && position - runStart < STREAM_AFTER_BYTES
+                        ? readPositioned(position, buffer, offset, length)
+                        : readStream(position, buffer, offset, length);
+            } catch (ChecksumException | BlockMissingException mediumFailed) {
+                throw new UnreadableException(mediumFailed);
+            }
+        }
+
+        private int readPositioned(long position, byte[] buffer, int offset, int length) throws IOException {
+            int done = 0;
+            while (done < length) {
+                int count = in.read(position + done, buffer, offset + done, length - done);
+                if (count <= 0) {
+                    break;
+                }
+                done += count;
+            }
+            return done;
+        }
+
+        private int readStream(long position, byte[] buffer, int offset, int length) throws IOException {
             try {
                 if (in.getPos() != position) {
                     in.seek(position);
@@ -224,11 +261,7 @@ final class HadoopVolume implements Volume {
             } catch (EOFException pastTheEnd) {
                 return 0;
             }
-            try {
-                return in.readNBytes(buffer, offset, length);
-            } catch (ChecksumException | BlockMissingException mediumFailed) {
-                throw new UnreadableException(mediumFailed);
-            }
+            return in.readNBytes(buffer, offset, length);
         }
 
         /** Hadoop offers no way; a file that its writer closed is as durable as the file system makes it. */
