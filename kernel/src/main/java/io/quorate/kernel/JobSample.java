@@ -44,7 +44,7 @@ record JobSample(StripeRanges ranges, List<Partitioner> partitioners) {
     private static List<byte[]> cut(Task task, Plan plan, Dataset dataset, int stripes) throws IOException, JobFailure {
         Mapper mapper = task.blame().call(() -> StripedMapper.newMapper(plan));
         LineKeys lineKeys = new LineKeys(plan.stripeKey().orElseThrow(), mapper);
-        List<byte[]> keys = KeySample.takeByCount(task, plan.mappedBy(() -> lineKeys), dataset);
+        List<byte[]> keys = KeySample.takeByCount(task, plan.mappedBy(() -> lineKeys), dataset, stripes);
         return StripeCuts.of(keys, stripes, mapper instanceof ValidatingMapper ? VALIDATION_PERCENT : 0);
     }
 

@@ -27,6 +27,14 @@ final class KeySample extends TaskContext {
     /** Each costs a chunk of 64 KiB, so a process reads about a gibibyte at most. */
     private static final int MAX_WINDOWS = 16_384;
 
+    /**
+     * Stripes are few, so their sample has few and long windows. The disks idle while it is taken, and on HDFS a window
+     * costs five calls: 512 windows held a cold machine's first map up for 20 s.
+     */
+    private static final int STRIPE_WINDOW_BYTES = 32 * 1024;
+
+    private static final int WINDOWS_PER_STRIPE = 20;
+
     private static final int MAX_KEYS = 1 << 17;
     private static final int MAX_HELD_BYTES = 16 << 20;
     /** Keys that are alike for longer than this share a partition. */
@@ -45,18 +53,22 @@ final class KeySample extends TaskContext {
 
     /** Sorted. */
     static List<byte[]> take(Task task, Plan plan, Dataset dataset, int partitions) throws IOException, JobFailure {
-        return take(new KeySample(task, true), plan, dataset, partitions);
+        long count = Math.max(MIN_WINDOWS, Math.min(MAX_WINDOWS, (long) WINDOWS_PER_PARTITION * partitions));
+        return take(new KeySample(task, true), plan, dataset, partitions, windows(dataset, count, WINDOW_BYTES));
     }
 
     /** Sorted, and each as often as it is emitted, whatever its size. */
-    static List<byte[]> takeByCount(Task task, Plan plan, Dataset dataset) throws IOException, JobFailure {
-        return take(new KeySample(task, false), plan, dataset, 1);
+    static List<byte[]> takeByCount(Task task, Plan plan, Dataset dataset, int stripes) throws IOException, JobFailure {
+        return take(
+                new KeySample(task, false),
+                plan,
+                dataset,
+                1,
+                windows(dataset, (long) WINDOWS_PER_STRIPE * stripes, STRIPE_WINDOW_BYTES));
     }
 
-    private static List<byte[]> take(KeySample sample, Plan plan, Dataset dataset, int partitions)
+    private static List<byte[]> take(KeySample sample, Plan plan, Dataset dataset, int partitions, List<Split> windows)
             throws IOException, JobFailure {
-        long count = Math.max(MIN_WINDOWS, Math.min(MAX_WINDOWS, (long) WINDOWS_PER_PARTITION * partitions));
-        List<Split> windows = windows(dataset, count, WINDOW_BYTES);
         JobRunner.map(
                 plan,
                 dataset,

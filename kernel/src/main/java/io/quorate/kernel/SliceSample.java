@@ -21,10 +21,13 @@ final class SliceSample {
     private static final long LEAST_BYTES = 4 << 20;
     private static final long MOST_BYTES = 512 << 20;
 
-    /** Sorted input takes a few windows for each slice. Each costs a read, for which the process's maps wait. */
-    private static final int WINDOWS_PER_PARTITION = 64;
+    /**
+     * Sorted input takes a few windows for each slice, and if the partitions are ranges, a window feeds only one of them.
+     * Each window costs a read, for which the process's maps wait.
+     */
+    private static final int WINDOWS_PER_RANGE = 64;
 
-    private static final int LEAST_WINDOWS = 512;
+    private static final int LEAST_WINDOWS = 128;
     private static final int MOST_WINDOWS = 4096;
 
     /** Such a mapper is set up anew for each window, and may start a process. */
@@ -53,7 +56,7 @@ final class SliceSample {
             JobRunner.map(
                     plan,
                     dataset,
-                    windows(dataset, partitions, ofSplits),
+                    windows(dataset, partitions, plan.rounds().get(0).sorted(), ofSplits),
                     Split::lengthBytes,
                     sample,
                     new AdapterRun.Place(0, partitions));
@@ -64,11 +67,11 @@ final class SliceSample {
         }
     }
 
-    private static List<Split> windows(Dataset dataset, int partitions, boolean ofSplits) {
+    private static List<Split> windows(Dataset dataset, int partitions, boolean areRanges, boolean ofSplits) {
         long bytes = Math.max(LEAST_BYTES, Math.min(MOST_BYTES, BYTES_PER_PARTITION * partitions));
         long count = ofSplits
                 ? SPLIT_MAPPER_WINDOWS
-                : Math.max(LEAST_WINDOWS, Math.min(MOST_WINDOWS, (long) WINDOWS_PER_PARTITION * partitions));
+                : Math.max(LEAST_WINDOWS, Math.min(MOST_WINDOWS, (areRanges ? WINDOWS_PER_RANGE : 1L) * partitions));
         // A file that cannot be split is read whole by the window at its start, and not at all by the others.
         return KeySample.windows(dataset, count, bytes / count).stream()
                 .filter(window -> window.offsetBytes() > 0)
