@@ -18,6 +18,9 @@ from outside, or shut down so that every call gave an I/O error (`EXT4_IOC_SHUTD
 | Filled during the maps | Settlement; the script | Not run | Right, and named in both |
 | 38 MiB left as a reduce spills | Sort | Not run | One task ran twice, and is named |
 | I/O errors from the reduces on, so that fetches fail too | Settlement | Right, with 20 tasks made again. **After a minute the machine vanished from `sites`, and `doctor` found nothing** | Right, with 22 made again. The machine stays listed with its problem |
+| Read-only from the start | Settlement | Not run | One task ran twice, and is named in both |
+
+A machine whose disk was emptied was back within 6 s. One whose broken disk was replaced by an empty one was back within 20 s, with a new executor.
 
 ## What changed
 

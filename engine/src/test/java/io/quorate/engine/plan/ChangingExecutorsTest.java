@@ -106,6 +106,29 @@ class ChangingExecutorsTest {
     }
 
     @Test
+    void aDiskErrorIsReportedOnceAndUnderTheNumberThatTheCoordinatorKnows() {
+        join("a1", "a2");
+        Specification.Builder striped =
+                Specification.newBuilder().setMaps(1).addPartitions(1).setStripes(2);
+        planner.open(OpenJob.newBuilder().setJobId("job").setSpecification(striped).build(), List.of());
+        int mapOfSecondStripe = 2;
+        planner.run(RunTasks.newBuilder().setJobId("job").addTasks(mapOfSecondStripe).build());
+        tick(0);
+        JobStages job = planner.find(1).orElseThrow();
+        job.start(0, 0, 1, "a1");
+
+        job.diskFailed(1, "No space left on device");
+        job.diskFailed(1, "No space left on device");
+        tick(0);
+
+        assertThat(events)
+                .filteredOn(EngineEvent::hasMended)
+                .extracting(event -> event.getMended().getTask())
+                .containsExactly(mapOfSecondStripe);
+        assertThat(job.machinesFor(stages.get(0))).extracting(MachineInfo::name).containsExactly("a2");
+    }
+
+    @Test
     void batchesAreSizedForTheReleasedCores() {
         join("a1", "a2");
         planner.executorReleased("a1");
