@@ -32,6 +32,7 @@ on which every vote rests; [catch-up](catch-up.md), where our first rule was uns
 | [core-thread-and-journal](core-thread-and-journal.md) | How does a coordinator never send what it could forget? |
 | [probing-machines](probing-machines.md) | Why did a live machine run no task, and how does a site know that it can compute? |
 | [failing-scratch-disks](failing-scratch-disks.md) | What does a full or broken scratch disk cost, and who is told? |
+| [pairing-reduces](pairing-reduces.md) | What does a site do that has a few cores fewer than a round has reduces? |
 | [when-a-site-is-ready](when-a-site-is-ready.md) | When is it safe to take the next site down? |
 
 ## Keeping data

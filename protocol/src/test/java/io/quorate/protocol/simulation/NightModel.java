@@ -18,12 +18,12 @@ final class NightModel {
     private static final double DISK_BYTES_PER_MILLI = 1_000_000;
 
     // Measured: the share of a disk's speed that maps and reduces reach, and the shuffle's size on the disk.
-    private static final double MAP_DISK_USE = 0.80;
+    private static final double MAP_DISK_USE = 1.00;
     private static final double REDUCE_DISK_USE = 0.80;
-    private static final double STORED_SHARE_OF_SHUFFLE = 1.0;
+    private static final double STORED_SHARE_OF_SHUFFLE = 0.72;
 
     // Measured: a core's time for one task of each round, and what a scan costs a map that keeps none of its lines.
-    private static final double[] CORE_MILLIS = {3_100, 28_000, 250, 30};
+    private static final double[] CORE_MILLIS = {3_400, 31_000, 250, 30};
     private static final double SCAN_SHARE_OF_MAP = 0.19;
     private static final long TOTALS_BYTES = 1_600_000;
     static final int REDUCES_PER_SUBTOTAL = 16;

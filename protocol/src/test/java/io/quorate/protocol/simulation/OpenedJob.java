@@ -93,7 +93,7 @@ final class OpenedJob {
         for (int stripe = 0; stripe < stripes.count(); stripe++) {
             for (int round = 1; round <= layout.lastRound(); round++) {
                 Round tasks = round(stripe, round);
-                if (tasks.anyIn(waiting) && !isSettled(round(stripe, round - 1))) {
+                if (tasks.countIn(waiting) > 0 && !isSettled(round(stripe, round - 1))) {
                     startable.clear(tasks.first(), tasks.end());
                 }
             }
@@ -103,7 +103,7 @@ final class OpenedJob {
 
     /** The tasks that may be answered with an output that is already here. */
     BitSet repeatable() {
-        BitSet repeatable = startable();
+        BitSet repeatable = waiting.intersects(held) ? startable() : new BitSet();
         repeatable.and(held);
         repeatable.andNot(again);
         return repeatable;
@@ -184,7 +184,7 @@ final class OpenedJob {
     }
 
     private boolean isSettled(Round round) {
-        return !round.anyIn(running) && !round.anyIn(waiting) && held.nextClearBit(round.first()) >= round.end();
+        return held.nextClearBit(round.first()) >= round.end() && !round.anyIn(running) && !round.anyIn(waiting);
     }
 
     private Round roundOf(int task) {

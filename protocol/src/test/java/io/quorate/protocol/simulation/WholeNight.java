@@ -68,6 +68,7 @@ final class WholeNight {
                 .toList()
                 .parallelStream()
                 .map(WholeNight::run)
+                .peek(row -> System.err.println("done: " + row))
                 .forEachOrdered(System.out::println);
     }
 
@@ -122,7 +123,7 @@ final class WholeNight {
             afflictA(scenario, Machine.Defect.NEVER_FINISHES, job::isLast);
         }));
         nights.addAll(nights.stream()
-                .filter(night -> night.name().matches("No fault|.*one reduce|.*slower.*"))
+                .filter(night -> night.name().matches("a never finishes one reduce|a is a third.*"))
                 .map(Night::withDeadline)
                 .toList());
         // The other ways of sharing are there for comparison.
