@@ -1,10 +1,10 @@
 package io.quorate.client;
 
-import io.quorate.api.StripeKey;
 import io.quorate.api.Job;
 import io.quorate.api.Parameters;
 import io.quorate.api.Plan;
 import io.quorate.api.Round;
+import io.quorate.api.StripeKey;
 
 /** Never run: the client only loads it. */
 public final class ExampleJob implements Job {

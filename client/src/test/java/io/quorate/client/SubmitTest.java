@@ -4,9 +4,9 @@ import static io.quorate.client.QuorateException.Kind.CONFLICT;
 import static io.quorate.client.QuorateException.Kind.REFUSED;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.quorate.protocol.wire.Specification;
 import io.grpc.Status;
 import io.quorate.protocol.wire.Proposal;
+import io.quorate.protocol.wire.Specification;
 import io.quorate.transport.Busy;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -40,14 +40,25 @@ class SubmitTest extends WithFakeSites {
     @Test
     void dividesThePartitionsAmongTheStripesAndKeepsASmallJobInOne() {
         Client client = federation.client();
-        Specification small = client.submit(request("small").parameter("striped", ""), AMPLE).job().getSpecification();
-        Specification forced = client.submit(request("forced").parameter("striped", "").partitions(6).stripes(3), AMPLE).job().getSpecification();
+        Specification small = client.submit(request("small").parameter("striped", ""), AMPLE)
+                .job()
+                .getSpecification();
+        Specification forced = client.submit(
+                        request("forced").parameter("striped", "").partitions(6).stripes(3), AMPLE)
+                .job()
+                .getSpecification();
 
         assertThat(small.getStripes()).isZero();
         assertThat(forced.getStripes()).isEqualTo(3);
         assertThat(forced.getPartitionsList()).containsExactly(2);
-        assertFails(QuorateException.Kind.REFUSED, "declares no stripe key", () -> client.submit(request("plain").stripes(2), AMPLE));
-        assertFails(QuorateException.Kind.REFUSED, "must divide", () -> client.submit(request("odd").parameter("striped", "").stripes(3), AMPLE));
+        assertFails(
+                QuorateException.Kind.REFUSED,
+                "declares no stripe key",
+                () -> client.submit(request("plain").stripes(2), AMPLE));
+        assertFails(
+                QuorateException.Kind.REFUSED,
+                "must divide",
+                () -> client.submit(request("odd").parameter("striped", "").stripes(3), AMPLE));
     }
 
     @Test

@@ -157,7 +157,9 @@ class ReportParserTest {
         // The stripe key is asked for every line, and is that of the set for a valid one.
         Bytes set = ReportParser.setOf(line, new BytesBuilder());
         if (expected.isPresent()) {
-            assertThat(set).as(text).isEqualTo(new BytesBuilder().appendLong(parser.setHigh()).appendLong(parser.setLow()));
+            assertThat(set)
+                    .as(text)
+                    .isEqualTo(new BytesBuilder().appendLong(parser.setHigh()).appendLong(parser.setLow()));
         }
     }
 

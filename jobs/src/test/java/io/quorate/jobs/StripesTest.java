@@ -61,7 +61,9 @@ class StripesTest {
     }
 
     private static void assertFails(Plan plan, String words) {
-        assertThatThrownBy(() -> inStripes(unused -> plan, LINES)).isInstanceOf(JobFailure.class).hasMessageContaining(words);
+        assertThatThrownBy(() -> inStripes(unused -> plan, LINES))
+                .isInstanceOf(JobFailure.class)
+                .hasMessageContaining(words);
     }
 
     @Test
@@ -86,7 +88,8 @@ class StripesTest {
 
     @Test
     void countsInvalidAndOverLongLinesInTheLastStripeOnly() throws Exception {
-        LocalRun run = inStripes(new Settlement(), LINES, ("x".repeat(70_000) + "\n" + "\u00ff".repeat(60)).getBytes(UTF_8));
+        LocalRun run =
+                inStripes(new Settlement(), LINES, ("x".repeat(70_000) + "\n" + "\u00ff".repeat(60)).getBytes(UTF_8));
         assertThat(run.parts()).extracting(part -> new String(part, UTF_8)).containsExactly("", "", "REJECTED,3002\n");
         assertThat(run.outcomes(2))
                 .extracting(outcome -> outcome.counters().get("rejected lines"))
@@ -128,8 +131,8 @@ class StripesTest {
 
     @Test
     void failsIfTheLastRoundsKeysSortOtherwiseThanTheStripeKeys() {
-        Reducer reversing = (key, values, context) ->
-                context.emit(Bytes.of(new StringBuilder(key.toString()).reverse().toString()), key);
+        Reducer reversing = (key, values, context) -> context.emit(
+                Bytes.of(new StringBuilder(key.toString()).reverse().toString()), key);
         assertFails(plan(() -> COPY_LINE, () -> reversing, () -> COPY_KEY), "declared wrongly");
     }
 

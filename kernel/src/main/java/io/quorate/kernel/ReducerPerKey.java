@@ -2,9 +2,9 @@ package io.quorate.kernel;
 
 import static java.util.Objects.requireNonNull;
 
-import io.quorate.api.PartitionReducer;
 import io.quorate.api.Bytes;
 import io.quorate.api.Context;
+import io.quorate.api.PartitionReducer;
 import io.quorate.api.Reducer;
 import io.quorate.api.Values;
 import java.util.function.Supplier;
@@ -41,7 +41,8 @@ final class ReducerPerKey implements Reducer {
         part.acceptPairs(false);
         Reducer reducer = requireNonNull(reducers.get(), "the plan supplied no reducer");
         if (reducer instanceof PartitionReducer) {
-            throw new IllegalArgumentException("a PartitionReducer sees keys of several stripes: leave out Plan.stripedBy");
+            throw new IllegalArgumentException(
+                    "a PartitionReducer sees keys of several stripes: leave out Plan.stripedBy");
         }
         try (AutoCloseable unused = reducer::close) {
             reducer.start(part);

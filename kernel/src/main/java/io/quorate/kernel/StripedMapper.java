@@ -2,7 +2,6 @@ package io.quorate.kernel;
 
 import static java.util.Objects.requireNonNull;
 
-import java.util.Arrays;
 import io.quorate.api.Bytes;
 import io.quorate.api.BytesBuilder;
 import io.quorate.api.Context;
@@ -11,6 +10,7 @@ import io.quorate.api.Plan;
 import io.quorate.api.SplitMapper;
 import io.quorate.api.StripeKey;
 import io.quorate.api.ValidatingMapper;
+import java.util.Arrays;
 import java.util.Map;
 
 /**

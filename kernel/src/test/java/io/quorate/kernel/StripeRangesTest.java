@@ -28,11 +28,19 @@ class StripeRangesTest {
     void placesEveryKeyAsAPlainComparisonDoes() {
         Random random = new Random(1);
         for (int trial = 0; trial < 2000; trial++) {
-            List<byte[]> starts = Stream.generate(() -> draw(random)).limit(trial % 10).sorted(Arrays::compareUnsigned).toList();
+            List<byte[]> starts = Stream.generate(() -> draw(random))
+                    .limit(trial % 10)
+                    .sorted(Arrays::compareUnsigned)
+                    .toList();
             StripeRanges ranges = new StripeRanges(starts);
-            for (byte[] key : Stream.concat(starts.stream(), Stream.generate(() -> draw(random)).limit(50)).toList()) {
-                long expected = starts.stream().filter(start -> Arrays.compareUnsigned(start, key) <= 0).count();
-                Bytes amidOthers = new Bytes().viewPart(new BytesBuilder().append(-1).append(key).appendLong(-1), 1, key.length + 1);
+            for (byte[] key : Stream.concat(
+                            starts.stream(), Stream.generate(() -> draw(random)).limit(50))
+                    .toList()) {
+                long expected = starts.stream()
+                        .filter(start -> Arrays.compareUnsigned(start, key) <= 0)
+                        .count();
+                Bytes amidOthers = new Bytes()
+                        .viewPart(new BytesBuilder().append(-1).append(key).appendLong(-1), 1, key.length + 1);
                 assertThat(ranges.stripeOf(amidOthers)).isEqualTo(expected);
                 assertThat(IntStream.range(0, ranges.count()).filter(stripe -> ranges.holds(stripe, Bytes.of(key))))
                         .containsExactly((int) expected);
@@ -45,7 +53,8 @@ class StripeRangesTest {
         List<byte[]> sample = new ArrayList<>();
         for (int index = 0; index < 10_000; index++) {
             boolean hot = index >= 100 * hotFrom && index < 100 * (hotFrom + hotPercent);
-            sample.add(new BytesBuilder().appendLong(hot ? 100 * hotFrom : index).toArray());
+            sample.add(
+                    new BytesBuilder().appendLong(hot ? 100 * hotFrom : index).toArray());
         }
         StripeRanges ranges = new StripeRanges(StripeCuts.of(sample, 6, lastPercent));
         int[] keys = new int[6];

@@ -5,12 +5,12 @@ import static java.util.stream.Collectors.toUnmodifiableSet;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.quorate.api.StripeKey;
 import io.quorate.api.Context;
 import io.quorate.api.Job;
 import io.quorate.api.Parameters;
 import io.quorate.api.Plan;
 import io.quorate.api.Round;
+import io.quorate.api.StripeKey;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -106,7 +106,8 @@ class TrialTest {
     void comparesOneStripeWithSeveral() throws Exception {
         Trial trial = Trial.of(Striped.class).input(Files.writeString(folder.resolve("lines"), "a\nb\nc\nd\n"));
         trial.assertRepeats();
-        assertThat(trial.parameter("step", "1").run().describe()).contains("it ran in several stripes", "b\\t2", "b\\t1");
+        assertThat(trial.parameter("step", "1").run().describe())
+                .contains("it ran in several stripes", "b\\t2", "b\\t1");
     }
 
     @Test

@@ -48,6 +48,9 @@ public final class JobStages {
     private final Map<BatchId, Long> latestRuns = new HashMap<>();
     private final Map<Long, RunState> runs = new TreeMap<>();
 
+    /** Those that have lost a vote since they last ran a task. What they keep of the job, such as its sample, may be why. */
+    private final Set<String> doubtedMachines = new HashSet<>();
+
     private final Batching batching;
     private final IsolatedRetries isolatedRetries = new IsolatedRetries();
     private final ReadFailures readFailures;
@@ -91,6 +94,9 @@ public final class JobStages {
 
     void ask(RunTasks request) {
         Stage.Request how = new Stage.Request(request.getAgain(), Set.copyOf(request.getAvoidMachinesList()));
+        if (how.again()) {
+            doubtedMachines.addAll(how.avoided());
+        }
         List<Integer> started = rounds.startedBy(request.getTasksList());
         if (started.size() > 1) {
             List<RoundState> separate =
@@ -226,7 +232,9 @@ public final class JobStages {
         long fingerprint = stages.inputFingerprint(
                 stages.roundOf(stage), stage.batches().get(batch).get(0));
         runs.put(runId, new RunState(runId, stage, batch, machine.get(), isolated, fingerprint, tasks));
-        boolean afresh = stage.request().again() || earlier.isPresent();
+        boolean doubted =
+                !tasks.isEmpty() && doubtedMachines.remove(machine.get().name());
+        boolean afresh = doubted || stage.request().again() || earlier.isPresent();
         List<Integer> following = queue.following(
                         batch, machine.get(), executors.names().size() == 1)
                 .filter(next -> stage.round() == 0 && next < stage.batches().size())

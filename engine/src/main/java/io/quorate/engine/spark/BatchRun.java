@@ -1,6 +1,5 @@
 package io.quorate.engine.spark;
 
-import java.util.stream.IntStream;
 import com.google.common.base.Throwables;
 import com.google.common.collect.AbstractIterator;
 import com.google.common.collect.ImmutableList;
@@ -25,6 +24,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.apache.spark.TaskContext;
 import org.apache.spark.util.TaskCompletionListener;
 import org.apache.spark.util.TaskFailureListener;
@@ -117,7 +117,8 @@ final class BatchRun extends AbstractIterator<Tuple2<Integer, ShuffleBlock>> imp
         if (round < layout.lastRound()) {
             int size = taskBatch.job().stripes().layout().size(round + 1) * slices;
             partitions = taskBatch.stripes().stream()
-                    .flatMap(stripe -> IntStream.range(stripe * size, (stripe + 1) * size).boxed())
+                    .flatMap(stripe ->
+                            IntStream.range(stripe * size, (stripe + 1) * size).boxed())
                     .iterator();
         }
         long limitBytes = services.taskRunner().heldOutputBytes(assignment.machine());

@@ -99,8 +99,8 @@ final class BuiltInJob {
                         return Optional.empty();
                     }
                     streams.unread = upstream.get(job.layout().indexOf(task)).iterator();
-                    TaskBatch taskBatch =
-                            new TaskBatch(job, round, stripesOf(job, task), List.of(task), List.of(), false, false, false);
+                    TaskBatch taskBatch = new TaskBatch(
+                            job, round, stripesOf(job, task), List.of(task), List.of(), false, false, false);
                     try (KernelTaskExecutor taskExecutor =
                             new KernelTaskExecutor(store, jobs, MachineSettings.Compression.NONE, Optional.empty())) {
                         new TaskLoop(taskBatch, machine, taskExecutor, new Progress(), streams).run();
@@ -120,7 +120,10 @@ final class BuiltInJob {
         int round = job.layout().roundOf(task);
         return round > 0 || count == 1
                 ? List.of(job.layout().indexOf(task) / job.stripes().layout().size(round))
-                : IntStream.range(0, count).filter(stripe -> stripe != task % count).boxed().toList();
+                : IntStream.range(0, count)
+                        .filter(stripe -> stripe != task % count)
+                        .boxed()
+                        .toList();
     }
 
     /** Takes the place of Spark's shuffle. */

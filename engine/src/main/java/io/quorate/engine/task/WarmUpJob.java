@@ -1,17 +1,17 @@
 package io.quorate.engine.task;
 
-import io.quorate.api.Context;
-import java.util.function.ToLongFunction;
-import io.quorate.api.ValidatingMapper;
 import io.quorate.api.Bytes;
 import io.quorate.api.BytesBuilder;
+import io.quorate.api.Context;
 import io.quorate.api.Job;
 import io.quorate.api.Mapper;
 import io.quorate.api.Parameters;
 import io.quorate.api.Plan;
 import io.quorate.api.Reducer;
 import io.quorate.api.Round;
+import io.quorate.api.ValidatingMapper;
 import io.quorate.api.Values;
+import java.util.function.ToLongFunction;
 
 /**
  * A job whose result nobody reads, in shapes that between them take the kernel down its usual paths. Compiled code is
@@ -34,7 +34,8 @@ public final class WarmUpJob implements Job, ValidatingMapper {
             case 0 ->
                 Plan.map(WarmUpJob::new)
                         .stripedBy((line, set) -> set.appendLong(0).appendLong(setOf(line)))
-                        .reduce(Round.of(() -> sumsBySet(key -> key.longAt(2 * Long.BYTES))).combinedBy(() -> WarmUpJob::combine)
+                        .reduce(Round.of(() -> sumsBySet(key -> key.longAt(2 * Long.BYTES)))
+                                .combinedBy(() -> WarmUpJob::combine)
                                 .stripedBy((key, set) -> set.appendLong(0).appendLong(key.longAt(2 * Long.BYTES)))
                                 .partitionedBy((key, count) -> Math.floorMod(key.longAt(0), count)));
             case 1 -> Plan.map(WarmUpJob::words).reduce(sums.combinedBy(() -> WarmUpJob::combine));
@@ -56,7 +57,12 @@ public final class WarmUpJob implements Job, ValidatingMapper {
     @Override
     public void mapValid(Bytes line, Context context) {
         long hash = recordKey.clear().appendLong(line.longAt(0)).hash();
-        recordKey.clear().appendLong(hash).appendLong(~hash).appendLong(setOf(line)).appendLong(0);
+        recordKey
+                .clear()
+                .appendLong(hash)
+                .appendLong(~hash)
+                .appendLong(setOf(line))
+                .appendLong(0);
         context.emit(recordKey, recordValue.clear().appendLong(line.length() % 4));
     }
 

@@ -53,6 +53,30 @@ class ContractTest {
     }
 
     @Test
+    void hasAMachineThatLostAVoteForgetItsSampleThoughTheTaskRunsAgainElsewhere() {
+        spark.join("a1", 1);
+        spark.open(3, 1);
+        spark.run(0);
+        spark.join("a2", 1);
+        spark.planner.run(RunTasks.newBuilder()
+                .setJobId(FakeSpark.JOB)
+                .addTasks(0)
+                .setAgain(true)
+                .addAvoidMachines("a1")
+                .build());
+        spark.tick(1);
+        spark.finishAll();
+        spark.kill("a2");
+        spark.started.clear();
+        spark.run(1);
+        spark.run(2);
+
+        assertThat(spark.started)
+                .extracting(batch -> batch.tasks() + " " + batch.afresh())
+                .containsExactly("[1] true", "[2] false");
+    }
+
+    @Test
     void addsNothingForATaskThatIsWaitingOrRunning() {
         spark.join("a1", 1);
         spark.open(2, 1);
