@@ -88,7 +88,12 @@ public final class Specifications {
     }
 
     public Specification builtIn(Dataset dataset, BuiltIn job, int partitions, long splitBytes) {
-        return byKey.computeIfAbsent(dataset.name() + " " + job + " " + partitions + " " + splitBytes, key -> {
+        return striped(dataset, job, partitions, splitBytes, 1);
+    }
+
+    public Specification striped(Dataset dataset, BuiltIn job, int partitions, long splitBytes, int stripes) {
+        String shape = partitions + " " + splitBytes + (stripes == 1 ? "" : " in " + stripes + " stripes");
+        return byKey.computeIfAbsent(dataset.name() + " " + job + " " + shape, key -> {
             List<String> answer = switch (job) {
                 case SETTLEMENT -> Oracle.settlement(dataset.lines());
                 case SORT -> dataset.lines();
@@ -107,7 +112,8 @@ public final class Specifications {
                     Oracle.digestSorted(answer),
                     job != BuiltIn.WORDCOUNT,
                     0,
-                    job == BuiltIn.SETTLEMENT ? Long.valueOf(Oracle.rejectedIn(answer)) : null));
+                    job == BuiltIn.SETTLEMENT ? Long.valueOf(Oracle.rejectedIn(answer)) : null,
+                    stripes));
         });
     }
 
@@ -133,7 +139,8 @@ public final class Specifications {
                             lines.stream()
                                     .mapToLong(line -> Math.min(2, line.length()) + addedBytes + line.length())
                                     .sum(),
-                            null));
+                            null,
+                            1));
                 });
     }
 
@@ -154,7 +161,8 @@ public final class Specifications {
                         null,
                         false,
                         0,
-                        null)));
+                        null,
+                        1)));
     }
 
     public Specification readingDefaults(Dataset dataset) {
@@ -182,7 +190,8 @@ public final class Specifications {
                                 List.of(defaults + "\t" + dataset.lines().size())),
                         false,
                         0,
-                        null)));
+                        null,
+                        1)));
     }
 
     public Specification table(Dataset dataset, long weight) {
@@ -226,7 +235,8 @@ public final class Specifications {
                         Oracle.digestSorted(Oracle.weighed(dataset.lines(), weight)),
                         false,
                         0,
-                        null)));
+                        null,
+                        1)));
     }
 
     /** Returns the file's digest. Every weight has the same file name, so that only the bytes tell two jobs apart. */
@@ -275,6 +285,9 @@ public final class Specifications {
         }
         options.addAll(List.of(
                 "--partitions", "" + specification.partitions(), "--split-size", "" + specification.splitBytes()));
+        if (specification.stripes() > 1) {
+            options.addAll(List.of("--stripes", "" + specification.stripes()));
+        }
         if (!streams) {
             specification.parameters().forEach((name, value) -> options.addAll(List.of("-D", name + "=" + value)));
         }

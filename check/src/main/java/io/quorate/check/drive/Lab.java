@@ -31,6 +31,9 @@ import java.util.stream.Stream;
 
 /** Gives the lab orders, and looks at what lies outside the nodes: links, stores and taps. */
 final class Lab {
+    /** Far longer than any of the checker's jobs takes to reach its statements. */
+    private static final long STATEMENT_MILLIS = 60_000;
+
     private final Session session;
     private final Map<String, URI> stores = new TreeMap<>();
 
@@ -82,6 +85,20 @@ final class Lab {
                                     "sites release " + text(machine, "name") + " --site " + text(site, "name"),
                                     false)));
         }
+    }
+
+    /** Waits until the site has withheld a statement on this job, and notes whether it did. */
+    void awaitWithheldStatement(String site, String id) {
+        long startMillis = System.currentTimeMillis();
+        boolean withheld;
+        do {
+            withheld = each(status(), "sites")
+                    .flatMap(each -> each(each, "injections"))
+                    .anyMatch(lie -> text(lie, "by").equals(site)
+                            && text(lie, "detail").startsWith("withheld statements on job " + id + " "));
+        } while (!withheld && System.currentTimeMillis() < startMillis + STATEMENT_MILLIS);
+        String what = "await a withheld statement on " + id;
+        session.recorder().add(new Order(what, false, startMillis, System.currentTimeMillis(), withheld ? 0 : 4, ""));
     }
 
     /** Where the lab keeps a site's private keys. */

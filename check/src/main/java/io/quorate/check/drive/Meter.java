@@ -17,7 +17,7 @@ import java.util.Random;
 /** Runs large jobs one at a time, because the links count bytes and cannot tell jobs apart. */
 final class Meter {
     /** Sites copy small outputs on, and audit each other, in the seconds after a commit. */
-    private static final Duration AFTERMATH = Duration.ofSeconds(4);
+    static final Duration AFTERMATH = Duration.ofSeconds(4);
 
     private static final String LOSE_OUTPUT = "damage $s --output $id --how delete --all";
     private static final List<String> FAULTS = List.of(

@@ -73,6 +73,9 @@ public final class Run {
     /** And again, for the meddler and the finale. */
     private final Random longRunSeeds;
 
+    /** And for the jobs in stripes. */
+    private final Random stripeSeeds;
+
     public Run(Path launcher, Path folder, Options options, Consumer<String> progress) {
         this.launcher = launcher;
         this.folder = folder;
@@ -84,6 +87,7 @@ public final class Run {
                 new Random(new SplittableRandom(options.seed()).split().split().nextLong());
         longRunSeeds = new Random(
                 new SplittableRandom(options.seed()).split().split().split().nextLong());
+        stripeSeeds = new Random(new SplittableRandom(~options.seed()).nextLong());
     }
 
     /** Starts a lab of its own in the folder, and takes it down again. */
@@ -150,6 +154,9 @@ public final class Run {
             meter.measure(number);
         }
         if (!options.duration().isZero()) {
+            StripedJobs striped = new StripedJobs(session, new Random(stripeSeeds.nextLong()));
+            progress.accept("counting the traffic of two jobs in stripes");
+            striped.measure(lab, meter.idleBytesPerSecond());
             long bytesBefore = lab.linkBytes();
             long startMillis = System.currentTimeMillis();
             Removals removals = new Removals(session);
@@ -160,7 +167,7 @@ public final class Run {
             Errands intruder = new Errands(session, supplier, removals, "intruder", forkForLongRuns());
             Finale finale = new Finale(nemesis, intruder, forkForLongRuns(), progress);
             underLoad(session, supplier, errands, () -> porter.resumeUpload(false), () -> {
-                if (play(schedule, nemesis) && isLong()) {
+                if (play(schedule, nemesis) && striped.loseSiteBetweenStripes(nemesis, progress) && isLong()) {
                     finale.play();
                 }
             });
@@ -191,7 +198,8 @@ public final class Run {
     private List<Runnable> errands(Session session, Supplier supplier, Removals removals) {
         List<Runnable> errands = new ArrayList<>(List.of(
                 new Errands(session, supplier, removals, "author", forkForErrands())::otherKindsOfJob,
-                new Errands(session, supplier, removals, "keeper", forkForErrands())::removeAndChain));
+                new Errands(session, supplier, removals, "keeper", forkForErrands())::removeAndChain,
+                new StripedJobs(session, new Random(stripeSeeds.nextLong()))::submitAndFetch));
         if (isLong()) {
             errands.add(
                     new Errands(session, supplier, removals, "meddler", forkForLongRuns())::meddleOnCompressedInput);

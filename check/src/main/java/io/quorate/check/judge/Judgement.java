@@ -166,7 +166,10 @@ public final class Judgement {
             history.receiptOf(id).flatMap(history::asked).ifPresent(asked -> {
                 String name = asked.className() == null ? "Hadoop" : asked.className();
                 String width = asked.partitions() >= 64 ? " in 64 or more partitions" : "";
-                counts.merge(name.substring(name.lastIndexOf('.') + 1) + width, 1, Integer::sum);
+                counts.merge(
+                        name.substring(name.lastIndexOf('.') + 1) + width + (asked.stripes() > 1 ? " in stripes" : ""),
+                        1,
+                        Integer::sum);
             });
         }
         return counts;

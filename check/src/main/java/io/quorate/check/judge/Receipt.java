@@ -1,5 +1,6 @@
 package io.quorate.check.judge;
 
+import com.google.common.collect.Maps;
 import com.google.protobuf.ByteString;
 import io.quorate.check.record.Event.Part;
 import io.quorate.check.record.Event.Specification;
@@ -22,7 +23,7 @@ record Receipt(
         Wire specification,
         List<Part> parts,
         String resultDigest,
-        ByteString countersDigest,
+        List<ByteString> countersDigests,
         long intermediateBytes,
         long tasks) {
     /** Turns a raw Ed25519 key into the X.509 form that the JDK reads (RFC 8410). */
@@ -57,46 +58,76 @@ record Receipt(
         require(order.equals(federation.siteNames()), "the order does not name every site once");
 
         require(outcome.text(1).equals("outcome/" + id) && outcome.has(5), "the outcome is not this job's commit");
-        Wire result = outcome.message(5).message(1);
+        List<Wire> results = outcome.message(5).messages(1);
+        require(results.size() == Math.max(1, specification.number(10)), "stripes are missing");
+        List<Wire> signed = outcome.message(5).messages(2);
+        require(
+                signed.stream().allMatch(one -> stripeOf(one) >= 0 && stripeOf(one) < results.size()),
+                "a statement is on no stripe");
+        long reduces =
+                specification.packed(9).stream().mapToLong(Long::longValue).sum();
+        List<Wire> allParts = new ArrayList<>();
+        List<ByteString> countersDigests = new ArrayList<>();
+        for (Wire result : results) {
+            int stripe = countersDigests.size();
+            require(result.number(6) == stripe, "the stripes are out of order");
+            ByteString resultDigest = checkedResultDigest(result, id, specification);
+            List<Wire> ofStripe =
+                    signed.stream().filter(one -> stripeOf(one) == stripe).toList();
+            List<Wire> statements = openAll(ofStripe, "ResultStatement", receipt.message(3), federation);
+            for (Wire statement : statements) {
+                require(statement.text(1).equals(id) && statement.bytes(2).equals(resultDigest), "a statement differs");
+                require(
+                        statement.bytes(5).equals(statements.get(0).bytes(5)),
+                        "the statements differ in their counters");
+            }
+            requireWitnesses(statements, 3, reduces, federation, "computed reduce");
+            requireWitnesses(statements, 4, result.repeated(4).size(), federation, "stored part");
+            allParts.addAll(result.messages(4));
+            countersDigests.add(statements.get(0).bytes(5));
+        }
+        List<Part> parts = new ArrayList<>();
+        for (Wire part : allParts) {
+            parts.add(new Part("part-r-%05d".formatted(parts.size()), part.number(2), Digest.hex(part.bytes(1))));
+        }
+        return new Receipt(
+                id,
+                specification,
+                parts,
+                Digest.hex(partsDigest(allParts)),
+                countersDigests,
+                results.stream().mapToLong(result -> result.number(5)).sum(),
+                results.size() * (specification.number(8) + reduces));
+    }
+
+    private static long stripeOf(Wire signedStatement) {
+        return signedStatement.message(2).number(6);
+    }
+
+    private static ByteString checkedResultDigest(Wire result, String id, Wire specification) {
         List<Long> partitions = specification.packed(9);
         require(result.text(1).equals(id), "the result is another job's");
         require(result.bytes(2).equals(specificationDigest(specification)), "the result is of another specification");
         require(!partitions.isEmpty() && result.repeated(3).size() == partitions.size() + 1, "rounds are missing");
         require(result.repeated(3).stream().allMatch(digest -> digest.size() == 32), "a digest is not 32 bytes");
         require(result.repeated(4).size() == partitions.get(partitions.size() - 1), "parts are missing");
-
-        List<Part> parts = new ArrayList<>();
-        Digest ofParts = new Digest("quorate parts").add(result.repeated(4).size());
-        for (Wire part : result.messages(4)) {
-            ofParts.add(part.bytes(1)).add(part.number(2));
-            parts.add(new Part("part-r-%05d".formatted(parts.size()), part.number(2), Digest.hex(part.bytes(1))));
-        }
-        ByteString partsDigest = ofParts.finish();
-        Digest ofResult = new Digest("quorate job result")
+        Digest digest = new Digest("quorate job result")
                 .add(id)
                 .add(result.bytes(2))
                 .add(result.repeated(3).size());
-        result.repeated(3).forEach(ofResult::add);
-        ByteString resultDigest =
-                ofResult.add(partsDigest).add(result.number(5)).finish();
+        result.repeated(3).forEach(digest::add);
+        digest.add(partsDigest(result.messages(4))).add(result.number(5));
+        return (result.number(6) == 0 ? digest : digest.add(result.number(6))).finish();
+    }
 
-        List<Wire> statements =
-                openAll(outcome.message(5).messages(2), "ResultStatement", receipt.message(3), federation);
-        for (Wire statement : statements) {
-            require(statement.text(1).equals(id) && statement.bytes(2).equals(resultDigest), "a statement differs");
-            require(statement.bytes(5).equals(statements.get(0).bytes(5)), "the statements differ in their counters");
-        }
-        long reduces = partitions.stream().mapToLong(Long::longValue).sum();
-        requireWitnesses(statements, 3, reduces, federation, "computed reduce");
-        requireWitnesses(statements, 4, parts.size(), federation, "stored part");
-        return new Receipt(
-                id,
-                specification,
-                parts,
-                Digest.hex(partsDigest),
-                statements.get(0).bytes(5),
-                result.number(5),
-                specification.number(8) + reduces);
+    private static ByteString partsDigest(List<Wire> parts) {
+        Digest digest = new Digest("quorate parts").add(parts.size());
+        parts.forEach(part -> digest.add(part.bytes(1)).add(part.number(2)));
+        return digest.finish();
+    }
+
+    int stripes() {
+        return countersDigests.size();
     }
 
     /** Whether this is the job that was meant. */
@@ -107,7 +138,8 @@ record Receipt(
         specification.messages(6).forEach(file -> files.put(file.text(1), Digest.hex(file.bytes(2))));
         boolean hasItsShape = specification.text(1).equals(asked.dataset())
                 && Digest.hex(specification.bytes(2)).equals(asked.manifestSha256())
-                && specification.packed(9).get(0) == asked.partitions();
+                && stripes() == asked.stripes()
+                && specification.packed(9).get(0) * stripes() == asked.partitions();
         if (asked.className() == null) {
             return hasItsShape && files.values().containsAll(asked.files().values());
         }
@@ -120,11 +152,24 @@ record Receipt(
                 && specification.number(7) == asked.splitBytes();
     }
 
-    /** The oldest records are of a time when receipts did not cover counters. */
+    /**
+     * The checker's only counter is that of rejected lines, which one stripe must count alone. The oldest records are of
+     * a time when receipts did not cover counters.
+     */
     boolean vouchesFor(SortedMap<String, Long> counters) {
+        ByteString zeros = countersDigest(Maps.transformValues(counters, total -> 0L));
+        List<ByteString> signed =
+                countersDigests.stream().filter(digest -> !digest.isEmpty()).toList();
+        List<ByteString> counting =
+                signed.stream().filter(digest -> !digest.equals(zeros)).toList();
+        ByteString totals = countersDigest(counters);
+        return signed.isEmpty() || counting.equals(totals.equals(zeros) ? List.of() : List.of(totals));
+    }
+
+    private static ByteString countersDigest(SortedMap<String, Long> counters) {
         Digest digest = new Digest("quorate counters").add(counters.size());
         counters.forEach((name, total) -> digest.add(name).add(total));
-        return countersDigest.isEmpty() || countersDigest.equals(digest.finish());
+        return digest.finish();
     }
 
     private static ByteString specificationDigest(Wire specification) {
@@ -142,6 +187,9 @@ record Receipt(
                 .add(specification.number(8))
                 .add(specification.packed(9).size());
         specification.packed(9).forEach(digest::add);
+        if (specification.number(10) != 0 || specification.number(11) != 0) {
+            digest.add(specification.number(10)).add(specification.number(11));
+        }
         return digest.finish();
     }
 

@@ -31,6 +31,7 @@ public sealed interface Event {
      * @param ordered whether the answer is of the joined parts, or else of all their lines once sorted
      * @param pairBytes the keys and values that the maps emit, or 0 if only the job's author can know
      * @param rejectedLines the right total of settlement's counter; null for other jobs, and in older records
+     * @param stripes how many were asked for; they divide the partitions. Unasked, a job this small must have one
      */
     record Specification(
             String key,
@@ -45,11 +46,13 @@ public sealed interface Event {
             String answerSha256,
             boolean ordered,
             long pairBytes,
-            Long rejectedLines)
+            Long rejectedLines,
+            int stripes)
             implements Event {
         public Specification {
-            // Older records have no such field.
+            // Older records have no such fields.
             files = files == null ? Map.of() : files;
+            stripes = Math.max(1, stripes);
         }
     }
 
