@@ -69,9 +69,10 @@ final class Claims {
         return announced;
     }
 
-    /** Whether the standbys should hear now, not at the next heartbeat: this site has begun, or may need help. */
+    /** Whether the standbys should hear now, not at the next heartbeat: this site has begun or finished, or may need help. */
     boolean areUrgent() {
         return (standby.hasTakenOver() && !announced.getRunning())
+                || (hasRunLastRound && !announced.getHasRun() && standby.isRunning() && hasRun())
                 || announced.getRedoing() != recovery.isRedoing()
                 || (announced.getInsistsOnCount() == 0 && !recovery.insistsOn().isEmpty())
                 || (announced.getSteppedAside().isEmpty() && reasonToStepAside().isPresent());

@@ -68,7 +68,11 @@ final class Lineup {
     }
 
     boolean isAnActiveSiteAbsent() {
-        return job.active().stream().anyMatch(site -> absence(site).isPresent());
+        return job.active().stream().anyMatch(this::isAbsent);
+    }
+
+    boolean isAbsent(String site) {
+        return absence(site).isPresent();
     }
 
     /** The tasks for which the site has announced a dispute. */

@@ -22,10 +22,13 @@ final class Progress {
         this.tally = tally;
     }
 
-    void count(String site, int task) {
+    /** Returns whether the site had not voted on the task before. */
+    boolean count(String site, int task) {
         BitSet tasks = tasksBySite.computeIfAbsent(site, any -> new BitSet());
-        counts.merge(site, tasks.get(task) ? 0 : 1, Integer::sum);
+        boolean isNew = !tasks.get(task);
+        counts.merge(site, isNew ? 1 : 0, Integer::sum);
         tasks.set(task);
+        return isNew;
     }
 
     /** Notes a vote that is heeded. Returns whether it is the first on its task. */
@@ -38,7 +41,7 @@ final class Progress {
         return isFirst;
     }
 
-    /** A task got its first vote, or was settled. */
+    /** A task got its first vote or this site's, or was settled. */
     void moved() {
         movedAtMillis = clock.millis();
     }

@@ -115,11 +115,13 @@ final class Recovery {
     void dispute(int task) {
         disputed.set(task);
         review(task);
-        if (task < layout.maps()) {
-            awaitingTieBreak.set(task);
-            // No map has taken longer than the job so far.
-            remind(task, clock.millis() + clock.allowanceMillisAt(0));
-        }
+        awaitingTieBreak.set(task, task < layout.maps());
+    }
+
+    /** The stripe is stuck, so perhaps no standby can break the ties. */
+    void stopAwaitingTieBreaks() {
+        toReview.or(awaitingTieBreak);
+        awaitingTieBreak.clear();
     }
 
     void agreed(int task) {
@@ -173,7 +175,6 @@ final class Recovery {
         while (!reminders.isEmpty() && reminders.peek().atMillis() <= clock.millis()) {
             int task = reminders.poll().task();
             paused.clear(task);
-            awaitingTieBreak.clear(task);
             review(task);
         }
         if (!toReview.isEmpty() && !isDone()) {

@@ -29,6 +29,9 @@ final class Standby {
         TAKEN_OVER
     }
 
+    /** So many disputed maps, and one in so many on top, may be the work of one bad machine. */
+    private static final int FEW_TIES = 8;
+
     private final String self;
     private final BoundJob job;
     private final Tally tally;
@@ -40,7 +43,7 @@ final class Standby {
     private final Forecast forecast;
     private final HeadStart headStart;
     private final BitSet disputedMaps = new BitSet();
-    private final BitSet tiesBroken = new BitSet();
+    private final BitSet openTies = new BitSet();
     private State state;
 
     Standby(
@@ -67,7 +70,9 @@ final class Standby {
     }
 
     void voted(String site, int task) {
-        progress.count(site, task);
+        if (progress.count(site, task) && site.equals(self)) {
+            progress.moved();
+        }
         if (lineup.heeds(site) && progress.begin(task)) {
             headStart.firstVote(task);
             forecast.firstVote(task);
@@ -75,19 +80,33 @@ final class Standby {
     }
 
     void dispute(int task) {
-        disputedMaps.set(task, task < job.layout().maps() && !tiesBroken.get(task));
+        if (task < job.layout().maps() && !disputedMaps.get(task)) {
+            disputedMaps.set(task);
+            openTies.set(task);
+        }
     }
 
-    /** Runs the disputed maps that are now this site's turn: every standby ahead has tried, or cannot. */
-    void breakTies() {
-        if (disputedMaps.isEmpty()) {
+    /** Whether its disputes are too many to be one machine's, or have made a site run a task again. */
+    boolean isContested() {
+        return lineup.hasRedone() || hasManyTies();
+    }
+
+    boolean hasManyTies() {
+        return disputedMaps.cardinality() > FEW_TIES + job.layout().maps() / FEW_TIES;
+    }
+
+    /**
+     * Runs the disputed maps that are now this site's turn: every standby ahead has tried, or cannot. Many of them would
+     * slow the site's own stripes as a takeover would, so they wait likewise.
+     */
+    void breakTies(List<String> order, boolean hasOwnWork) {
+        if (openTies.isEmpty() || (hasOwnWork && hasManyTies())) {
             return;
         }
-        BitSet turn = (BitSet) disputedMaps.clone();
-        standbysAhead(job.order()).forEach(site -> turn.and(lineup.disputesOf(site)));
-        disputedMaps.andNot(turn);
+        BitSet turn = (BitSet) openTies.clone();
+        standbysAhead(order).forEach(site -> turn.and(lineup.disputesOf(site)));
+        openTies.andNot(turn);
         turn.and(tally.unagreed());
-        tiesBroken.or(turn);
         turn.stream().forEach(task -> findings.ofTask(task, "is run at standby site " + self + " to break the tie."));
         recovery.want(turn);
     }
@@ -140,6 +159,10 @@ final class Standby {
         return job.active().stream()
                 .filter(site -> tally.isAllAgreed() ? !statements.hasStated(site) : progress.isBehind(site))
                 .toList();
+    }
+
+    boolean hasOwnWork() {
+        return state == State.ACTIVE && !lineup.claimOf(self).getHasRun();
     }
 
     boolean hasTakenOver() {

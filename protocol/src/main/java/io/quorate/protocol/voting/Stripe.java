@@ -288,6 +288,9 @@ final class Stripe {
         parts.takeAnswer().ifPresent(this::onPartsChecked);
         chart.watchSites();
         statementsChanged |= voter.state(recovery.isDone());
+        if (progress.isStuck()) {
+            recovery.stopAwaitingTieBreaks();
+        }
         if (!lineup.heedsStandbys()
                 && (standby.hasTakenOver() || lineup.isAnActiveSiteAbsent() || progress.isStuck())) {
             disputes.heedStandbys();

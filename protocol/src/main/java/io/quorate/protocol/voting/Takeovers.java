@@ -20,13 +20,16 @@ import java.util.stream.Stream;
  * ABSENCE   a site has been quiet for twice the longest     a site is silent, has stepped aside or cannot compute
  *           gap between any peer's messages
  * DISPUTE   a site has been redoing a disputed task for     all sites ahead have redone the same reduce in vain,
- *           two heartbeats                                  or one site is in the disputes of several stripes
+ *           two heartbeats                                  or a site is in lasting disputes in several stripes
  * LAG       a site is behind, and has finished no task for  every stripe was run an allowance ago, and this one is
  *           twice the longest gap between any site's tasks  not certified; the k-th standby waits k times as long
  * DEADLINE                                                  a later start could miss the job's deadline
  * </pre>
  *
- * The signs are about sites, not stripes, so a faulty site is replaced in all its stripes in one step, and those that
+ * A site runs its own stripes first. Its cores are busy until then anyway, and if a takeover slowed those stripes, it
+ * would start further takeovers and put off the moment at which a liar is overdue.
+ *
+ * <p>The signs are about sites, not stripes, so a faulty site is replaced in all its stripes in one step, and those that
  * fall to one standby share a scan. A liar can avoid every sign but the firm one of LAG, which needs only the word of
  * one correct site. That one bounds what a liar costs, and makes every job complete: see {@link Watchdog}.
  */
@@ -58,9 +61,10 @@ final class Takeovers {
             return;
         }
         watchdog.advance();
-        waiting.forEach(Standby::breakTies);
+        boolean hasOwnWork = stripes.stream().anyMatch(Standby::hasOwnWork);
+        waiting.forEach(stripe -> stripe.breakTies(stripe.orderWithout(isFaulty(stripe)), hasOwnWork));
         // A site that hears nobody is cut off itself, and would otherwise run every stripe for nothing.
-        if (context.peers().stream().allMatch(peer -> presence.isQuiet(peer, 0))) {
+        if (hasOwnWork || context.peers().stream().allMatch(peer -> presence.isQuiet(peer, 0))) {
             return;
         }
         Optional<Boolean> isHeadStartUsedUp = Optional.empty();
@@ -80,18 +84,21 @@ final class Takeovers {
     }
 
     private Optional<Suspicion> suspicion(Standby stripe) {
-        Predicate<String> isAbsent = site -> stripe.lineup().absence(site).isPresent();
-        Predicate<String> isFaulty = isAbsent.or(partyToEveryDispute()::contains);
+        Predicate<String> isAbsent = stripe.lineup()::isAbsent;
+        Predicate<String> isFaulty = isFaulty(stripe);
         List<String> order = stripe.orderWithout(isFaulty);
         boolean isNext = stripe.standbysAhead(order).isEmpty();
+        boolean isDeadlocked = isNext
+                ? twins(stripe).anyMatch(Takeovers::isDeadlocked)
+                : stripe.lineup().doAllInsist(stripe.ahead(order));
         return replace(stripe, Sign.ABSENCE, true, isAbsent)
-                .or(() -> replace(stripe, Sign.DISPUTE, true, isFaulty))
-                .or(() -> when(isDeadlocked(stripe, order, isNext), Sign.DISPUTE, true))
+                .or(() -> replace(stripe, Sign.DISPUTE, true, isFaulty).filter(any -> doesADisputeLast()))
+                .or(() -> when(isDeadlocked, Sign.DISPUTE, true))
                 .or(() -> overdue(stripe))
                 .or(() -> when(isNext && isLastMoment(), Sign.DEADLINE, true))
-                .or(() -> replace(stripe, Sign.ABSENCE, false, isFaulty.or(this::isQuiet)))
-                .or(() -> when(isNext && isRedoingTooLong(stripe), Sign.DISPUTE, false))
-                .or(() -> replace(stripe, Sign.LAG, false, isFaulty.or(watchdog::isIdle)));
+                .or(() -> replace(stripe, Sign.ABSENCE, false, isAbsent.or(this::isQuiet)))
+                .or(() -> when(isNext && twins(stripe).anyMatch(this::isRedoingTooLong), Sign.DISPUTE, false))
+                .or(() -> replace(stripe, Sign.LAG, false, isAbsent.or(watchdog::isIdle)));
     }
 
     /** A suspicion if fewer than f+1 sites ahead are left without the lost ones. */
@@ -117,33 +124,41 @@ final class Takeovers {
                         <= context.federation().faults();
     }
 
+    private Predicate<String> isFaulty(Standby stripe) {
+        List<String> party = partyToEveryDispute();
+        return site -> party.contains(site) || stripe.lineup().isAbsent(site);
+    }
+
     /** A standby cannot compare sealed votes. But if stripes ab and ac are both disputed, the fault is probably a's. */
     private List<String> partyToEveryDispute() {
         List<String> parties = new ArrayList<>(context.federation().sites());
         stripes.stream()
-                .filter(each -> each.lineup().hasRedone())
+                .filter(Standby::isContested)
                 .forEach(each -> parties.retainAll(each.job().active()));
         return parties.size() == 1 ? parties : List.of();
     }
 
-    private boolean isDeadlocked(Standby stripe, List<String> order, boolean isNext) {
-        return isNext
-                ? twins(stripe).anyMatch(twin -> twin.doAllInsist(stripe.job().active()))
-                : stripe.lineup().doAllInsist(stripe.ahead(order));
+    private boolean doesADisputeLast() {
+        return open().anyMatch(each -> each.hasManyTies() || isRedoingTooLong(each) || isDeadlocked(each));
+    }
+
+    private static boolean isDeadlocked(Standby stripe) {
+        return stripe.lineup().doAllInsist(stripe.job().active());
     }
 
     private boolean isRedoingTooLong(Standby stripe) {
         Timing timing = context.timing();
         long graceMillis = isLarge ? 2 * timing.heartbeatMillis() : timing.silenceMillis();
-        return twins(stripe).anyMatch(twin -> twin.millisOfRedoing(clock.millis()) > graceMillis);
+        return stripe.lineup().millisOfRedoing(clock.millis()) > graceMillis;
     }
 
     /** The open stripes with the same active sites as this one, itself included. */
-    private Stream<Lineup> twins(Standby stripe) {
-        return stripes.stream()
-                .filter(each -> !each.progress().hasEnded()
-                        && each.job().active().equals(stripe.job().active()))
-                .map(Standby::lineup);
+    private Stream<Standby> twins(Standby stripe) {
+        return open().filter(each -> each.job().active().equals(stripe.job().active()));
+    }
+
+    private Stream<Standby> open() {
+        return stripes.stream().filter(each -> !each.progress().hasEnded());
     }
 
     private Optional<Suspicion> overdue(Standby stripe) {

@@ -17,11 +17,10 @@ import java.util.function.ToIntFunction;
  * is the time by which every stripe has such a site, so a site with a heavy share is compared with its like. A stripe is
  * overdue one allowance later. With a run time of 100 s a standby begins at 140 s, and the job ends by 240 s.
  *
- * <p>A site that has other work is timed by a slower clock: with two jobs, at half speed.
+ * <p>A site that is active in other jobs is timed by a slower clock: with two jobs, at half speed.
  */
 final class Watchdog {
-    /** A takeover is meant to get half of a site's cores, but its tasks may be much longer than the site's own. */
-    private static final int SLOWDOWN_BY_A_TAKEOVER = 4;
+    private static final long NEVER = Long.MAX_VALUE >> 16;
 
     private static final class Watch {
         double workedMillis;
@@ -53,26 +52,11 @@ final class Watchdog {
         if (stepMillis > 0) {
             advancedAtMillis = clock.millis();
             watches.forEach((site, watch) -> {
-                int load = loadOf(site);
+                int load = 1 + jobsAt.applyAsInt(site);
                 watchRuns(site, watch, (double) stepMillis / load);
                 watchTasks(site, watch, load);
             });
         }
-    }
-
-    /** A takeover counts only if an active site has given cause for it, or a liar could slow its own clock. */
-    private int loadOf(String site) {
-        boolean hasOwnWork = false;
-        boolean takesOver = false;
-        for (Standby stripe : stripes) {
-            Lineup lineup = stripe.lineup();
-            if (stripe.job().active().contains(site)) {
-                hasOwnWork |= !lineup.claimOf(site).getHasRun();
-            } else if (lineup.claimOf(site).getRunning() && !stripe.progress().hasEnded()) {
-                takesOver |= lineup.isAnActiveSiteAbsent() || lineup.hasRedone();
-            }
-        }
-        return (1 + jobsAt.applyAsInt(site)) * (hasOwnWork && takesOver ? SLOWDOWN_BY_A_TAKEOVER : 1);
     }
 
     private void watchRuns(String site, Watch watch, double workedMillis) {
@@ -141,15 +125,14 @@ final class Watchdog {
                                 && (ahead.contains(site) || lineup.claimOf(site).getRunning())))
                 .toList();
         int rank = before.size() - job.replicas() + 1;
-        Optional<Long> longest = runMillisOf(stripe, before, rank);
+        long longest = runMillisOf(stripe, before, rank).orElse(NEVER);
         for (Standby other : stripes) {
-            longest = longest.flatMap(millis -> runMillisOf(other, other.job().active(), 1)
-                    .or(() -> other.progress().hasEnded() ? Optional.of(0L) : Optional.empty())
-                    .map(each -> Math.max(millis, each)));
+            long unclaimed = other.progress().hasEnded() ? 0 : NEVER;
+            longest = Math.max(
+                    longest, runMillisOf(other, other.job().active(), 1).orElse(unclaimed));
         }
-        return longest.map(millis -> rank * (millis + clock.allowanceMillisAt(millis)))
-                .filter(due -> before.stream().allMatch(site -> watches.get(site).workedMillis > due))
-                .isPresent();
+        long dueMillis = rank * (longest + clock.allowanceMillisAt(longest));
+        return before.stream().allMatch(site -> watches.get(site).workedMillis > dueMillis);
     }
 
     private Optional<Long> runMillisOf(Standby stripe, List<String> sites, int rank) {

@@ -1,6 +1,7 @@
 package io.quorate.protocol.simulation;
 
 import io.quorate.protocol.simulation.Machine.Defect;
+import io.quorate.protocol.wire.PeerMessage;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.ToLongBiFunction;
@@ -37,17 +38,25 @@ enum Mishap {
         liar.boasts = true;
         liar.withheld.addAll(List.of(Liar.Withheld.STATEMENTS, Liar.Withheld.REGISTER));
     }),
-    /** It is fast, gets every task wrong once, corrects itself, and then signs nothing. */
-    CORRECTS_ITSELF(true, (scenario, job, site) -> {
+    /** It lets one peer take over a stripe for nothing, and then signs nothing. */
+    PROVOKES_ONE_TAKEOVER(true, (scenario, job, site) -> {
         WITHHOLDS_STATEMENTS.befall(scenario, job, site);
-        scenario.engine(site).pacePercent = 30;
-        BitSet struck = new BitSet();
-        Setting.afflict(scenario, site, Defect.FLIPS_BITS, task -> {
-            boolean first = !struck.get(task);
-            struck.set(task);
-            return first;
-        });
-    });
+        Liar liar = scenario.site(site).turnByzantine();
+        liar.boasts = false;
+        liar.lastWord = message -> {
+            PeerMessage.Builder claimed = message.toBuilder();
+            if (message.hasHeartbeat()) {
+                claimed.getHeartbeatBuilder()
+                        .getJobsBuilderList()
+                        .forEach(claim -> claim.setHasRun(false).setRedoing(claim.getStripe() == 0));
+            }
+            return claimed.build();
+        };
+    }),
+    SPOILS_EVERY_MAP_ONCE(true, (scenario, job, site) -> spoilOnce(scenario, job, site, 0)),
+    CORRECTS_ITSELF(
+            true,
+            (scenario, job, site) -> spoilOnce(scenario, job, site, job.layout().lastRound()));
 
     private interface Deed {
         void befall(Scenario scenario, FakeJob job, String site);
@@ -61,6 +70,18 @@ enum Mishap {
     Mishap(boolean isFault, Deed deed) {
         this.isFault = isFault;
         this.deed = deed;
+    }
+
+    /** The site is fast, gets every task up to that round wrong once, corrects itself, and then signs nothing. */
+    private static void spoilOnce(Scenario scenario, FakeJob job, String site, int lastRound) {
+        WITHHOLDS_STATEMENTS.befall(scenario, job, site);
+        scenario.engine(site).pacePercent = 30;
+        BitSet struck = new BitSet();
+        Setting.afflict(scenario, site, Defect.FLIPS_BITS, task -> {
+            boolean first = !struck.get(task) && job.roundOf(task) <= lastRound;
+            struck.set(task);
+            return first;
+        });
     }
 
     void befall(Scenario scenario, FakeJob job, String site) {

@@ -1,5 +1,6 @@
 package io.quorate.protocol.simulation;
 
+import com.google.common.collect.ImmutableList;
 import io.quorate.protocol.voting.QueueLimits;
 import java.util.List;
 import java.util.function.IntPredicate;
@@ -57,15 +58,15 @@ enum Setting {
     private final int machines;
     private final int maps;
     private final int sizeFactor;
-    private final List<Integer> partitions;
-    private final List<Long> millisByRound;
+    private final ImmutableList<Integer> partitions;
+    private final ImmutableList<Long> millisByRound;
 
     Setting(int machines, int maps, int sizeFactor, List<Integer> partitions, List<Long> millisByRound) {
         this.machines = machines;
         this.maps = maps;
         this.sizeFactor = sizeFactor;
-        this.partitions = partitions;
-        this.millisByRound = millisByRound;
+        this.partitions = ImmutableList.copyOf(partitions);
+        this.millisByRound = ImmutableList.copyOf(millisByRound);
     }
 
     long taskMillis(Node node, int round, int task) {

@@ -42,7 +42,10 @@ class StandbyScenarioTest {
         "STANDARD, QUARTER_END, CORRECTS_ITSELF, a, 5900, 20000",
         // A run takes 288 s. Waiting for the reduce of 50 s to be run again would take 620 s.
         "TARGET_SHAPED, ONE_STRIPE, GARBAGE, a, 230000, 585000",
+        "TARGET_SHAPED, FOUR_OWNERS, GARBAGE, d, 0, 585000",
         // Two and a half runs.
+        "TARGET_SHAPED, FOUR_OWNERS, PROVOKES_ONE_TAKEOVER, a, 0, 720000",
+        "TARGET_SHAPED, FOUR_OWNERS, SPOILS_EVERY_MAP_ONCE, d, 0, 720000",
         "TARGET_SHAPED, ONE_STRIPE, CORRECTS_ITSELF, a, 216000, 720000",
         "MANY_WAVES, ONE_STRIPE, CORRECTS_ITSELF, a, 372000, 1330000"
     })
