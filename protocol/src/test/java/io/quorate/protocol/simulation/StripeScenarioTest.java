@@ -7,7 +7,9 @@ import io.quorate.protocol.model.Names;
 import io.quorate.protocol.wire.Attempt;
 import io.quorate.protocol.wire.FailureKind;
 import io.quorate.protocol.wire.JobBinding;
+import io.quorate.protocol.wire.PeerMessage;
 import io.quorate.protocol.wire.PeerView;
+import io.quorate.protocol.wire.ResultStatement;
 import io.quorate.protocol.wire.Specification;
 import io.quorate.protocol.wire.StripeView;
 import java.util.Collections;
@@ -84,13 +86,17 @@ class StripeScenarioTest {
     }
 
     @Test
-    void aCertifiedStripeIsNotRedoneWhenItsSignerGoesDarkAndEverySiteRestarts() {
+    void aCertifiedStripeIsNotRedoneWhenItsSignerGoesDarkAndEverythingRestarts() {
         FakeJob job = scenario.stripedJob("job", 6, List.of(4, 4)).sharedBy(2).countingIn(task -> true);
         scenario.submit(job);
         scenario.await(() -> List.of("b", "c", "d").stream().allMatch(site -> isCertified(site, job, 0)));
         // A view can be ahead of the journal, which takes a few milliseconds to sync.
         scenario.pass(100);
         scenario.world.network().cut(scenario.site("a"));
+        scenario.site("b").detachEngine();
+        scenario.engine("b").forgetEverything();
+        scenario.site("b").attachEngine();
+        scenario.pass(2_000);
         for (String site : List.of("b", "c", "d")) {
             scenario.site(site).crash();
             scenario.engine(site).forgetEverything();
@@ -121,13 +127,24 @@ class StripeScenarioTest {
         }
     }
 
+    /** The copies arrive first, and would otherwise take the place of the last stripe's own statements. */
     @Test
-    void votesAndStatementsCountInNoStripeButTheirOwn() {
-        scenario.site("a").turnByzantine().misfilingRate = 1;
-        FakeJob job = scenario.stripedJob("job", 6, PARTITIONS);
-        scenario.run(job);
+    void aStatementCountsInNoStripeButItsOwn() {
+        Node liar = scenario.site("d");
+        liar.turnByzantine().withheld.addAll(List.of(Liar.Withheld.STATEMENTS, Liar.Withheld.REGISTER));
+        scenario.world.oracle().onSigning = (signer, message) -> {
+            if (message instanceof ResultStatement statement && statement.getStripe() == 0) {
+                PeerMessage.Builder copy = PeerMessage.newBuilder();
+                copy.getVotingBuilder()
+                        .setJobId("job")
+                        .setStripe(5)
+                        .setResultStatement(scenario.world.keys().sign(signer.site(), statement));
+                List.of("a", "b", "c").forEach(site -> scenario.world.network().send(liar, site, copy.build()));
+            }
+        };
+        scenario.run(scenario.stripedJob("job", 6, List.of(4, 4)).sharedBy(2));
 
-        assertThat(scenario.distrustedBy("b")).isSubsetOf("a");
+        assertThat(scenario.tasksRunAt("c")).isEmpty();
     }
 
     @Test
