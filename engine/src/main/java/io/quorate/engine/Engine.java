@@ -3,10 +3,12 @@ package io.quorate.engine;
 import io.quorate.engine.ControlServer.Connection;
 import io.quorate.engine.model.Assignment;
 import io.quorate.engine.model.DriverStatus;
+import io.quorate.engine.model.HashingResult;
 import io.quorate.engine.model.JobHandle;
 import io.quorate.engine.plan.JobStages;
 import io.quorate.engine.plan.Planner;
 import io.quorate.engine.plan.PlannerEffects;
+import io.quorate.engine.plan.Preparation;
 import io.quorate.engine.plan.Stage;
 import io.quorate.engine.spark.DynamicAllocation;
 import io.quorate.engine.spark.SparkDriver;
@@ -15,6 +17,7 @@ import io.quorate.protocol.wire.EngineCommand;
 import io.quorate.protocol.wire.EngineEvent;
 import io.quorate.protocol.wire.RunTasks;
 import io.quorate.protocol.wire.SurveyFiles;
+import io.quorate.protocol.wire.Surveyed;
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -25,8 +28,10 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -41,6 +46,7 @@ final class Engine implements ControlServer.Listener, SparkDriver.Owner {
     private final Planner planner;
     private final CrashMarkers markers;
     private final SplitLocator locator;
+    private final Preparer preparer;
     private final Map<Long, Assignment> markedRuns = new HashMap<>();
     private final Set<SurveyFiles> surveys = new HashSet<>();
 
@@ -51,9 +57,12 @@ final class Engine implements ControlServer.Listener, SparkDriver.Owner {
 
     Engine(EngineProperties settings, WorkDirectory work) throws IOException {
         this.settings = settings;
-        this.planner = new Planner(new DynamicAllocation(settings).demand(), settings.machinesPerSpeculation());
+        this.planner = new Planner(
+                new DynamicAllocation(settings).demand(), settings.machinesPerSpeculation(), settings.keeping());
+        planner.kept().setTime(System.currentTimeMillis());
         this.markers = new CrashMarkers(work.markers());
         this.locator = new SplitLocator(settings.machineSettings());
+        this.preparer = new Preparer(this, locator);
         this.spark = new SparkDriver(settings, work.scratch(), this);
     }
 
@@ -70,7 +79,9 @@ final class Engine implements ControlServer.Listener, SparkDriver.Owner {
     }
 
     private void tick() {
+        planner.kept().setTime(System.currentTimeMillis());
         planner.tick();
+        spark.keepOnly(planner.keptShuffles());
         if (planner.awaitsExecutor()) {
             spark.requestExecutor(planner.cores());
         }
@@ -99,14 +110,14 @@ final class Engine implements ControlServer.Listener, SparkDriver.Owner {
         }
     }
 
-    private void act(Runnable action) {
+    void act(Runnable action) {
         decide(unused -> {
             action.run();
             return true;
         });
     }
 
-    private void send(EngineEvent event) {
+    void send(EngineEvent event) {
         if (event.hasMachines()) {
             LOG.info("Machines alive: {}", event.getMachines().getNamesList());
         } else if (event.hasMended()) {
@@ -124,10 +135,10 @@ final class Engine implements ControlServer.Listener, SparkDriver.Owner {
         coordinator.ifPresent(connection -> connection.send(event));
     }
 
-    private void run(RunTasks request) {
+    void run(RunTasks request) {
         planner.run(request);
         if (storeHasHosts()) {
-            planner.find(request.getJobId()).ifPresent(job -> locate(job, request.getTasksList()));
+            planner.find(request.getJobId()).ifPresent(job -> locate(job, request.getTasksList(), request.getAgain()));
         }
     }
 
@@ -135,11 +146,12 @@ final class Engine implements ControlServer.Listener, SparkDriver.Owner {
         return !settings.isEmbedded() && !settings.machineSettings().hasLocalStore();
     }
 
-    private void locate(JobStages job, List<Integer> tasks) {
+    private void locate(JobStages job, List<Integer> tasks, boolean again) {
         Stripes stripes = job.job().stripes();
         List<Integer> unknown = job.batching()
                 .startLocating(tasks.stream()
                         .filter(stripes::contains)
+                        .filter(task -> again || !job.reuse().isKept(task))
                         .map(stripes::taskInStripe)
                         .filter(task -> task < stripes.layout().maps())
                         .distinct()
@@ -202,6 +214,20 @@ final class Engine implements ControlServer.Listener, SparkDriver.Owner {
                 handle(command);
             }
         });
+        if (command.hasOpenJob() || command.hasKeepOutputs()) {
+            readManifestIfNeeded(
+                    command.hasOpenJob()
+                            ? command.getOpenJob().getJobId()
+                            : command.getKeepOutputs().getJobId());
+        }
+    }
+
+    /** The next command waits for this, but Spark and its executors do not. */
+    private void readManifestIfNeeded(String id) {
+        decide(unused -> planner.find(id).filter(job -> job.reuse().needsManifest()))
+                .flatMap(job -> job)
+                .ifPresent(job -> locator.fromManifest(job.job(), manifest -> manifest)
+                        .ifPresent(manifest -> act(() -> job.reuse().setManifest(manifest))));
     }
 
     private void handle(EngineCommand command) {
@@ -216,6 +242,11 @@ final class Engine implements ControlServer.Listener, SparkDriver.Owner {
                 closeJobs(Predicate.not(Set.copyOf(command.getKeepJobs().getIdsList())::contains));
             case QUARANTINE -> planner.quarantine(command.getQuarantine().getNamesList());
             case SURVEY -> survey(command.getSurvey());
+            case PREPARE -> preparer.prepare(command.getPrepare());
+            case CUT_STRIPES -> preparer.cut(command.getCutStripes());
+            case KEEP_OUTPUTS ->
+                planner.find(command.getKeepOutputs().getJobId())
+                        .ifPresent(job -> job.reuse().ended(command.getKeepOutputs()));
             case PING ->
                 send(EngineEvent.newBuilder().setPong(command.getPing()).build());
             case KIND_NOT_SET -> LOG.warn("Ignoring a command that this version of the engine does not know");
@@ -223,20 +254,29 @@ final class Engine implements ControlServer.Listener, SparkDriver.Owner {
     }
 
     private void closeJobs(Predicate<String> which) {
-        planner.close(which).forEach(spark::close);
+        planner.close(which).forEach(job -> spark.close(job, planner.keptShuffles()));
         markers.clearJobs(which);
+    }
+
+    void close(Preparation preparation) {
+        planner.close(preparation.job());
+        spark.close(preparation.job(), planner.keptShuffles());
     }
 
     private void survey(SurveyFiles request) {
         if (surveys.add(request)) {
-            planner.workArrived();
-            spark.survey(
+            survey(
                     request,
-                    steps -> storeHasHosts() ? locator.hostsOf(steps) : Map.of(),
+                    listed -> listed,
                     answer -> act(() -> {
                         surveys.remove(request);
                         send(EngineEvent.newBuilder().setSurveyed(answer).build());
                     }));
         }
+    }
+
+    void survey(SurveyFiles request, UnaryOperator<HashingResult.Listed> afterListing, Consumer<Surveyed> answer) {
+        planner.workArrived();
+        spark.survey(request, steps -> storeHasHosts() ? locator.hostsOf(steps) : Map.of(), afterListing, answer);
     }
 }

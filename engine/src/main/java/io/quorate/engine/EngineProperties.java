@@ -3,12 +3,14 @@ package io.quorate.engine;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.primitives.Ints;
+import io.quorate.engine.plan.KeptMaps;
 import io.quorate.engine.plan.Planner;
 import io.quorate.engine.task.MachineSettings;
 import java.io.IOException;
 import java.io.Reader;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
@@ -36,6 +38,7 @@ public record EngineProperties(
         String executorJavaOptions,
         int warmUpJobs,
         Map<String, String> spark,
+        KeptMaps.Settings keeping,
         MachineSettings machineSettings) {
 
     private static final String SPARK = "spark.";
@@ -54,6 +57,8 @@ public record EngineProperties(
             "task.limit.seconds",
             "rehearsal.scenes",
             "compression",
+            "keep.mib",
+            "keep.seconds",
             "executor.classpath",
             "executor.java.options");
 
@@ -89,6 +94,13 @@ public record EngineProperties(
                 properties.getProperty("executor.java.options", ""),
                 atLeast(0, properties, "rehearsal.scenes", DEFAULT_WARM_UP_JOBS),
                 spark,
+                new KeptMaps.Settings(
+                        (long) atLeast(0, properties, "keep.mib", (int)
+                                        (KeptMaps.Settings.DEFAULT.bytesPerMachine() >> 20))
+                                << 20,
+                        Duration.ofSeconds(positive(properties, "keep.seconds", (int)
+                                KeptMaps.Settings.DEFAULT.age().toSeconds())),
+                        Boolean.parseBoolean(spark.get("spark.shuffle.service.enabled"))),
                 new MachineSettings(
                         absolute(required(properties, "store")),
                         hadoop,

@@ -22,6 +22,7 @@ import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -71,20 +72,25 @@ final class SplitLocator {
         });
     }
 
-    /** The size of the maps' splits. No result depends on it, so it is empty if the store fails or is slow. */
+    /** The size of the maps' splits. */
     Optional<Long> bytesOf(JobHandle job, List<Integer> maps) {
-        Future<Long> sum = threads.submit(() -> {
-            List<List<Manifests.Split>> splits = job.splitsByMap(
-                    store().blobs().readManifest(job.specification().getManifestDigest()));
+        return fromManifest(job, manifest -> {
+            List<List<Manifests.Split>> splits = job.splitsByMap(manifest);
             return maps.stream()
                     .flatMap(map -> splits.get(map).stream())
                     .mapToLong(Manifests.Split::lengthBytes)
                     .sum();
         });
+    }
+
+    /** For what only saves time. It is empty if the store fails or is slow. */
+    <T> Optional<T> fromManifest(JobHandle job, Function<Manifest, T> use) {
+        Future<T> answer = threads.submit(
+                () -> use.apply(store().blobs().readManifest(job.specification().getManifestDigest())));
         try {
-            return Optional.of(Uninterruptibles.getUninterruptibly(sum, SIZING_SECONDS, TimeUnit.SECONDS));
+            return Optional.of(Uninterruptibles.getUninterruptibly(answer, SIZING_SECONDS, TimeUnit.SECONDS));
         } catch (ExecutionException | TimeoutException e) {
-            LOG.debug("Cannot size the splits of job {}", job.id(), e);
+            LOG.info("Cannot read the manifest of job {} in time: {}", job.id(), e.toString());
             return Optional.empty();
         }
     }
@@ -130,7 +136,7 @@ final class SplitLocator {
         return hosts;
     }
 
-    private synchronized Store store() throws IOException {
+    synchronized Store store() throws IOException {
         if (store == null) {
             store = settings.openStore();
         }

@@ -87,7 +87,7 @@ final class TestJob {
                 .toList();
     }
 
-    private static ByteString jar(String className) throws IOException {
+    static ByteString jar(String className) throws IOException {
         Class<?> host = className.equals(ScriptedJob.class.getName()) ? ScriptedJob.class : Neighbours.class;
         ByteString.Output bytes = ByteString.newOutput();
         try (ZipOutputStream zip = new ZipOutputStream(bytes)) {

@@ -9,6 +9,7 @@ import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
+import java.util.Optional;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 
@@ -56,6 +57,8 @@ final class AdapterRun implements AdapterContext {
 
     @Override
     public int index() {
+        // A map's number depends on the dataset's other files.
+        task.reusableWith = Optional.empty();
         return place.index();
     }
 

@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.SortedMap;
 
 /** Writes what a task has collected, stripe after stripe, each with a combiner and a digest of its own. */
@@ -81,6 +82,11 @@ final class CollectedOutput implements TaskOutput {
             throw new IllegalStateException("the task has not made all of its pieces");
         }
         return writers.stream().map(SegmentWriter::outcome).toList();
+    }
+
+    @Override
+    public Optional<List<byte[]>> reusableWith() {
+        return task.reusableWith;
     }
 
     @Override

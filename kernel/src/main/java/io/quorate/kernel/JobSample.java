@@ -17,19 +17,20 @@ import java.util.List;
  * All that a job takes from samples of its input. Every machine finds the same.
  *
  * @param partitioners of the first round, by stripe
+ * @param cutsPartitions whether the sample has chosen where the partitions are cut, too
  */
-record JobSample(StripeRanges ranges, List<Partitioner> partitioners) {
+record JobSample(List<byte[]> starts, StripeRanges ranges, List<Partitioner> partitioners, boolean cutsPartitions) {
     /** What validating a line costs, beside all other work on it. It is from the settlement job's profile. */
     private static final int VALIDATION_PERCENT = 10;
 
-    /** Reads nothing for a job that has one stripe and does not sort. */
-    static JobSample take(Task task, Plan plan, Dataset dataset, int stripes, int partitions)
+    /** Reads nothing for a job that does not sort, if it has one stripe or the starts of its stripes are given. */
+    static JobSample take(Task task, Plan plan, Dataset dataset, int stripes, List<byte[]> given, int partitions)
             throws IOException, JobFailure {
-        StripeRanges ranges = new StripeRanges(stripes == 1 ? List.of() : cut(task, plan, dataset, stripes));
+        List<byte[]> starts = given.size() == stripes - 1 ? given : cut(task, plan, dataset, stripes);
+        StripeRanges ranges = new StripeRanges(starts);
         Round first = plan.rounds().get(0);
-        List<byte[]> keys = first.sorted() && partitions > 1
-                ? KeySample.take(task, plan, dataset, stripes * partitions)
-                : List.of();
+        boolean cutsPartitions = first.sorted() && partitions > 1;
+        List<byte[]> keys = cutsPartitions ? KeySample.take(task, plan, dataset, stripes * partitions) : List.of();
         List<Partitioner> partitioners = new ArrayList<>();
         for (int start = 0, end = 0; partitioners.size() < stripes; start = end) {
             while (end < keys.size() && ranges.holds(partitioners.size(), Bytes.of(keys.get(end)))) {
@@ -38,7 +39,7 @@ record JobSample(StripeRanges ranges, List<Partitioner> partitioners) {
             partitioners.add(
                     first.sorted() ? new RangePartitioner(keys.subList(start, end), partitions) : first.partitioner());
         }
-        return new JobSample(ranges, partitioners);
+        return new JobSample(starts, ranges, partitioners, cutsPartitions);
     }
 
     private static List<byte[]> cut(Task task, Plan plan, Dataset dataset, int stripes) throws IOException, JobFailure {

@@ -17,6 +17,7 @@ import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicReference;
@@ -37,6 +38,8 @@ public final class LoadedJob {
     private final List<Integer> partitions;
     private final int stripes;
     private final Map<String, Path> files;
+    private List<byte[]> givenStarts = List.of();
+
     /** Replaced, not cleared, so that a sample that is under way cannot come back after it was forgotten. */
     private volatile AtomicReference<JobSample> keptSample = new AtomicReference<>();
 
@@ -90,6 +93,18 @@ public final class LoadedJob {
         return new LoadedJob(plan, partitions, stripes, files);
     }
 
+    /** The same job, with its stripes cut at these keys and not by a sample. With no keys, a sample still cuts them. */
+    public LoadedJob withStripeStarts(List<byte[]> starts) {
+        LoadedJob fixed = new LoadedJob(plan, partitions, stripes, files);
+        fixed.givenStarts = List.copyOf(starts);
+        return fixed;
+    }
+
+    /** The smallest stripe key of each stripe but the first. */
+    public List<byte[]> stripeStarts(Dataset dataset, Resources resources) throws IOException, JobFailure {
+        return sample(dataset, resources).starts();
+    }
+
     /** Whether a piece matches its checksums. A reduce checks every piece itself; this is for finding who is at fault. */
     public static boolean isIntact(Piece piece) {
         return SegmentReader.isIntact(piece);
@@ -110,6 +125,7 @@ public final class LoadedJob {
             throws IOException, JobFailure {
         JobSample sample = sample(dataset, resources);
         Task task = new Task(resources, files);
+        task.reusableWith = sample.cutsPartitions() ? Optional.empty() : Optional.of(sample.starts());
         try {
             long memoryBytes = task.mergeBytes() + (resources.memoryBytes() - task.mergeBytes()) / scanned.size();
             SortedMap<Integer, Collector> collectors = new TreeMap<>();
@@ -238,7 +254,7 @@ public final class LoadedJob {
         synchronized (sample) {
             if (sample.get() == null) {
                 try (Task task = new Task(resources, files)) {
-                    sample.set(JobSample.take(task, plan, dataset, stripes, partitions.get(0)));
+                    sample.set(JobSample.take(task, plan, dataset, stripes, givenStarts, partitions.get(0)));
                 }
             }
             return sample.get();

@@ -27,6 +27,15 @@ public record Piece(int task, int partition, int slice, byte[] bytes, int offset
         return new Piece(task, partition, slice, copy, copyOffset, length);
     }
 
+    /** The same piece for a job in which its task has another number. It changes the bytes, and leaves damage visible. */
+    public Piece renumbered(int newTask) {
+        if (newTask == task) {
+            return this;
+        }
+        Trailer.renumber(this, newTask);
+        return new Piece(newTask, partition, slice, bytes, offset, length);
+    }
+
     public byte[] toArray() {
         return Arrays.copyOfRange(bytes, offset, offset + length);
     }

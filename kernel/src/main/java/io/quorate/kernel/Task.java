@@ -6,6 +6,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 
 /** What one attempt holds, from its start until it is closed. */
 final class Task implements AutoCloseable {
@@ -21,6 +22,9 @@ final class Task implements AutoCloseable {
     private final List<Spill> spills = new ArrayList<>();
     private final List<Runnable> releases = new ArrayList<>();
     private Workspace workspace = Workspace.borrow();
+
+    /** See {@link TaskOutput#reusableWith}. Whatever shows the job more than its splits must empty it. */
+    volatile Optional<List<byte[]>> reusableWith = Optional.empty();
 
     Task(Resources resources, Map<String, Path> files) {
         this.resources = resources;

@@ -3,6 +3,7 @@ package io.quorate.kernel;
 import java.io.Closeable;
 import java.io.IOException;
 import java.util.List;
+import java.util.Optional;
 
 /** The segments of a map or of a middle reduce, made as they are asked for. Always close it. */
 public interface TaskOutput extends Closeable {
@@ -20,6 +21,12 @@ public interface TaskOutput extends Closeable {
     default TaskOutcome outcome() {
         return outcomes().get(0);
     }
+
+    /**
+     * The starts of the stripes, if this is a map whose outcome follows from them, the job and the files of its splits
+     * alone. It is empty if the map has asked for its number, or a sample has cut its partitions. Ask after the last piece.
+     */
+    Optional<List<byte[]>> reusableWith();
 
     /** Deletes the spills and gives the memory back. May be called again. */
     @Override

@@ -51,6 +51,18 @@ record Trailer(int index, int recordsLength, int recordsChecksum, boolean compre
         return new Trailer(index, recordsLength, recordsChecksum, (flags & COMPRESSED) != 0, (flags & LAST) != 0);
     }
 
+    /** Changes the trailer's checksum by the difference that the task makes, so a wrong checksum stays wrong. */
+    static void renumber(Piece piece, int newTask) {
+        if (piece.length() >= BYTES) {
+            int start = piece.offset() + piece.length() - BYTES;
+            int end = start + BYTES - Integer.BYTES;
+            int difference = checksum(piece.task(), piece.partition(), piece.bytes(), start, end)
+                    ^ checksum(newTask, piece.partition(), piece.bytes(), start, end);
+            ByteBuffer bytes = ByteBuffer.wrap(piece.bytes());
+            bytes.putInt(end, bytes.getInt(end) ^ difference);
+        }
+    }
+
     /** Returns the piece that the body and this trailer make. The array has room for it. */
     Piece appendTo(byte[] body, int bodyLength, int task, int partition) {
         ByteBuffer fields = ByteBuffer.wrap(body, bodyLength, BYTES);

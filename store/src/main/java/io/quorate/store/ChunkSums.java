@@ -52,11 +52,15 @@ public final class ChunkSums implements Serializable {
     }
 
     void addChunk(StoreKey key, byte[] chunk, int offset, int length) {
+        addSum(sumOf(key, chunk, offset, length), 0);
+    }
+
+    static byte[] sumOf(StoreKey key, byte[] chunk, int offset, int length) {
         // The tag's hash comes first: a bit that flips between the two then spoils the digest, where it is noticed.
         long universalHash = key.universalHash(chunk, offset, length);
         byte[] sum = Arrays.copyOf(sha256(chunk, offset, length), BYTES);
         ByteBuffer.wrap(sum).putLong(Digests.BYTES, key.chunkTag(sum, universalHash));
-        addSum(sum, 0);
+        return sum;
     }
 
     void addSum(byte[] sum, int offset) {

@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
 
 /**
  * Remembers the digests of a delivered folder's files, so that each is hashed once. A file is known by its path,
@@ -31,6 +32,13 @@ public final class HashMemory {
     /** Whether a listing made at this time can tell any later change of the file. */
     public static boolean isSettled(StoredFile file, long listedEpochMillis) {
         return Math.abs(listedEpochMillis - file.modifiedEpochMillis()) > SETTLED_AFTER_MILLIS;
+    }
+
+    /** By path, the stamps of those listed files that may be remembered. */
+    public static Map<String, String> stampsOf(List<StoredFile> listing, long listedEpochMillis) {
+        return listing.stream()
+                .filter(file -> isSettled(file, listedEpochMillis))
+                .collect(Collectors.toMap(StoredFile::path, StoredFile::stamp));
     }
 
     /** Those of the listed files that have not changed since they were hashed, by path. */

@@ -66,6 +66,11 @@ public final class Inputs {
         return new InputFile(volume, key, root, file, readAhead);
     }
 
+    /** Only the file's path and length count. */
+    public UnhashedFile openUnhashed(String root, ManifestFile file, Optional<ReadAhead> readAhead) throws IOException {
+        return new UnhashedFile(volume, key, root, file, readAhead);
+    }
+
     /** The machines whose disks hold most of this range, best first. Empty if that makes no difference. */
     public List<String> hosts(String root, String path, long offsetBytes, long lengthBytes) throws IOException {
         try {

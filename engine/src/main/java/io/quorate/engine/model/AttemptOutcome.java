@@ -7,7 +7,7 @@ import java.util.List;
 /** How one attempt at a task ended. */
 public sealed interface AttemptOutcome extends Serializable {
     /** The task has an output, and an attempt for each of its stripes. */
-    record Computed(List<Attempt> attempts, SegmentTable segments) implements AttemptOutcome {}
+    record Computed(List<Attempt> attempts, SegmentTable segments, MapBasis basis) implements AttemptOutcome {}
 
     /** A failure or trouble: an answer for the coordinator, but no output. */
     record Failed(Attempt attempt) implements AttemptOutcome {}

@@ -13,9 +13,22 @@ import java.util.List;
  * A job, from its opening to its closing.
  *
  * @param serial is new each time a job is opened, so that nothing left from an earlier opening is taken for its own
+ * @param preparing whether the engine runs it for itself, on files that may have no digest yet. Only its maps run
  */
-public record JobHandle(int serial, String id, Specification specification, String datasetRoot)
+public record JobHandle(int serial, String id, Specification specification, String datasetRoot, boolean preparing)
         implements Serializable {
+    /** A prepared map cuts its segments for a night that is so many times as large as what has arrived. */
+    public static final int EXPECTED_GROWTH = 2;
+
+    public JobHandle(int serial, String id, Specification specification, String datasetRoot) {
+        this(serial, id, specification, datasetRoot, false);
+    }
+
+    /** Whether its one map reads no split, and only finds where the stripes should start. */
+    public boolean onlyCutsStripes() {
+        return preparing && specification.getStripes() > 1 && specification.getStripeStartsCount() == 0;
+    }
+
     /**
      * The engine's own numbers for the tasks. Stripes share their maps, so each map has one number, and each round's
      * partitions go through all stripes. The coordinator's numbers are those of {@link #stripes}.

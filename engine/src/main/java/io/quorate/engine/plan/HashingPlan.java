@@ -87,11 +87,9 @@ public final class HashingPlan {
             finish(Surveyed.newBuilder().setError("the store has no files under " + root));
             return;
         }
+        stamps.putAll(HashMemory.stampsOf(listing.files(), listing.epochMillis()));
         List<StoredFile> unknown = new ArrayList<>();
         for (StoredFile file : listing.files()) {
-            if (HashMemory.isSettled(file, listing.epochMillis())) {
-                stamps.put(file.path(), file.stamp());
-            }
             if (listing.known().containsKey(file.path())) {
                 hashed.add(listing.known().get(file.path()));
                 rememberedBytes += file.lengthBytes();

@@ -42,6 +42,7 @@ public final class JobStages {
     private final AttemptReporter reporter;
     private final StageTable stages;
     private final JobRounds rounds;
+    private final Reuse reuse;
     private final Function<RoundState, Speculation> newSpeculation;
     private final Map<RoundState, Speculation> speculations = new HashMap<>();
 
@@ -59,12 +60,13 @@ public final class JobStages {
     private long ticks;
 
     JobStages(
-            JobHandle job,
+            Reuse reuse,
             Collection<Integer> suspects,
             ExecutorRegistry executors,
             PlannerEffects effects,
             int machinesPerSpeculation) {
-        this.job = job;
+        this.job = reuse.job();
+        this.reuse = reuse;
         this.layout = job.layout();
         this.executors = executors;
         this.reporter = new AttemptReporter(job, effects);
@@ -72,14 +74,18 @@ public final class JobStages {
         this.placement = new Placement(executors);
         Set<String> overtaken = new HashSet<>();
         this.readFailures = new ReadFailures(job, effects);
-        this.rounds = new JobRounds(job);
-        this.stages = new StageTable(rounds, executors, batching, placement, isolatedRetries, reporter);
+        this.rounds = reuse.rounds();
+        this.stages = new StageTable(rounds, executors, batching, placement, isolatedRetries, reporter, reuse);
         this.newSpeculation = round -> new Speculation(round, executors, placement, machinesPerSpeculation, overtaken);
         suspects.forEach(isolatedRetries::suspect);
     }
 
     public JobHandle job() {
         return job;
+    }
+
+    public Reuse reuse() {
+        return reuse;
     }
 
     public Batching batching() {
@@ -97,8 +103,7 @@ public final class JobStages {
         if (how.again()) {
             doubtedMachines.addAll(how.avoided());
         }
-        List<Integer> started = rounds.startedBy(request.getTasksList());
-        if (started.size() > 1) {
+        for (List<Integer> started : reuse.scansOf(rounds.startedBy(request.getTasksList()))) {
             List<RoundState> separate =
                     started.stream().map(stripe -> rounds.of(0, stripe)).toList();
             rounds.newScan(started);
@@ -170,6 +175,12 @@ public final class JobStages {
 
     private void withdraw(Stage stage) {
         stages.withdraw(stage, runs.values());
+    }
+
+    /** The running tasks end, and no other starts. */
+    void windDown() {
+        stages.all().forEach(this::withdraw);
+        rounds.all().forEach(round -> round.takeWaiting(round.waitingRequests()));
     }
 
     void step() {
@@ -279,15 +290,7 @@ public final class JobStages {
         if (report instanceof TaskReport.Computed computed) {
             int reported = computed.attempts().get(0).getTask();
             checkState(reported == task, "run %s reports task %s, not %s", runId, reported, task);
-            state.put(
-                    task,
-                    new RoundState.Output(
-                            computed.attempts(),
-                            run.stage.number(),
-                            run.id,
-                            run.machine,
-                            computed.fingerprints(),
-                            run.inputFingerprint));
+            state.put(task, reuse.outputOf(run, task, computed));
             isolatedRetries.succeeded(task);
             answer(run.stage, computed.attempts());
         } else if (report instanceof TaskReport.InputMissing missing) {
@@ -344,7 +347,7 @@ public final class JobStages {
 
     private void failed(Stage stage, Attempt attempt) {
         isolatedRetries.failed(attempt.getTask(), attempt.getResult().getFailure());
-        if (!attempt.hasResult() || stage.stripes().size() == 1) {
+        if (!attempt.hasResult() || stage.stripes().size() == 1 || job.preparing()) {
             answer(stage, Collections.nCopies(stage.stripes().size(), attempt));
             return;
         }
@@ -374,12 +377,13 @@ public final class JobStages {
         }
     }
 
-    /** A disk may have room for a probe and not for this job's tasks. So the job avoids the machine, and says why. */
-    public void diskFailed(long runId, String description) {
+    /** A disk may have room for a probe and not for this job's tasks. So the job avoids the machine, and returns it. */
+    Optional<MachineInfo> diskFailed(long runId, String description) {
         RunState run = runs.get(runId);
         if (run != null && !run.tasks.isEmpty() && placement.avoid(run.machine.name())) {
             reporter.diskFailed(run, description);
         }
+        return Optional.ofNullable(run).map(failed -> failed.machine);
     }
 
     /** As a failed run, but it does not count against its machine, since the fault usually lies with the input's holder. */

@@ -3,12 +3,17 @@ package io.quorate.engine.plan;
 import io.quorate.engine.model.DriverStatus;
 import io.quorate.engine.model.JobHandle;
 import io.quorate.engine.model.MachineInfo;
+import io.quorate.engine.model.ShuffleId;
 import io.quorate.protocol.wire.Attempt;
 import io.quorate.protocol.wire.EngineEvent;
+import io.quorate.protocol.wire.Kept;
 import io.quorate.protocol.wire.MachineProblems;
 import io.quorate.protocol.wire.Machines;
+import io.quorate.protocol.wire.Manifest;
 import io.quorate.protocol.wire.OpenJob;
+import io.quorate.protocol.wire.PrepareFiles;
 import io.quorate.protocol.wire.RunTasks;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -34,11 +39,14 @@ public final class Planner {
     private final PlannerEffects effects = new PlannerEffects();
     private final Optional<ExecutorDemand> demand;
     private final int machinesPerSpeculation;
+    private final KeptMaps kept;
     private List<Long> stoppedRuns = List.of();
 
     private List<String> quarantined = List.of();
     private Map<String, String> announcedProblems = Map.of();
     private Machines announcedMachines = Machines.getDefaultInstance();
+    private Kept announcedKept = Kept.getDefaultInstance();
+    private Set<ShuffleId> keptShuffles = Set.of();
     private int patienceTicks = FIRST_EXECUTOR_TICKS;
     private int lastSerial;
 
@@ -47,11 +55,16 @@ public final class Planner {
         this(Optional.empty(), MACHINES_PER_SPECULATION);
     }
 
+    Planner(Optional<ExecutorDemand> demand, int machinesPerSpeculation) {
+        this(demand, machinesPerSpeculation, KeptMaps.Settings.DEFAULT);
+    }
+
     /**
      * @param demand present under dynamic allocation
      * @param machinesPerSpeculation a round may have one speculative attempt at a time for so many machines
      */
-    public Planner(Optional<ExecutorDemand> demand, int machinesPerSpeculation) {
+    public Planner(Optional<ExecutorDemand> demand, int machinesPerSpeculation, KeptMaps.Settings keeping) {
+        this.kept = new KeptMaps(keeping, executors);
         this.machinesPerSpeculation = machinesPerSpeculation;
         this.demand = demand;
     }
@@ -64,8 +77,17 @@ public final class Planner {
     public void open(OpenJob request, Collection<Integer> suspects) {
         jobs.computeIfAbsent(request.getJobId(), id -> {
             JobHandle job = new JobHandle(++lastSerial, id, request.getSpecification(), request.getDatasetRoot());
-            return new JobStages(job, suspects, executors, effects, machinesPerSpeculation);
+            return new JobStages(new Reuse(job, request, kept), suspects, executors, effects, machinesPerSpeculation);
         });
+    }
+
+    /** Opens a job of the engine's own, of which the coordinator hears nothing. The specification names the files. */
+    public Preparation prepare(String id, PrepareFiles request, Manifest files) {
+        JobHandle job = new JobHandle(++lastSerial, id, request.getSpecification(), request.getRoot(), true);
+        PlannerEffects own = new PlannerEffects(effects.stages(), new ArrayList<>());
+        Reuse none = new Reuse(job, OpenJob.getDefaultInstance(), kept);
+        jobs.put(id, new JobStages(none, List.of(), executors, own, machinesPerSpeculation));
+        return new Preparation(request, files, jobs.get(id), kept, own.events());
     }
 
     public void run(RunTasks request) {
@@ -81,12 +103,55 @@ public final class Planner {
         }
     }
 
-    /** Returns the jobs that it has closed. */
+    /** Returns the jobs that it has closed. They do not include preparations. */
     public List<JobHandle> close(Predicate<String> which) {
-        return List.copyOf(jobs.keySet()).stream()
-                .filter(which)
-                .map(id -> jobs.remove(id).job())
+        List<JobHandle> closing = jobs.values().stream()
+                .map(JobStages::job)
+                .filter(job -> !job.preparing() && which.test(job.id()))
                 .toList();
+        closing.forEach(this::close);
+        return closing;
+    }
+
+    public void close(JobHandle job) {
+        Reuse reuse = jobs.remove(job.id()).reuse();
+        reuse.close();
+        announceKept(!reuse.inUse().isEmpty());
+    }
+
+    public KeptMaps kept() {
+        return kept;
+    }
+
+    /** The shuffles that outlive their jobs: those that have a kept output, or that an open job has taken one from. */
+    public Set<ShuffleId> keptShuffles() {
+        return keptShuffles;
+    }
+
+    private void announceKept(boolean mayHaveFreedShuffles) {
+        if (kept.takeChange() || mayHaveFreedShuffles) {
+            keptShuffles = kept.shuffles();
+            jobs.values().forEach(job -> keptShuffles.addAll(job.reuse().inUse()));
+            Kept now = kept.describe();
+            if (!now.equals(announcedKept)) {
+                announcedKept = now;
+                effects.events().add(EngineEvent.newBuilder().setKept(now).build());
+            }
+        }
+    }
+
+    /** A disk has failed a run. If it is full, kept outputs make way. */
+    public void diskFailed(int job, long run, String description) {
+        find(job)
+                .flatMap(stages -> stages.diskFailed(run, description))
+                .ifPresent(machine -> makeWay(machine, description));
+    }
+
+    private void makeWay(MachineInfo machine, String error) {
+        if (error.contains("No space left") || error.contains("quota exceeded")) {
+            kept.freeDisk(machine.name());
+            announceKept(false);
+        }
     }
 
     public Optional<JobStages> find(String id) {
@@ -107,6 +172,7 @@ public final class Planner {
 
     public void quarantine(List<String> machines) {
         quarantined = machines;
+        kept.quarantine(machines);
         announceChanges();
     }
 
@@ -119,6 +185,7 @@ public final class Planner {
         MachineInfo machine = beat.machine();
         health.heardFrom(machine);
         beat.probes().forEach(result -> health.probed(machine.executor(), result));
+        beat.probes().forEach(result -> makeWay(machine, result.description()));
         if (beat.failed()) {
             health.doubt(machine.executor());
         }
@@ -142,6 +209,7 @@ public final class Planner {
     public void executorRemoved(String executor) {
         health.executorRemoved(executor);
         executors.remove(executor);
+        kept.dropUnsound();
         announceChanges();
     }
 
@@ -179,6 +247,9 @@ public final class Planner {
         announcedProblems = Map.of();
         announceProblems();
         announceMachines();
+        if (announcedKept.getLayoutsCount() > 0) {
+            effects.events().add(EngineEvent.newBuilder().setKept(announcedKept).build());
+        }
     }
 
     private void announceChanges() {
@@ -223,6 +294,7 @@ public final class Planner {
         }
         demand.ifPresent(each -> each.tick(executors, needsAnotherMachine()));
         announceChanges();
+        announceKept(false);
         jobs.values().forEach(JobStages::tick);
         stoppedRuns = jobs.values().stream()
                 .flatMap(job -> job.stoppedRuns().stream())

@@ -9,9 +9,11 @@ import com.google.protobuf.ByteString;
 import io.quorate.engine.model.JobHandle;
 import io.quorate.engine.model.MachineInfo;
 import io.quorate.engine.model.OutputSnapshot;
+import io.quorate.engine.model.ShuffleId;
 import io.quorate.protocol.model.Digests;
 import io.quorate.protocol.wire.Attempt;
 import java.util.BitSet;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -20,6 +22,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.Function;
 
 /**
  * The tasks of one round of one stripe, or the maps of the stripes that share a scan: which are pending, and the output that is wanted of each. A pending task is either
@@ -30,14 +33,25 @@ final class RoundState {
     /**
      * @param attempts one for each stripe
      * @param inputFingerprint of the segments that it was computed from
+     * @param reusableWith the starts of the stripes, if a later job could use this map's output
      */
     record Output(
             List<Attempt> attempts,
-            int stage,
-            long run,
-            MachineInfo holder,
+            Place place,
             SegmentSums fingerprints,
-            long inputFingerprint) {}
+            long inputFingerprint,
+            Optional<List<ByteString>> reusableWith) {
+        long run() {
+            return place.run();
+        }
+
+        MachineInfo holder() {
+            return place.holder();
+        }
+    }
+
+    /** Where an output lies, and the number of the task that wrote it there. */
+    record Place(ShuffleId shuffle, long run, int task, MachineInfo holder) {}
 
     private final int round;
     private final List<Integer> stripes;
@@ -212,13 +226,22 @@ final class RoundState {
         return fingerprints.ofPartition(partition);
     }
 
+    private OutputSnapshot.Source sourceOf(long run) {
+        Function<Integer, Integer> writtenAs = task -> outputs.get(task).place().task();
+        List<Integer> tasks = tasksByRun.get(run).stream()
+                .sorted(Comparator.comparing(writtenAs))
+                .toList();
+        return new OutputSnapshot.Source(
+                run, tasks, tasks.stream().map(writtenAs).toList());
+    }
+
     RoundInput asInput(int stripe) {
         checkState(outputs.size() == size, "only %s of a round's %s tasks have an output", outputs.size(), size);
         if (!asInputByStripe.containsKey(stripe)) {
-            List<Integer> shuffles = outputs.values().stream()
-                    .map(Output::stage)
+            List<ShuffleId> shuffles = outputs.values().stream()
+                    .map(output -> output.place().shuffle())
                     .distinct()
-                    .sorted()
+                    .sorted(Comparator.comparingInt(ShuffleId::job).thenComparingInt(ShuffleId::stage))
                     .toList();
             List<ByteString> digests = outputs.values().stream()
                     .map(output -> output.attempts()
@@ -226,9 +249,8 @@ final class RoundState {
                             .getResult()
                             .getDigest())
                     .toList();
-            List<OutputSnapshot.Source> runs = tasksByRun.keySet().stream()
-                    .map(run -> new OutputSnapshot.Source(run, tasksOf(run)))
-                    .toList();
+            List<OutputSnapshot.Source> runs =
+                    tasksByRun.keySet().stream().map(this::sourceOf).toList();
             asInputByStripe.put(
                     stripe, new RoundInput(shuffles, new OutputSnapshot(version, Digests.lineage(digests), runs)));
         }

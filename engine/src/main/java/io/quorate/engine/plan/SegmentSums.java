@@ -3,6 +3,7 @@ package io.quorate.engine.plan;
 import io.quorate.engine.model.SegmentTable;
 import io.quorate.protocol.model.TaskLayout;
 import java.io.Serializable;
+import java.util.Arrays;
 
 /**
  * Tells which reduces a replaced output affects. It holds a sum of segment digests for each partition, so the sum over
@@ -35,6 +36,13 @@ public final class SegmentSums implements Serializable {
                 result.sums[partition % result.sums.length] += digests[partition] * (2L * partition + 1);
             }
         }
+        return result;
+    }
+
+    /** For a kept output. Whatever replaces it then counts as changing every partition. */
+    static SegmentSums unknown(TaskLayout layout) {
+        SegmentSums result = new SegmentSums(layout, 0);
+        Arrays.fill(result.sums, 1);
         return result;
     }
 

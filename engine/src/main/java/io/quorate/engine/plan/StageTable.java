@@ -33,6 +33,7 @@ final class StageTable {
     private final Placement placement;
     private final IsolatedRetries isolatedRetries;
     private final AttemptReporter reporter;
+    private final Reuse reuse;
 
     private final List<Stage> stages = new ArrayList<>();
 
@@ -55,7 +56,9 @@ final class StageTable {
             Batching batching,
             Placement placement,
             IsolatedRetries isolatedRetries,
-            AttemptReporter reporter) {
+            AttemptReporter reporter,
+            Reuse reuse) {
+        this.reuse = reuse;
         this.job = reporter.job();
         this.rounds = rounds;
         this.executors = executors;
@@ -111,7 +114,7 @@ final class StageTable {
         }
     }
 
-    /** Answers from the outputs that are still good, and makes stages of the other tasks. */
+    /** Answers from the outputs that are still good or were kept, and makes stages of the other tasks. */
     private void submitWaiting(RoundState state) {
         int round = state.round();
         int stripe = state.stripes().get(0);
@@ -127,6 +130,8 @@ final class StageTable {
                     .filter(output -> !request.again() && output.inputFingerprint() == inputFingerprint(state, task));
             if (good.isPresent()) {
                 reporter.report(state, good.get().attempts(), input, true);
+            } else if (round == 0 && reuse.takeKept(state, task, request.again())) {
+                reporter.report(state, state.output(task).orElseThrow().attempts(), input, false);
             } else {
                 alike.computeIfAbsent(request, key -> new ArrayList<>()).add(task);
             }

@@ -1,6 +1,7 @@
 package io.quorate.engine.plan;
 
 import io.quorate.engine.model.AttemptOutcome;
+import io.quorate.engine.model.MapBasis;
 import io.quorate.protocol.wire.Attempt;
 import java.io.Serializable;
 import java.util.List;
@@ -8,7 +9,11 @@ import java.util.List;
 /** How one task of a run ended. It is sent at once, while the run goes on. */
 public sealed interface TaskReport extends Serializable {
     /** With an attempt for each of the stage's stripes. */
-    record Computed(List<Attempt> attempts, SegmentSums fingerprints) implements TaskReport {}
+    record Computed(List<Attempt> attempts, SegmentSums fingerprints, MapBasis basis) implements TaskReport {
+        Computed(List<Attempt> attempts, SegmentSums fingerprints) {
+            this(attempts, fingerprints, MapBasis.NONE);
+        }
+    }
 
     /** Some of what these runs wrote for this reduce never arrived. */
     record InputMissing(List<Long> upstreamRuns) implements TaskReport {}

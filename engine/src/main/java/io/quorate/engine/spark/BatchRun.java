@@ -4,11 +4,9 @@ import com.google.common.base.Throwables;
 import com.google.common.collect.AbstractIterator;
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Iterables;
-import com.google.common.collect.Iterators;
 import io.quorate.engine.model.Assignment;
 import io.quorate.engine.model.AttemptOutcome;
 import io.quorate.engine.model.OutputSnapshot;
-import io.quorate.engine.model.SegmentTable;
 import io.quorate.engine.model.TaskBatch;
 import io.quorate.engine.plan.JobStages.Next;
 import io.quorate.engine.plan.SegmentSums;
@@ -93,8 +91,11 @@ final class BatchRun extends AbstractIterator<Tuple2<Integer, ShuffleBlock>> imp
         context.addTaskFailureListener(
                 (TaskFailureListener) (failed, error) -> self.reportDiskError(Throwables.getStackTraceAsString(error)));
         String executor = self.services.machine().executor();
-        if (!(self.services.ask(new Messages.RunStarted(job, stage, batch, self.run, executor))
-                instanceof Assignment assignment)) {
+        Object answer = self.services.ask(new Messages.RunStarted(job, stage, batch, self.run, executor));
+        if (answer instanceof Messages.WriteNothing) {
+            return Collections.emptyIterator();
+        }
+        if (!(answer instanceof Assignment assignment)) {
             throw new IOException("the driver no longer wants this run");
         }
         TaskBatch taskBatch = assignment.taskBatch();
@@ -159,10 +160,12 @@ final class BatchRun extends AbstractIterator<Tuple2<Integer, ShuffleBlock>> imp
      */
     private void feed(List<SlicedShuffle.Slices> shuffles, OutputSnapshot wanted, int partition, TaskContext context)
             throws IOException {
+        int most = shuffles.stream().mapToInt(SlicedShuffle.Slices::count).max().orElseThrow();
+        ShuffleInput check = new ShuffleInput(wanted, partition, 0, most);
         int slice = 0;
         do {
-            ShuffleInput check = new ShuffleInput(wanted, partition, slice, slices);
-            fetch(shuffles, slice, check, context);
+            check.moveTo(slice);
+            fetch(shuffles, slice, most, check, context);
             List<Long> incomplete = check.incompleteRuns();
             if (!incomplete.isEmpty() && !input.isBroken()) {
                 stopWith(new TaskReport.InputMissing(incomplete));
@@ -176,13 +179,24 @@ final class BatchRun extends AbstractIterator<Tuple2<Integer, ShuffleBlock>> imp
         } while (slice > 0);
     }
 
-    private void fetch(List<SlicedShuffle.Slices> shuffles, int slice, ShuffleInput check, TaskContext context)
+    private void fetch(
+            List<SlicedShuffle.Slices> shuffles, int slice, int most, ShuffleInput check, TaskContext context)
             throws IOException {
         try {
             // Opening a slice starts its fetch, so all shuffles are asked at once.
-            var opened = shuffles.stream().map(shuffle -> shuffle.open(slice)).toList();
-            for (var records = Iterators.concat(opened.iterator()); !input.isBroken() && records.hasNext(); ) {
-                check.read(((ShuffleBlock.Incoming) records.next()._2()).bytes(), input::write);
+            var due = shuffles.stream()
+                    .filter(shuffle -> slice % (most / shuffle.count()) == 0)
+                    .toList();
+            var opened = due.stream()
+                    .map(shuffle -> shuffle.opener().apply(slice / (most / shuffle.count())))
+                    .toList();
+            for (int index = 0; index < due.size(); index++) {
+                for (var records = opened.get(index); !input.isBroken() && records.hasNext(); ) {
+                    check.read(
+                            ((ShuffleBlock.Incoming) records.next()._2()).bytes(),
+                            most / due.get(index).count(),
+                            input::write);
+                }
             }
         } catch (Exception e) {
             // Spark recomputes what it cannot fetch, and retries after any other error. When its retries have not
@@ -248,9 +262,10 @@ final class BatchRun extends AbstractIterator<Tuple2<Integer, ShuffleBlock>> imp
     }
 
     @Override
-    public boolean computed(List<Attempt> attempts, SegmentTable segments) throws IOException {
-        TaskReport report = new TaskReport.Computed(attempts, SegmentSums.of(layout, round, segments));
-        if (!pieces.endsWith(attempts.get(0).getTask())) {
+    public boolean computed(AttemptOutcome.Computed outcome) throws IOException {
+        TaskReport report = new TaskReport.Computed(
+                outcome.attempts(), SegmentSums.of(layout, round, outcome.segments()), outcome.basis());
+        if (!pieces.endsWith(outcome.attempts().get(0).getTask())) {
             return report(report);
         }
         output.flush();

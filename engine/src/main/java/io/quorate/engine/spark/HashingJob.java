@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import org.apache.spark.api.java.JavaSparkContext;
 
 /** Hashes a dataset as a series of Spark jobs: listing, hashing, indexing the large files, and storing the manifest. */
@@ -23,12 +24,14 @@ final class HashingJob {
      * Returns when it has answered.
      *
      * @param locations the only executors that may hash; if there are none, a step prefers the hosts that have its bytes
+     * @param afterListing may hash some of the files itself, and add them to the known ones
      */
     static void run(
             JavaSparkContext spark,
             SurveyFiles request,
             Supplier<List<String>> locations,
             Function<List<HashingStep>, Map<Integer, List<String>>> hosts,
+            UnaryOperator<HashingResult.Listed> afterListing,
             Consumer<Surveyed> answer) {
         HashingPlan plan = new HashingPlan(request, answer);
         while (!plan.isAnswered()) {
@@ -45,7 +48,8 @@ final class HashingJob {
                                         .iterator())
                         .toJavaRDD()
                         .collect();
-                reports.forEach(plan::ended);
+                reports.forEach(report -> plan.ended(
+                        report instanceof HashingResult.Listed listed ? afterListing.apply(listed) : report));
             } catch (Exception e) {
                 String description = "Spark could not hash the files: " + SparkDriver.firstLineOf(e);
                 plan.ended(new HashingResult.Failed(description));

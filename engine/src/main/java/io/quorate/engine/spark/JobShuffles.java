@@ -3,13 +3,15 @@ package io.quorate.engine.spark;
 import com.google.common.base.Suppliers;
 import com.google.common.collect.Iterators;
 import io.quorate.engine.model.OutputSnapshot;
+import io.quorate.engine.model.ShuffleId;
 import io.quorate.engine.plan.Stage;
 import java.io.Serializable;
 import java.util.BitSet;
 import java.util.Collections;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import org.apache.spark.HashPartitioner;
@@ -33,11 +35,14 @@ final class JobShuffles {
     private final JavaSparkContext spark;
     private final Supplier<Integer> slicesOfJob;
 
-    /** By the number of the stage that writes it. */
-    private final Map<Integer, JavaRDD<SlicedShuffle.Slices>> shuffles = new HashMap<>();
+    private final Map<ShuffleId, JavaRDD<SlicedShuffle.Slices>> shuffles = new ConcurrentHashMap<>();
+
+    /** The engine's shuffles that have outlived their jobs. */
+    private final Map<ShuffleId, JavaRDD<SlicedShuffle.Slices>> kept;
 
     /** @param slices is asked once, when the first stage is defined. It may wait for the store */
-    JobShuffles(JavaSparkContext spark, Supplier<Integer> slices) {
+    JobShuffles(JavaSparkContext spark, Supplier<Integer> slices, Map<ShuffleId, JavaRDD<SlicedShuffle.Slices>> kept) {
+        this.kept = kept;
         this.slicesOfJob = Suppliers.memoize(slices::get);
         this.spark = spark;
     }
@@ -64,7 +69,7 @@ final class JobShuffles {
         // empty, gives a job something to read.
         int partitions = stage.job().layout().size(stage.round() + 1);
         JavaRDD<Tuple2<Integer, ShuffleBlock>> shuffle = shuffle(tasks, partitions * slices + 1);
-        shuffles.put(number, new SlicedShuffle(shuffle.rdd(), partitions, slices).toJavaRDD());
+        shuffles.put(new ShuffleId(job, number), new SlicedShuffle(shuffle.rdd(), partitions, slices).toJavaRDD());
         return () -> shuffle.collectPartitions(new int[] {partitions * slices});
     }
 
@@ -91,14 +96,19 @@ final class JobShuffles {
     }
 
     /** As a balanced tree, since Spark walks and serialises RDDs by recursion. */
-    private JavaRDD<SlicedShuffle.Slices> zip(List<Integer> stages) {
+    private JavaRDD<SlicedShuffle.Slices> zip(List<ShuffleId> stages) {
         int half = stages.size() / 2;
         return half == 0
-                ? shuffles.get(stages.get(0))
+                ? shuffles.getOrDefault(stages.get(0), kept.get(stages.get(0)))
                 : zip(stages.subList(0, half))
                         .zipPartitions(
                                 zip(stages.subList(half, stages.size())),
                                 (first, second) -> Iterators.concat(first, second));
+    }
+
+    /** Those of the job's shuffles that are among these will outlive it. */
+    void keep(Set<ShuffleId> wanted) {
+        wanted.stream().filter(shuffles::containsKey).forEach(id -> kept.put(id, shuffles.remove(id)));
     }
 
     /** Has every executor delete the job's shuffle files. */

@@ -16,7 +16,13 @@ final class Messages {
 
     record Welcome(String host, int cores, int warmUpJobs, MachineSettings settings) implements Serializable {}
 
-    /** Answered with an {@link Assignment}, or with {@link Refused}. */
+    /**
+     * Spark is making a lost part of a kept shuffle again, whose job is closed. It is left empty. The reduces then miss
+     * that run, and their own job computes its maps.
+     */
+    record WriteNothing() implements Serializable {}
+
+    /** Answered with an {@link Assignment}, with {@link WriteNothing} or with {@link Refused}. */
     record RunStarted(int job, int stage, int batch, long run, String executor) implements Serializable {}
 
     /** Answered with {@link JobStages.Next}. */

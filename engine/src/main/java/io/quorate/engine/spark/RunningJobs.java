@@ -1,6 +1,7 @@
 package io.quorate.engine.spark;
 
 import com.google.common.util.concurrent.Uninterruptibles;
+import io.quorate.engine.model.ShuffleId;
 import io.quorate.engine.plan.Stage;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -18,22 +19,20 @@ final class RunningJobs {
     /** The wait is for one empty task. If that is held up, getting on matters more than the pages do. */
     private static final long LONGEST_WAIT_NANOS = TimeUnit.SECONDS.toNanos(2);
 
-    private record Key(int job, int stage) {}
-
-    private final Map<Key, CountDownLatch> ends = new ConcurrentHashMap<>();
+    private final Map<ShuffleId, CountDownLatch> ends = new ConcurrentHashMap<>();
 
     void add(Stage stage) {
-        ends.put(new Key(stage.job().serial(), stage.number()), new CountDownLatch(1));
+        ends.put(new ShuffleId(stage.job().serial(), stage.number()), new CountDownLatch(1));
     }
 
     void remove(Stage stage) {
-        ends.remove(new Key(stage.job().serial(), stage.number())).countDown();
+        ends.remove(new ShuffleId(stage.job().serial(), stage.number())).countDown();
     }
 
     void awaitInputOf(Stage stage) {
         long deadlineNanos = System.nanoTime() + LONGEST_WAIT_NANOS;
-        for (int earlier : stage.input().shuffles()) {
-            CountDownLatch end = ends.get(new Key(stage.job().serial(), earlier));
+        for (ShuffleId earlier : stage.input().shuffles()) {
+            CountDownLatch end = ends.get(earlier);
             if (end != null) {
                 boolean unused = Uninterruptibles.awaitUninterruptibly(
                         end, deadlineNanos - System.nanoTime(), TimeUnit.NANOSECONDS);

@@ -14,62 +14,75 @@ import java.util.Map;
  * Picks a reduce's input from what Spark's shuffle delivers, and checks that it is exactly what the reduce will say
  * that it consumed. Spark may deliver outputs that have been replaced, or a recomputed output in place of a wanted one.
  * The kernel checks the bytes of each piece and their order in a segment; this class checks that no segment is absent.
+ *
+ * <p>A kept shuffle may have fewer slices than another. Its slices are then spread over those of the finest: with 2 beside
+ * 8, its <em>stride</em> is 4, and they are read as slices 0 and 4.
  */
 final class ShuffleInput {
     private static final class Source {
-        final List<Integer> wantedTasks;
+        final OutputSnapshot.Source wanted;
+        int stride = 1;
         int blocks;
         boolean whole;
+        int nextSlice;
 
-        Source(List<Integer> wantedTasks) {
-            this.wantedTasks = wantedTasks;
+        Source(OutputSnapshot.Source wanted) {
+            this.wanted = wanted;
         }
     }
 
     private final BlockFormat.Reader reader;
-    private final Source unwanted = new Source(List.of());
+    private final Source unwanted = new Source(new OutputSnapshot.Source(-1, List.of()));
     private final Map<Long, Source> byRun = new LinkedHashMap<>();
 
-    private final int place;
-    private final int slice;
-    private int nextSlice;
+    private final int firstPlace;
+    private int slice;
 
-    /** The input of one slice. */
     ShuffleInput(OutputSnapshot wanted, int partition, int slice, int slices) {
-        this.place = partition * slices + slice;
+        this.firstPlace = partition * slices;
         this.slice = slice;
         this.reader = new BlockFormat.Reader(partition);
-        wanted.sources().forEach(source -> byRun.put(source.run(), new Source(source.tasks())));
+        wanted.sources().forEach(source -> byRun.put(source.run(), new Source(source)));
+    }
+
+    /** The blocks of this slice come next. */
+    void moveTo(int laterSlice) {
+        slice = laterSlice;
+        byRun.values().forEach(source -> source.blocks = 0);
     }
 
     /** Passes on those pieces that belong to the input. The stream has a block for each run of one Spark task. */
-    void read(InputStream blocks, PieceSink sink) throws IOException {
+    void read(InputStream blocks, int stride, PieceSink sink) throws IOException {
+        int place = (firstPlace + slice) / stride;
         for (boolean open = reader.open(blocks, place); open; open = reader.wasWhole() && reader.openNext(place)) {
             Source source = byRun.getOrDefault(reader.run(), unwanted);
             source.blocks++;
+            source.stride = stride;
             for (Piece piece = reader.next(); piece != null; piece = reader.next()) {
-                if (Collections.binarySearch(source.wantedTasks, piece.task()) >= 0) {
-                    sink.accept(piece);
+                int index = Collections.binarySearch(source.wanted.writtenAs(), piece.task());
+                if (index >= 0) {
+                    sink.accept(piece.renumbered(source.wanted.tasks().get(index)));
                 }
             }
             source.whole = reader.wasWhole();
-            boolean isNearer = reader.nextSlice() > slice && (nextSlice == 0 || reader.nextSlice() < nextSlice);
-            if (isNearer && !source.wantedTasks.isEmpty()) {
-                nextSlice = reader.nextSlice();
-            }
+            source.nextSlice = reader.nextSlice() * stride;
         }
     }
 
     /** After the last block: the next slice in which a wanted run has a piece, or zero if there is none. */
     int nextSlice() {
-        return nextSlice;
+        return byRun.values().stream()
+                .mapToInt(source -> source.nextSlice)
+                .filter(next -> next > slice)
+                .min()
+                .orElse(0);
     }
 
     /** After the last block: the wanted runs whose block did not arrive exactly once, and whole. */
     List<Long> incompleteRuns() {
-        return byRun.entrySet().stream()
-                .filter(run -> run.getValue().blocks != 1 || !run.getValue().whole)
-                .map(Map.Entry::getKey)
+        return byRun.values().stream()
+                .filter(source -> slice % source.stride == 0 && (source.blocks != 1 || !source.whole))
+                .map(source -> source.wanted.run())
                 .toList();
     }
 }

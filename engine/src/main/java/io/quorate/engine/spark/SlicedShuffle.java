@@ -6,6 +6,7 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
+import java.util.function.IntFunction;
 import org.apache.spark.Partition;
 import org.apache.spark.TaskContext;
 import org.apache.spark.rdd.RDD;
@@ -33,9 +34,7 @@ final class SlicedShuffle extends RDD<SlicedShuffle.Slices> {
     private static final int MOST_BLOCKS = 1 << 18;
 
     /** What one shuffle holds for one reduce. */
-    interface Slices {
-        Iterator<Tuple2<Integer, ShuffleBlock>> open(int slice);
-    }
+    record Slices(int count, IntFunction<Iterator<Tuple2<Integer, ShuffleBlock>>> opener) {}
 
     private record Place(int index) implements Partition {}
 
@@ -70,8 +69,10 @@ final class SlicedShuffle extends RDD<SlicedShuffle.Slices> {
 
     @Override
     public scala.collection.Iterator<Slices> compute(Partition partition, TaskContext context) {
-        Slices opener = slice ->
-                JavaConverters.asJavaIterator(shuffle.iterator(new Place(partition.index() * slices + slice), context));
+        Slices opener = new Slices(
+                slices,
+                slice -> JavaConverters.asJavaIterator(
+                        shuffle.iterator(new Place(partition.index() * slices + slice), context)));
         return JavaConverters.asScalaIterator(List.of(opener).iterator());
     }
 }

@@ -6,9 +6,11 @@ import com.google.common.cache.LoadingCache;
 import com.google.common.util.concurrent.ThreadFactoryBuilder;
 import io.quorate.engine.EngineProperties;
 import io.quorate.engine.model.Assignment;
+import io.quorate.engine.model.HashingResult;
 import io.quorate.engine.model.HashingStep;
 import io.quorate.engine.model.JobHandle;
 import io.quorate.engine.model.MachineInfo;
+import io.quorate.engine.model.ShuffleId;
 import io.quorate.engine.plan.Heartbeat;
 import io.quorate.engine.plan.JobStages;
 import io.quorate.engine.plan.Planner;
@@ -22,6 +24,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
@@ -33,8 +36,10 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntFunction;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.apache.spark.SparkContext;
+import org.apache.spark.api.java.JavaRDD;
 import org.apache.spark.api.java.JavaSparkContext;
 import org.apache.spark.api.plugin.DriverPlugin;
 import org.apache.spark.api.plugin.PluginContext;
@@ -81,6 +86,8 @@ public final class SparkDriver {
     private final ExecutorFolders folders = new ExecutorFolders();
     private final RunningJobs running = new RunningJobs();
     private final Map<Integer, JobShuffles> jobs = new ConcurrentHashMap<>();
+
+    private final Map<ShuffleId, JavaRDD<SlicedShuffle.Slices>> keptShuffles = new ConcurrentHashMap<>();
 
     /** Spark's actions block, so each unfinished stage has a thread. */
     private final ExecutorService threads = Executors.newCachedThreadPool(
@@ -136,7 +143,7 @@ public final class SparkDriver {
     public void submit(Stage stage, Map<Integer, List<String>> hostsByTask) {
         JobHandle job = stage.job();
         JobShuffles shuffles =
-                jobs.computeIfAbsent(job.serial(), serial -> new JobShuffles(spark, () -> slicesOf(job)));
+                jobs.computeIfAbsent(job.serial(), serial -> new JobShuffles(spark, () -> slicesOf(job), keptShuffles));
         submissions.incrementAndGet();
         running.add(stage);
         threads.execute(() -> {
@@ -167,8 +174,8 @@ public final class SparkDriver {
 
     private int slicesOf(JobHandle job) {
         List<Integer> maps = IntStream.range(0, job.layout().size(0)).boxed().toList();
-        return SlicedShuffle.countFor(
-                job.specification(), owner.inputBytes(job, maps).orElse(0L), shareBytes);
+        long bytes = owner.inputBytes(job, maps).orElse(0L) * (job.preparing() ? JobHandle.EXPECTED_GROWTH : 1);
+        return SlicedShuffle.countFor(job.specification(), bytes, shareBytes);
     }
 
     /**
@@ -176,6 +183,9 @@ public final class SparkDriver {
      * stripes, and a stripe's short later rounds do not wait behind the first round of the next.
      */
     private static String poolOf(Stage stage) {
+        if (stage.job().preparing()) {
+            return "hashing";
+        }
         boolean endsStripe = stage.round() > 1 && stage.job().stripes().count() > 1;
         return stage.request().goesFirst() || endsStripe
                 ? "again"
@@ -248,10 +258,21 @@ public final class SparkDriver {
                 .toList();
     }
 
-    /** Stops the job's tasks, and deletes its shuffle files. */
-    public void close(JobHandle job) {
+    /** Deletes the shuffles of closed jobs, but for these. */
+    public void keepOnly(Set<ShuffleId> kept) {
+        for (ShuffleId id : List.copyOf(keptShuffles.keySet())) {
+            if (!kept.contains(id)) {
+                JavaRDD<?> shuffle = keptShuffles.remove(id);
+                threads.execute(() -> shuffle.rdd().cleanShuffleDependencies(false));
+            }
+        }
+    }
+
+    /** Stops the job's tasks, and deletes those of its shuffles that are not to be kept. */
+    public void close(JobHandle job, Set<ShuffleId> kept) {
         JobShuffles shuffles = jobs.remove(job.serial());
         if (shuffles != null) {
+            shuffles.keep(kept);
             spark.sc().cancelJobsWithTag(tagOf(job));
             CompletableFuture.delayedExecutor(DELETE_AFTER_SECONDS, TimeUnit.SECONDS, threads)
                     .execute(() -> {
@@ -274,6 +295,7 @@ public final class SparkDriver {
     public void survey(
             SurveyFiles request,
             Function<List<HashingStep>, Map<Integer, List<String>>> hosts,
+            UnaryOperator<HashingResult.Listed> afterListing,
             Consumer<Surveyed> answer) {
         datasetsBeingHashed.incrementAndGet();
         threads.execute(() -> {
@@ -283,6 +305,7 @@ public final class SparkDriver {
                     request,
                     () -> locationsOf(owner.decide(Planner::restriction).orElse(List.of())),
                     hosts,
+                    afterListing,
                     answer);
             datasetsBeingHashed.decrementAndGet();
         });
@@ -364,13 +387,16 @@ public final class SparkDriver {
                         .orElse(JobStages.Next.FAIL);
             }
             if (message instanceof Messages.RunStarted run) {
+                if (keptShuffles.containsKey(new ShuffleId(run.job(), run.stage()))) {
+                    return new Messages.WriteNothing();
+                }
                 Optional<Assignment> assignment = planner.find(run.job())
                         .flatMap(job -> job.start(run.stage(), run.batch(), run.run(), run.executor()));
                 assignment.ifPresent(owner::runStarted);
                 return assignment.isPresent() ? assignment.get() : new Messages.Refused();
             }
             if (message instanceof Messages.DiskFailed failure) {
-                planner.find(failure.job()).ifPresent(job -> job.diskFailed(failure.run(), failure.description()));
+                planner.diskFailed(failure.job(), failure.run(), failure.description());
                 return true;
             }
             if (message instanceof Messages.IsExecutorAwaited) {

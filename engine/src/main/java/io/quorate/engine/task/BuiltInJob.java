@@ -7,10 +7,8 @@ import io.quorate.api.Job;
 import io.quorate.engine.model.AttemptOutcome;
 import io.quorate.engine.model.JobHandle;
 import io.quorate.engine.model.MachineInfo;
-import io.quorate.engine.model.SegmentTable;
 import io.quorate.engine.model.TaskBatch;
 import io.quorate.kernel.Piece;
-import io.quorate.protocol.wire.Attempt;
 import io.quorate.protocol.wire.Manifest;
 import io.quorate.protocol.wire.Specification;
 import io.quorate.protocol.wire.TaskResult;
@@ -146,8 +144,8 @@ final class BuiltInJob {
         }
 
         @Override
-        public boolean computed(List<Attempt> attempts, SegmentTable segments) {
-            lastResult = Optional.of(attempts.get(0).getResult());
+        public boolean computed(AttemptOutcome.Computed outcome) {
+            lastResult = Optional.of(outcome.attempts().get(0).getResult());
             return true;
         }
 

@@ -1,30 +1,42 @@
 package io.quorate.engine.task;
 
+import io.quorate.engine.model.JobHandle;
 import io.quorate.kernel.Dataset;
+import io.quorate.kernel.Split;
 import io.quorate.protocol.model.Manifests;
 import io.quorate.protocol.wire.Manifest;
+import io.quorate.store.ChunksRead;
 import io.quorate.store.InputFile;
 import io.quorate.store.ReadAhead;
 import io.quorate.store.Store;
+import io.quorate.store.UnhashedFile;
 import java.io.Closeable;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
 
-/** A dataset for one task, read through the store, which checks every chunk against the manifest. */
+/**
+ * A dataset for one task, read through the store, which checks every chunk against the manifest. Only a
+ * preparation reads files that have no digest yet, and their chunks are hashed instead.
+ */
 final class CheckedDataset implements Dataset, Closeable {
     private final Store store;
     private final String root;
     private final Manifest manifest;
     private final Progress progress;
+    private final boolean preparing;
     private InputFile open;
+    private UnhashedFile unhashed;
+    private int hashedFile = -1;
+    private ChunksRead chunksRead = new ChunksRead();
     private int lastFile;
 
     private Optional<ReadAhead> readAhead = Optional.empty();
 
-    CheckedDataset(Store store, String root, Manifest manifest, Progress progress) {
+    CheckedDataset(Store store, JobHandle job, Manifest manifest, Progress progress) {
         this.store = store;
-        this.root = root;
+        this.root = job.datasetRoot();
+        this.preparing = job.preparing();
         this.manifest = manifest;
         this.progress = progress;
     }
@@ -59,13 +71,59 @@ final class CheckedDataset implements Dataset, Closeable {
     @Override
     public void read(int file, long positionBytes, byte[] target, int offset, int length) throws IOException {
         progress.waitForSite();
-        if (open == null || file != lastFile) {
+        open(file);
+        if (unhashed == null) {
+            open.read(positionBytes, target, offset, length);
+        } else {
+            unhashed.read(
+                    positionBytes,
+                    target,
+                    offset,
+                    length,
+                    Optional.of(chunksRead).filter(any -> file == hashedFile));
+        }
+        progress.returnToJob();
+    }
+
+    private void open(int file) throws IOException {
+        if ((open == null && unhashed == null) || file != lastFile) {
             closeFile();
             lastFile = file;
-            open = store.inputs().open(root, manifest.getFiles(file), readAhead);
+            if (isUnhashed(file)) {
+                unhashed = store.inputs().openUnhashed(root, manifest.getFiles(file), readAhead);
+            } else {
+                open = store.inputs().open(root, manifest.getFiles(file), readAhead);
+            }
         }
-        open.read(positionBytes, target, offset, length);
-        progress.returnToJob();
+    }
+
+    private boolean isUnhashed(int file) {
+        return preparing && manifest.getFiles(file).getDigest().equals(UnhashedFile.NO_DIGEST);
+    }
+
+    /** Returns the place where all that is read of this split's file is noted from now on, if it has no digest yet. */
+    ChunksRead startHashing(Split split) throws IOException {
+        hashedFile = split.file();
+        chunksRead = new ChunksRead();
+        if (isUnhashed(split.file()) && split.offsetBytes() == 0) {
+            progress.waitForSite();
+            open(split.file());
+            unhashed.sync();
+            progress.returnToJob();
+        }
+        return chunksRead;
+    }
+
+    /** A map reads nothing of a hidden file, which needs a digest all the same. */
+    void finishHashing(Split split) throws IOException {
+        if (isUnhashed(split.file()) && chunksRead.isEmpty()) {
+            byte[] chunk = new byte[Manifests.CHUNK_BYTES];
+            for (long at = Manifests.countChunks(split.offsetBytes()) * chunk.length;
+                    at < split.offsetBytes() + split.lengthBytes();
+                    at += chunk.length) {
+                read(split.file(), at, chunk, 0, (int) Math.min(chunk.length, lengthBytes(split.file()) - at));
+            }
+        }
     }
 
     /** The file that was read last, or that could not be. It need not be the split's, if the job samples. */
@@ -80,8 +138,9 @@ final class CheckedDataset implements Dataset, Closeable {
     }
 
     private void closeFile() throws IOException {
-        InputFile closing = open;
+        Closeable closing = open != null ? open : unhashed;
         open = null;
+        unhashed = null;
         if (closing != null) {
             closing.close();
         }

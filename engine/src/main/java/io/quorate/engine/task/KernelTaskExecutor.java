@@ -5,6 +5,7 @@ import io.quorate.engine.TaskHook;
 import io.quorate.engine.TaskHook.Session;
 import io.quorate.engine.TaskHooks;
 import io.quorate.engine.model.AttemptOutcome;
+import io.quorate.engine.model.MapBasis;
 import io.quorate.engine.model.SegmentTable;
 import io.quorate.engine.task.LocalJobs.LocalJob;
 import io.quorate.engine.task.MachineSettings.Compression;
@@ -25,6 +26,7 @@ import io.quorate.protocol.wire.DamagedInput;
 import io.quorate.protocol.wire.FailureKind;
 import io.quorate.protocol.wire.TaskResult;
 import io.quorate.protocol.wire.Trouble;
+import io.quorate.store.ChunksRead;
 import io.quorate.store.DamagedInputException;
 import io.quorate.store.Outputs;
 import io.quorate.store.Store;
@@ -140,11 +142,17 @@ final class KernelTaskExecutor implements TaskExecutor, Closeable {
         return ByteString.copyFrom(digest.toArray());
     }
 
+    private static MapBasis basisOf(List<byte[]> stripeStarts, ChunksRead chunks) {
+        return new MapBasis(
+                true, stripeStarts.stream().map(ByteString::copyFrom).toList(), chunks);
+    }
+
     private final class TaskRun {
         private final TaskSpec spec;
         private final Session session;
         private final Progress progress;
         private final LocalJob local;
+        private ChunksRead chunksRead = new ChunksRead();
 
         TaskRun(TaskSpec spec, Session session, Progress progress) {
             this.spec = spec;
@@ -178,13 +186,19 @@ final class KernelTaskExecutor implements TaskExecutor, Closeable {
             LocalJobs.Input input = local.input();
             progress.returnToJob();
             if (dataset == null) {
-                dataset = new CheckedDataset(store, spec.job().datasetRoot(), input.manifest(), progress);
+                dataset = new CheckedDataset(store, spec.job(), input.manifest(), progress);
             }
             try {
                 if (spec.round() > 0) {
                     return drain(
                             job.reduce(spec.task(), spec.round(), spec.partition(), pieces, dataset, resources),
                             output);
+                }
+                if (spec.job().onlyCutsStripes()) {
+                    return new AttemptOutcome.Computed(
+                            List.of(spec.attempt().build()),
+                            new SegmentTable(new TreeMap<>()),
+                            basisOf(job.stripeStarts(dataset, resources), new ChunksRead()));
                 }
                 dataset.expect(
                         Stream.concat(Stream.of(spec.task()), spec.following().stream())
@@ -194,7 +208,11 @@ final class KernelTaskExecutor implements TaskExecutor, Closeable {
                 List<Split> splits = input.splitsByMap().get(spec.task()).stream()
                         .map(split -> new Split(split.file(), split.offsetBytes(), split.lengthBytes()))
                         .toList();
-                return drain(job.map(spec.task(), dataset, splits, spec.stripes(), resources), output);
+                chunksRead = dataset.startHashing(splits.get(0));
+                AttemptOutcome outcome =
+                        drain(job.map(spec.task(), dataset, splits, spec.stripes(), resources), output);
+                dataset.finishHashing(splits.get(0));
+                return outcome;
             } catch (DamagedInputException damage) {
                 return new AttemptOutcome.Failed(spec.trouble(Trouble.newBuilder()
                         .setDescription(damage.getMessage())
@@ -213,7 +231,11 @@ final class KernelTaskExecutor implements TaskExecutor, Closeable {
                 }
                 outcomes = pieces.outcomes();
             }
-            return success(outcomes);
+            return success(
+                    outcomes,
+                    pieces.reusableWith()
+                            .map(starts -> basisOf(starts, chunksRead))
+                            .orElse(MapBasis.NONE));
         }
 
         private AttemptOutcome reduceLast(LoadedJob job, Resources resources, PieceSource input)
@@ -226,7 +248,7 @@ final class KernelTaskExecutor implements TaskExecutor, Closeable {
                 progress.waitForSite();
                 part.finish(bytesOf(outcome.partSha256().orElseThrow()));
                 progress.returnToJob();
-                return success(List.of(outcome));
+                return success(List.of(outcome), MapBasis.NONE);
             } catch (WrongBytesException damage) {
                 return blameMachine(spec, damage);
             }
@@ -254,7 +276,7 @@ final class KernelTaskExecutor implements TaskExecutor, Closeable {
             };
         }
 
-        private AttemptOutcome success(List<TaskOutcome> outcomes) {
+        private AttemptOutcome success(List<TaskOutcome> outcomes, MapBasis basis) {
             if (progress.spilledBytes() > 0) {
                 LOG.warn(
                         "{} of job {} spilled {} bytes, with {} bytes of memory. A larger engine.memory would avoid that",
@@ -266,7 +288,7 @@ final class KernelTaskExecutor implements TaskExecutor, Closeable {
             SortedMap<Integer, Digest> segments = new TreeMap<>();
             outcomes.forEach(outcome -> segments.putAll(outcome.segments()));
             return new AttemptOutcome.Computed(
-                    outcomes.stream().map(this::attemptOf).toList(), new SegmentTable(segments));
+                    outcomes.stream().map(this::attemptOf).toList(), new SegmentTable(segments), basis);
         }
 
         private Attempt attemptOf(TaskOutcome outcome) {

@@ -1,5 +1,6 @@
 package io.quorate.engine.task;
 
+import com.google.common.collect.Lists;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import com.google.protobuf.ByteString;
@@ -270,12 +271,14 @@ final class LocalJobs {
                 }
                 progress.returnToJob();
                 loaded = LoadedJob.load(
-                        loader,
-                        specification.getClassName(),
-                        parameters,
-                        specification.getPartitionsList(),
-                        job.stripes().count(),
-                        files);
+                                loader,
+                                specification.getClassName(),
+                                parameters,
+                                specification.getPartitionsList(),
+                                job.stripes().count(),
+                                files)
+                        .withStripeStarts(
+                                Lists.transform(specification.getStripeStartsList(), ByteString::toByteArray));
             }
             progress.returnToJob();
             return loaded;

@@ -59,7 +59,7 @@ record TaskLoop(
             AttemptOutcome outcome = compute(task);
             progress.waitForSite();
             boolean goesOn = outcome instanceof AttemptOutcome.Computed computed
-                    ? streams.computed(computed.attempts(), computed.segments())
+                    ? streams.computed(computed)
                     : streams.failed(outcome);
             if (!goesOn) {
                 return;

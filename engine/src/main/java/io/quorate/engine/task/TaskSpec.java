@@ -49,7 +49,8 @@ record TaskSpec(
     }
 
     Slicing slicing() {
-        return new Slicing(slices, job.stripes().layout().size(round()));
+        return new Slicing(
+                slices, job.stripes().layout().size(round()) * (job.preparing() ? JobHandle.EXPECTED_GROWTH : 1));
     }
 
     TaskSpec withMemoryAtMost(long bytes) {

@@ -1,11 +1,8 @@
 package io.quorate.engine.task;
 
 import io.quorate.engine.model.AttemptOutcome;
-import io.quorate.engine.model.SegmentTable;
 import io.quorate.kernel.Piece;
-import io.quorate.protocol.wire.Attempt;
 import java.io.IOException;
-import java.util.List;
 
 /** The input and output of a batch's tasks. All calls come from the tasks' own thread. */
 public interface TaskStreams {
@@ -21,7 +18,7 @@ public interface TaskStreams {
     void write(Piece piece) throws IOException;
 
     /** Reports a task, and returns whether to run the next. */
-    boolean computed(List<Attempt> attempts, SegmentTable segments) throws IOException;
+    boolean computed(AttemptOutcome.Computed outcome) throws IOException;
 
     /** Reports a task that has no output, and returns whether to run the next. */
     boolean failed(AttemptOutcome outcome) throws IOException;

@@ -7,6 +7,7 @@ import com.google.protobuf.ByteString;
 import io.quorate.engine.model.MachineInfo;
 import io.quorate.engine.model.ProbeResult;
 import io.quorate.engine.model.ProbeResult.Finding;
+import io.quorate.engine.model.ShuffleId;
 import io.quorate.engine.plan.JobStages.Next;
 import io.quorate.protocol.wire.Attempt;
 import io.quorate.protocol.wire.EngineEvent;
@@ -110,9 +111,13 @@ class ChangingExecutorsTest {
         join("a1", "a2");
         Specification.Builder striped =
                 Specification.newBuilder().setMaps(1).addPartitions(1).setStripes(2);
-        planner.open(OpenJob.newBuilder().setJobId("job").setSpecification(striped).build(), List.of());
+        planner.open(
+                OpenJob.newBuilder().setJobId("job").setSpecification(striped).build(), List.of());
         int mapOfSecondStripe = 2;
-        planner.run(RunTasks.newBuilder().setJobId("job").addTasks(mapOfSecondStripe).build());
+        planner.run(RunTasks.newBuilder()
+                .setJobId("job")
+                .addTasks(mapOfSecondStripe)
+                .build());
         tick(0);
         JobStages job = planner.find(1).orElseThrow();
         job.start(0, 0, 1, "a1");
@@ -170,6 +175,6 @@ class ChangingExecutorsTest {
 
         assertThat(events).filteredOn(EngineEvent::hasAttempt).hasSize(2);
         assertThat(stages).extracting(Stage::round).containsExactly(0, 0, 1);
-        assertThat(stages.get(2).input().shuffles()).containsExactly(0);
+        assertThat(stages.get(2).input().shuffles()).map(ShuffleId::stage).containsExactly(0);
     }
 }

@@ -2,6 +2,7 @@ package io.quorate.engine.plan;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Lists;
 import com.google.common.primitives.Ints;
 import com.google.protobuf.ByteString;
 import io.quorate.engine.model.Assignment;
@@ -10,6 +11,7 @@ import io.quorate.engine.model.MachineInfo;
 import io.quorate.engine.model.OutputSnapshot;
 import io.quorate.engine.model.ProbeResult;
 import io.quorate.engine.model.SegmentTable;
+import io.quorate.engine.model.ShuffleId;
 import io.quorate.engine.model.TaskBatch;
 import io.quorate.engine.plan.JobStages.Next;
 import io.quorate.kernel.Digest;
@@ -403,7 +405,7 @@ final class FakeSpark {
         running.stream().filter(mayAdvance).forEach(task -> moves.add(task::advance));
         for (int number : neededStages()) {
             Stage stage = stages.get(number);
-            if (stage.input().shuffles().stream().allMatch(this::isComplete)) {
+            if (stage.input().shuffles().stream().map(ShuffleId::stage).allMatch(this::isComplete)) {
                 for (BatchId batch : batchesOf(number)) {
                     if (!stored.containsKey(batch) && !isUnderWay(batch)) {
                         freeMachines(stage)
@@ -468,7 +470,7 @@ final class FakeSpark {
         Set<Integer> needed = new TreeSet<>(unfinished);
         for (int number = stages.size() - 1; number >= 0; number--) {
             if (needed.contains(number) && !isComplete(number)) {
-                needed.addAll(stages.get(number).input().shuffles());
+                needed.addAll(Lists.transform(stages.get(number).input().shuffles(), ShuffleId::stage));
             }
         }
         return needed;
@@ -486,6 +488,7 @@ final class FakeSpark {
 
     private List<BatchId> inputOf(Stage stage) {
         return stage.input().shuffles().stream()
+                .map(ShuffleId::stage)
                 .flatMap(each -> batchesOf(each).stream())
                 .toList();
     }

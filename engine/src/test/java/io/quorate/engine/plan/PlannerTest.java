@@ -8,6 +8,7 @@ import io.quorate.engine.model.AttemptOutcome;
 import io.quorate.engine.model.MachineInfo;
 import io.quorate.engine.model.OutputSnapshot;
 import io.quorate.engine.model.ProbeResult;
+import io.quorate.engine.model.ShuffleId;
 import io.quorate.engine.model.TaskBatch;
 import io.quorate.engine.plan.JobStages.Next;
 import io.quorate.protocol.model.Digests;
@@ -127,7 +128,7 @@ class PlannerTest {
         Stage again = runOnA1(replacement);
 
         assertThat(tasksOf(again)).containsExactly(REDUCE, REDUCE + 1);
-        assertThat(again.input().shuffles()).containsExactly(0, replacement.number());
+        assertThat(again.input().shuffles()).map(ShuffleId::stage).containsExactly(0, replacement.number());
         assertThat(again.input().wanted().sources())
                 .filteredOn(source -> source.tasks().contains(5))
                 .extracting(OutputSnapshot.Source::run)

@@ -1,11 +1,15 @@
 package io.quorate.engine.scripted;
 
+import io.quorate.api.AdapterContext;
 import io.quorate.api.Bytes;
 import io.quorate.api.Context;
 import io.quorate.api.Job;
+import io.quorate.api.Mapper;
 import io.quorate.api.Parameters;
 import io.quorate.api.Plan;
+import io.quorate.api.RawSplit;
 import io.quorate.api.Round;
+import io.quorate.api.SplitMapper;
 import io.quorate.api.StripeKey;
 import io.quorate.api.Values;
 import java.nio.charset.Charset;
@@ -29,8 +33,11 @@ public final class ScriptedJob implements Job {
         if (firstParameter == null) {
             firstParameter = parameters.find("word").orElse("");
         }
-        Plan plan = Plan.map(() -> ScriptedJob::map)
-                .reduce(Round.of(() -> ScriptedJob::count))
+        Round counting = Round.of(() -> ScriptedJob::count);
+        Mapper mapper =
+                parameters.find("numbered").isPresent() ? (SplitMapper) ScriptedJob::mapNumbered : ScriptedJob::map;
+        Plan plan = Plan.map(() -> mapper)
+                .reduce(parameters.find("sorted").isPresent() ? counting.partitionedByRange() : counting)
                 .reduce(Round.of(() -> ScriptedJob::copy).inPartitions(1));
         return parameters.find("striped").isPresent() ? plan.stripedBy(StripeKey.ITSELF) : plan;
     }
@@ -39,6 +46,16 @@ public final class ScriptedJob implements Job {
         Bytes key = line.length() > 0 && line.byteAt(0) == '!' ? Bytes.of(misbehave(line.toString(), context)) : line;
         context.emit(key, Bytes.of("1"));
         context.counter("lines").add(1);
+    }
+
+    /** Counts the number of its task, as a Hadoop mapper could. Its lines have 32 bytes. */
+    private static void mapNumbered(RawSplit split, AdapterContext context) {
+        context.counter("numbers").add(context.index());
+        byte[] line = new byte[31];
+        for (long at = 0; at < split.lengthBytes(); at += line.length + 1) {
+            split.read(split.offsetBytes() + at, line, 0, line.length);
+            context.emit(Bytes.of(line), Bytes.of("1"));
+        }
     }
 
     private static String misbehave(String command, Context context) throws Exception {

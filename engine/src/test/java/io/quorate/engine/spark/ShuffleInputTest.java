@@ -42,7 +42,7 @@ class ShuffleInputTest {
     private List<Long> read(byte[]... blocks) throws IOException {
         ShuffleInput input = new ShuffleInput(WANTED, PARTITION, 0, 1);
         for (byte[] block : blocks) {
-            input.read(new ByteArrayInputStream(block), piece -> accepted.add(piece.task()));
+            input.read(new ByteArrayInputStream(block), 1, piece -> accepted.add(piece.task()));
         }
         return input.incompleteRuns();
     }

@@ -3,6 +3,7 @@ package io.quorate.engine.spark;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.quorate.engine.EngineProperties;
+import io.quorate.engine.plan.KeptMaps;
 import io.quorate.engine.task.MachineSettings;
 import java.nio.file.Path;
 import java.util.Map;
@@ -25,6 +26,7 @@ class SparkSettingsTest {
                 "",
                 0,
                 Map.of("spark.executor.cores", cores),
+                KeptMaps.Settings.DEFAULT,
                 new MachineSettings("/store", Map.of(), "", 1, MachineSettings.Compression.NONE));
 
         assertThat(SparkSettings.of(settings, Path.of("scratch")).getSizeAsMb("spark.executor.memoryOverhead", "384m"))

@@ -1,0 +1,217 @@
+package io.quorate.engine;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import com.google.common.collect.Interner;
+import com.google.common.collect.Interners;
+import com.google.common.collect.Lists;
+import com.google.common.util.concurrent.ThreadFactoryBuilder;
+import com.google.common.util.concurrent.Uninterruptibles;
+import io.quorate.engine.model.HashingResult;
+import io.quorate.engine.plan.Planner;
+import io.quorate.engine.plan.Preparation;
+import io.quorate.protocol.evidence.Limits;
+import io.quorate.protocol.model.Manifests;
+import io.quorate.protocol.wire.CutStripes;
+import io.quorate.protocol.wire.EngineEvent;
+import io.quorate.protocol.wire.Manifest;
+import io.quorate.protocol.wire.ManifestFile;
+import io.quorate.protocol.wire.PrepareFiles;
+import io.quorate.protocol.wire.Prepared;
+import io.quorate.protocol.wire.Specification;
+import io.quorate.protocol.wire.StripesCut;
+import io.quorate.protocol.wire.SurveyFiles;
+import io.quorate.protocol.wire.Surveyed;
+import io.quorate.store.HashMemory;
+import io.quorate.store.UnhashedFile;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.UnaryOperator;
+
+/** Does the I/O of each {@link Preparation}. Each command has a thread, and those for one root take turns. */
+final class Preparer {
+    private static final Duration POLL_INTERVAL = Duration.ofMillis(20);
+
+    private final Engine engine;
+    private final SplitLocator locator;
+    private final Interner<String> locks = Interners.newWeakInterner();
+    private final ExecutorService threads = Executors.newCachedThreadPool(new ThreadFactoryBuilder()
+            .setNameFormat("prepare-%d")
+            .setDaemon(true)
+            .build());
+
+    Preparer(Engine engine, SplitLocator locator) {
+        this.engine = engine;
+        this.locator = locator;
+    }
+
+    /** Returns at once. It is a survey whose new files are mapped after the listing. That hashes what the maps did not. */
+    void prepare(PrepareFiles request) {
+        inTurn(request.getRoot(), id -> {
+            Prepared.Builder answer = Prepared.newBuilder().setRequest(request.getRequest());
+            long[] rememberedBytes = {0};
+            UnaryOperator<HashingResult.Listed> mapping = listed -> {
+                rememberedBytes[0] = listed.known().values().stream()
+                        .mapToLong(ManifestFile::getLengthBytes)
+                        .sum();
+                return listed.files().isEmpty() ? listed : map(id, request, listed, answer);
+            };
+            CompletableFuture<Surveyed> surveyed = new CompletableFuture<>();
+            SurveyFiles survey = SurveyFiles.newBuilder()
+                    .setRoot(request.getRoot())
+                    .setOnlyNewFiles(true)
+                    .build();
+            engine.act(() -> engine.survey(survey, mapping, surveyed::complete));
+            Surveyed.Builder files = surveyed.join().toBuilder();
+            return EngineEvent.newBuilder()
+                    .setPrepared(answer.setSurveyed(files.setRememberedBytes(rememberedBytes[0])));
+        });
+    }
+
+    private HashingResult.Listed map(
+            String id, PrepareFiles request, HashingResult.Listed listed, Prepared.Builder answer) {
+        Map<String, ManifestFile> known = new HashMap<>(listed.known());
+        try {
+            Specification program = request.getSpecification();
+            int stripes = Math.max(1, program.getStripes());
+            checkArgument(
+                    program.getStripeStartsCount() == stripes - 1
+                            && request.getStripesList().stream().allMatch(stripe -> stripe >= 0 && stripe < stripes),
+                    "the stripes or their starts are malformed");
+            Manifest files = Manifests.of(Lists.transform(
+                    listed.files(),
+                    file -> known.getOrDefault(file.path(), unhashed(file.path(), file.lengthBytes()))));
+            answer.mergeFrom(run(id, request, files, 1, file -> known.put(file.getPath(), file), Preparation::finish)
+                    .build());
+            if (known.size() < listed.files().size()) {
+                // The survey fails if one of the other files has been renamed meanwhile, and this work should not be
+                // lost.
+                locator.store()
+                        .hashMemory()
+                        .remember(
+                                request.getRoot(),
+                                Manifests.of(known.values()),
+                                HashMemory.stampsOf(listed.files(), listed.epochMillis()));
+            }
+        } catch (IOException | RuntimeException e) {
+            answer.setWhyMissing(describe(e));
+        }
+        return new HashingResult.Listed(listed.files(), listed.epochMillis(), known);
+    }
+
+    /** Returns at once. The sample runs the job's code, so it is taken by a job of one map. */
+    void cut(CutStripes request) {
+        inTurn(request.getRoot(), id -> {
+            StripesCut.Builder answer = StripesCut.newBuilder();
+            try {
+                List<ManifestFile> files = request.getFilesCount() > 0
+                        ? Lists.transform(
+                                request.getFilesList(), file -> unhashed(file.getPath(), file.getLengthBytes()))
+                        : Lists.transform(
+                                locator.store().inputs().listDelivered(request.getRoot()),
+                                file -> unhashed(file.path(), file.lengthBytes()));
+                checkArgument(!files.isEmpty(), "the store has no files under %s", request.getRoot());
+                PrepareFiles sample = PrepareFiles.newBuilder()
+                        .setRoot(request.getRoot())
+                        .setSpecification(request.getSpecification().toBuilder()
+                                .clearStripeStarts()
+                                .setSplitBytes(1
+                                        + files.stream()
+                                                .mapToLong(ManifestFile::getLengthBytes)
+                                                .max()
+                                                .orElseThrow()))
+                        .addStripes(0)
+                        .build();
+                if (request.getSpecification().getStripes() > 1) {
+                    answer = run(id, sample, Manifests.of(files), files.size(), file -> {}, Preparation::cut);
+                }
+            } catch (IOException | RuntimeException e) {
+                answer.setError(describe(e));
+            }
+            return EngineEvent.newBuilder().setStripesCut(answer.setRequest(request.getRequest()));
+        });
+    }
+
+    /** No client can give a job such an ID. */
+    private void inTurn(String root, Function<String, EngineEvent.Builder> work) {
+        String id = locks.intern("prepare:" + root.replaceAll("\\W", "-"));
+        threads.execute(() -> {
+            synchronized (id) {
+                EngineEvent answer = work.apply(id).build();
+                engine.act(() -> engine.send(answer));
+            }
+        });
+    }
+
+    private <T> T run(
+            String id,
+            PrepareFiles request,
+            Manifest files,
+            int splitsPerMap,
+            Consumer<ManifestFile> hashed,
+            Function<Preparation, T> finish)
+            throws IOException {
+        Specification.Builder job = request.getSpecification().toBuilder();
+        checkArgument(job.getSplitBytes() > 0 && job.getPartitionsCount() > 0, "the layout is malformed");
+        long maps = Manifests.countSplits(files, job.getSplitBytes()) / splitsPerMap;
+        checkArgument(
+                maps <= Limits.MAX_TASKS / Math.max(1, job.getStripes()),
+                "a job has at most %s tasks; use larger splits",
+                Limits.MAX_TASKS);
+        job.setDataset(request.getRoot())
+                .setManifestDigest(locator.store().blobs().put(files.toByteString()))
+                .setMaps((int) maps)
+                .setSplitsPerMap(splitsPerMap);
+        Preparation preparation = decide(planner -> {
+            Preparation opened = planner.prepare(
+                    id, request.toBuilder().setSpecification(job).build(), files);
+            engine.run(opened.start());
+            return opened;
+        });
+        try {
+            for (boolean running = true; running; ) {
+                running = decide(planner -> preparation.isRunning());
+                for (Preparation.Hashed file : decide(planner -> preparation.advance())) {
+                    ManifestFile indexed =
+                            locator.store().inputs().index(file.path(), file.lengthBytes(), List.of(file.sums()));
+                    engine.act(() -> preparation.indexed(file.file(), indexed));
+                    hashed.accept(indexed);
+                }
+                Uninterruptibles.sleepUninterruptibly(running ? POLL_INTERVAL : Duration.ZERO);
+            }
+        } catch (IOException | RuntimeException e) {
+            engine.act(() -> engine.close(preparation));
+            throw e;
+        }
+        // In one step, so that no job finds an output whose shuffle has not been handed over.
+        return decide(planner -> {
+            T answer = finish.apply(preparation);
+            engine.close(preparation);
+            return answer;
+        });
+    }
+
+    private <T> T decide(Function<Planner, T> decision) {
+        return engine.decide(decision).orElseThrow(() -> new IllegalStateException("Spark has stopped"));
+    }
+
+    private static ManifestFile unhashed(String path, long lengthBytes) {
+        return ManifestFile.newBuilder()
+                .setPath(path)
+                .setLengthBytes(lengthBytes)
+                .setDigest(UnhashedFile.NO_DIGEST)
+                .build();
+    }
+
+    private static String describe(Exception e) {
+        return e instanceof IllegalArgumentException ? String.valueOf(e.getMessage()) : e.toString();
+    }
+}

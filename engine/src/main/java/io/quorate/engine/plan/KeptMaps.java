@@ -1,0 +1,234 @@
+package io.quorate.engine.plan;
+
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
+import com.google.common.math.LongMath;
+import com.google.protobuf.ByteString;
+import io.quorate.engine.model.JobHandle;
+import io.quorate.engine.model.MachineInfo;
+import io.quorate.engine.model.ShuffleId;
+import io.quorate.protocol.evidence.Limits;
+import io.quorate.protocol.model.Digests;
+import io.quorate.protocol.model.Hasher;
+import io.quorate.protocol.model.Manifests;
+import io.quorate.protocol.wire.Attempt;
+import io.quorate.protocol.wire.Kept;
+import io.quorate.protocol.wire.KeptOutputs;
+import io.quorate.protocol.wire.Manifest;
+import io.quorate.protocol.wire.ManifestFile;
+import io.quorate.protocol.wire.Specification;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/**
+ * The map outputs that have outlived their jobs. An output is found by two digests, which together cover all that it can
+ * depend on: that of the program and its layout, and that of its splits. They live in Spark's shuffle files and in this
+ * process only, so a new release starts with none.
+ */
+public final class KeptMaps {
+    /** With their counters they take some 250 MB of the driver's heap. */
+    private static final int MOST_OUTPUTS = 1 << 19;
+
+    /** @param outliveExecutors whether a shuffle service serves the files of executors that are gone */
+    public record Settings(long bytesPerMachine, Duration age, boolean outliveExecutors) {
+        public static final Settings DEFAULT = new Settings(100L << 30, Duration.ofHours(36), false);
+    }
+
+    /** Outputs belong to the root that was prepared, or else to the manifest of the job that left them. */
+    record Key(ByteString layout, String root, ByteString manifest) {}
+
+    /**
+     * @param attempts one for each of the stripes
+     * @param shuffleBytes of its whole shuffle, which stays on the disks as long as any of its outputs is kept
+     */
+    record Output(List<Integer> stripes, List<Attempt> attempts, RoundState.Place place, long shuffleBytes) {}
+
+    /** The outputs are listed under the digests of their splits. */
+    private record Group(KeptOutputs.Builder summary, ListMultimap<ByteString, Output> outputs) {}
+
+    private final Settings settings;
+    private final ExecutorRegistry executors;
+
+    /** Those that were added to last come last. */
+    private final Map<Key, Group> groups = new LinkedHashMap<>();
+
+    private Set<String> quarantined = Set.of();
+    private long nowEpochMillis;
+    private boolean changed;
+
+    KeptMaps(Settings settings, ExecutorRegistry executors) {
+        this.settings = settings;
+        this.executors = executors;
+    }
+
+    /** Covers every field of a specification, also one that is added later, but for those that {@link #digestsOfMaps} stands for. */
+    static ByteString layoutOf(Specification specification) {
+        return Digests.sha256(withoutDataset(specification)
+                .setStripes(Math.max(1, specification.getStripes()))
+                .clearSplitsPerMap()
+                .build()
+                .toByteString());
+    }
+
+    static Specification.Builder withoutDataset(Specification specification) {
+        return specification.toBuilder().clearDataset().clearManifestDigest().clearMaps();
+    }
+
+    /** A line may cross into any later split, and the first bytes give the format, so the whole file counts. */
+    static List<ByteString> digestsOfMaps(JobHandle job, Manifest manifest) {
+        return job.splitsByMap(manifest).stream()
+                .map(splits -> {
+                    Hasher hasher = new Hasher("quorate kept map");
+                    for (Manifests.Split split : splits) {
+                        ManifestFile file = manifest.getFiles(split.file());
+                        hasher.add(file.getPath()).add(file.getLengthBytes()).add(file.getDigest());
+                        hasher.add(split.offsetBytes()).add(split.lengthBytes());
+                    }
+                    return hasher.finish();
+                })
+                .toList();
+    }
+
+    long limitBytes() {
+        return LongMath.saturatedMultiply(
+                settings.bytesPerMachine(), Math.max(1, executors.names().size()));
+    }
+
+    /** How much more may be kept under this key, if all others give way. */
+    long roomBytes(Key key) {
+        return limitBytes() - bytesOf(outputs(key::equals));
+    }
+
+    boolean hasAny(Predicate<Key> usable) {
+        return outputs(usable).findAny().isPresent();
+    }
+
+    /** An output of the map that has all of these stripes. */
+    Optional<Output> find(Predicate<Key> usable, ByteString map, List<Integer> stripes) {
+        return groups(usable)
+                .flatMap(group -> group.outputs().get(map).stream())
+                .filter(output -> output.stripes().containsAll(stripes))
+                .findFirst();
+    }
+
+    /** Adds outputs. Those of the key's maps that are no longer among the current ones are dropped. */
+    void keep(
+            Key key, KeptOutputs description, ListMultimap<ByteString, Output> added, Predicate<ByteString> isCurrent) {
+        Group earlier = groups.remove(key);
+        Group group = new Group(
+                description.toBuilder()
+                        .setSinceEpochMillis(
+                                earlier == null
+                                        ? nowEpochMillis
+                                        : earlier.summary().getSinceEpochMillis()),
+                earlier == null ? ArrayListMultimap.create(added.keySet().size(), 1) : earlier.outputs());
+        group.outputs().keySet().removeIf(isCurrent.negate());
+        added.forEach((map, output) -> {
+            if (isSound(output.place().holder())) {
+                group.outputs().get(map).removeIf(old -> output.stripes().containsAll(old.stripes()));
+                group.outputs().put(map, output);
+            }
+        });
+        groups.put(key, group);
+        // The latest may pass the limit in bytes by the maps that were running when it was reached.
+        while (groups.size() > Limits.MAX_KEPT_LAYOUTS
+                || countOf(outputs(any -> true)) > MOST_OUTPUTS
+                || (groups.size() > 1 && bytesOf(outputs(any -> true)) > limitBytes())) {
+            groups.remove(groups.keySet().iterator().next());
+        }
+        changed = true;
+    }
+
+    /** The map's result is in doubt for these stripes, so no job gets a kept output of it again. */
+    void drop(ByteString layout, ByteString map, List<Integer> stripes) {
+        groups(key -> key.layout().equals(layout))
+                .forEach(group -> changed |=
+                        group.outputs().get(map).removeIf(output -> !Collections.disjoint(output.stripes(), stripes)));
+    }
+
+    void quarantine(List<String> machines) {
+        quarantined = Set.copyOf(machines);
+        dropUnsound();
+    }
+
+    void dropUnsound() {
+        dropIf(output -> !isSound(output.place().holder()));
+    }
+
+    private boolean isSound(MachineInfo holder) {
+        return !quarantined.contains(holder.name())
+                && (settings.outliveExecutors()
+                        || executors.find(holder.executor()).isPresent());
+    }
+
+    /** Spark deletes only whole shuffles, so all of those go that have a file on this machine. */
+    void freeDisk(String machine) {
+        Set<ShuffleId> there = shufflesOf(outputs(any -> true)
+                .filter(output -> output.place().holder().name().equals(machine)));
+        dropIf(output -> there.contains(output.place().shuffle()));
+    }
+
+    private void dropIf(Predicate<Output> unwanted) {
+        groups.values().forEach(group -> changed |= group.outputs().values().removeIf(unwanted));
+    }
+
+    /** Drops what has been kept for too long. */
+    public void setTime(long epochMillis) {
+        nowEpochMillis = epochMillis;
+        changed |= groups.values()
+                .removeIf(group -> epochMillis - group.summary().getSinceEpochMillis()
+                        > settings.age().toMillis());
+    }
+
+    /** Whether anything has been kept or dropped since this was last asked. */
+    boolean takeChange() {
+        boolean was = changed;
+        changed = false;
+        return was;
+    }
+
+    Set<ShuffleId> shuffles() {
+        return shufflesOf(outputs(any -> true));
+    }
+
+    Kept describe() {
+        Kept.Builder kept = Kept.newBuilder().setLimitBytes(limitBytes());
+        groups.forEach((key, group) -> kept.addLayouts(
+                0, group.summary().setOutputs(countOf(outputs(key::equals))).setBytes(bytesOf(outputs(key::equals)))));
+        return kept.build();
+    }
+
+    private Stream<Group> groups(Predicate<Key> which) {
+        return groups.entrySet().stream()
+                .filter(group -> which.test(group.getKey()))
+                .map(Map.Entry::getValue);
+    }
+
+    private Stream<Output> outputs(Predicate<Key> which) {
+        return groups(which).flatMap(group -> group.outputs().values().stream());
+    }
+
+    private static Set<ShuffleId> shufflesOf(Stream<Output> outputs) {
+        return outputs.map(output -> output.place().shuffle()).collect(Collectors.toCollection(HashSet::new));
+    }
+
+    private static long countOf(Stream<Output> outputs) {
+        return outputs.mapToLong(output -> output.stripes().size()).sum();
+    }
+
+    static long bytesOf(Stream<Output> outputs) {
+        Map<ShuffleId, Long> bytes = new HashMap<>();
+        outputs.forEach(output -> bytes.put(output.place().shuffle(), output.shuffleBytes()));
+        return bytes.values().stream().mapToLong(Long::longValue).sum();
+    }
+}

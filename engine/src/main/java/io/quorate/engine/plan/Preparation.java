@@ -1,0 +1,208 @@
+package io.quorate.engine.plan;
+
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Lists;
+import com.google.protobuf.ByteString;
+import io.quorate.engine.model.JobHandle;
+import io.quorate.protocol.evidence.Limits;
+import io.quorate.protocol.model.Manifests;
+import io.quorate.protocol.model.Stripes;
+import io.quorate.protocol.wire.Attempt;
+import io.quorate.protocol.wire.EngineEvent;
+import io.quorate.protocol.wire.KeptOutputs;
+import io.quorate.protocol.wire.Manifest;
+import io.quorate.protocol.wire.ManifestFile;
+import io.quorate.protocol.wire.PrepareFiles;
+import io.quorate.protocol.wire.Prepared;
+import io.quorate.protocol.wire.RunTasks;
+import io.quorate.protocol.wire.StripesCut;
+import io.quorate.store.ChunkSums;
+import io.quorate.store.ChunksRead;
+import io.quorate.store.FileSums;
+import io.quorate.store.UnhashedFile;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.IntStream;
+
+/**
+ * Runs the maps of a root that have no kept output, as a job of the engine's own. The maps of a new file also hash it.
+ * Their outputs are kept under the digest that their own chunks add up to, and not at all if they add up to none.
+ */
+public final class Preparation {
+    /** A new file that has been read to its end. The shell stores its index, and calls {@link #indexed}. */
+    public record Hashed(int file, String path, long lengthBytes, ChunkSums sums) {}
+
+    private final PrepareFiles request;
+    private final JobStages job;
+    private final KeptMaps kept;
+    private final KeptMaps.Key key;
+    private final List<EngineEvent> events;
+    private final List<Integer> stripes;
+    private final Manifest.Builder manifest;
+    private final List<List<Manifests.Split>> splits;
+    private final long roomBytes;
+    private final int[] unreadSplits;
+    private final Map<Integer, FileSums> partlyRead = new HashMap<>();
+
+    /** By map, its first run. Only that one's chunks go into the digest, and a later run may have read other bytes. */
+    private final Map<Integer, Long> firstRuns = new HashMap<>();
+
+    private Optional<List<ByteString>> starts = Optional.empty();
+    private String whyMissing = "";
+    private boolean stopping;
+
+    Preparation(PrepareFiles request, Manifest files, JobStages job, KeptMaps kept, List<EngineEvent> events) {
+        this.request = request;
+        this.job = job;
+        this.kept = kept;
+        this.key = new KeptMaps.Key(KeptMaps.layoutOf(request.getSpecification()), request.getRoot(), ByteString.EMPTY);
+        this.roomBytes = job.job().onlyCutsStripes() ? Long.MAX_VALUE : kept.roomBytes(key);
+        this.events = events;
+        this.stripes = request.getStripesList().stream().distinct().sorted().toList();
+        this.manifest = files.toBuilder();
+        this.splits = job.job().splitsByMap(files);
+        this.unreadSplits = new int[files.getFilesCount()];
+        splits.forEach(ofMap -> unreadSplits[ofMap.get(0).file()]++);
+    }
+
+    public JobHandle job() {
+        return job.job();
+    }
+
+    /** The maps to ask for. */
+    public RunTasks start() {
+        RunTasks.Builder tasks = RunTasks.newBuilder().setJobId(job().id());
+        if (!stripes.isEmpty() && mayGoOn()) {
+            job.reuse().rounds().newScan(stripes);
+            Stripes numbers = job().stripes();
+            List<ByteString> maps = KeptMaps.digestsOfMaps(job(), manifest.build());
+            IntStream.range(0, maps.size())
+                    .filter(map ->
+                            kept.find(key::equals, maps.get(map), stripes).isEmpty())
+                    .forEach(map -> tasks.addTasks(numbers.jobTask(stripes.get(0), map)));
+        }
+        return tasks.build();
+    }
+
+    private boolean mayGoOn() {
+        if (job.reuse().writtenBytes() >= roomBytes) {
+            stop("the site keeps no more than " + (kept.limitBytes() >> 20) + " MiB; its engine.keep_size sets that");
+        }
+        return !stopping;
+    }
+
+    private void stop(String why) {
+        whyMissing = why;
+        stopping = true;
+    }
+
+    public boolean isRunning() {
+        return job.hasUnfinishedStage() || job.reuse().rounds().all().stream().anyMatch(RoundState::hasWaiting);
+    }
+
+    /** Takes note of the maps that have ended, and returns the files that they have completed. */
+    public List<Hashed> advance() {
+        events.stream().map(EngineEvent::getAttempt).forEach(this::explain);
+        events.clear();
+        List<Hashed> complete = new ArrayList<>();
+        for (Reuse.Mapped mapped : job.reuse().takeMapped()) {
+            if (!mapped.basis().reusable()) {
+                stop(
+                        "this job's maps depend on the whole dataset, since it sorts, or its mapper sees its task's number");
+            } else if (job().onlyCutsStripes()) {
+                starts = Optional.of(mapped.basis().stripeStarts());
+            } else if (firstRuns.putIfAbsent(mapped.task(), mapped.run()) == null) {
+                addChunks(
+                                splits.get(mapped.task()).get(0).file(),
+                                mapped.basis().chunks())
+                        .ifPresent(complete::add);
+            }
+        }
+        if (!mayGoOn()) {
+            job.windDown();
+        }
+        return complete;
+    }
+
+    private void explain(Attempt attempt) {
+        if (whyMissing.isEmpty() && attempt.hasTrouble()) {
+            whyMissing = attempt.getTrouble().getDescription();
+        } else if (whyMissing.isEmpty() && attempt.getResult().getFailureValue() != 0) {
+            whyMissing = "the job fails on " + attempt.getInput() + ": "
+                    + attempt.getDetail().lines().findFirst().orElse("");
+        }
+    }
+
+    private Optional<Hashed> addChunks(int index, ChunksRead chunks) {
+        ManifestFile file = manifest.getFiles(index);
+        if (isHashed(index)) {
+            return Optional.empty();
+        }
+        partlyRead
+                .computeIfAbsent(index, any -> new FileSums(file.getLengthBytes()))
+                .add(chunks);
+        if (--unreadSplits[index] > 0) {
+            return Optional.empty();
+        }
+        Optional<ChunkSums> sums = partlyRead.remove(index).whole();
+        if (sums.isEmpty()) {
+            whyMissing = file.getPath() + " was not read whole, or changed while it was read";
+        }
+        return sums.map(all -> new Hashed(index, file.getPath(), file.getLengthBytes(), all));
+    }
+
+    private boolean isHashed(int file) {
+        return !manifest.getFiles(file).getDigest().equals(UnhashedFile.NO_DIGEST);
+    }
+
+    public void indexed(int file, ManifestFile withDigest) {
+        manifest.setFiles(file, withDigest);
+    }
+
+    /** The answer of a preparation that only cuts stripes. Keys that are alike for too long share a stripe. */
+    public StripesCut.Builder cut() {
+        return starts.map(cuts -> StripesCut.newBuilder()
+                        .addAllStripeStarts(Lists.transform(
+                                cuts,
+                                start -> start.substring(0, Math.min(start.size(), Limits.MAX_STRIPE_START_BYTES)))))
+                .orElse(StripesCut.newBuilder().setError("the files cannot be sampled: " + whyMissing));
+    }
+
+    /** Keeps the outputs. Call it once nothing is running, since Spark has stored them all by then. */
+    public Prepared.Builder finish() {
+        List<ByteString> maps = KeptMaps.digestsOfMaps(job(), manifest.build());
+        ListMultimap<ByteString, KeptMaps.Output> added = ArrayListMultimap.create();
+        firstRuns.forEach((map, run) -> {
+            RoundState scan = job.reuse().rounds().of(0, stripes.get(0));
+            scan.output(map)
+                    .filter(output -> output.run() == run
+                            && isHashed(splits.get(map).get(0).file()))
+                    .ifPresent(output -> added.put(maps.get(map), job.reuse().toKeep(scan, output)));
+        });
+        KeptOutputs description = KeptOutputs.newBuilder()
+                .setSpecification(
+                        KeptMaps.withoutDataset(request.getSpecification()).clearSplitsPerMap())
+                .setPreparedRoot(request.getRoot())
+                .setNote(request.getNote())
+                .build();
+        kept.keep(key, description, added, stripes.isEmpty() ? any -> true : Set.copyOf(maps)::contains);
+        List<ByteString> present = maps.stream()
+                .filter(map -> kept.find(key::equals, map, stripes).isPresent())
+                .toList();
+        long fresh = present.stream().filter(added::containsKey).count();
+        long missing = (long) (maps.size() - present.size()) * stripes.size();
+        return Prepared.newBuilder()
+                .setNewMaps(fresh * stripes.size())
+                .setEarlierMaps((present.size() - fresh) * stripes.size())
+                .setMissingMaps(missing)
+                .setWhyMissing(
+                        missing == 0
+                                ? ""
+                                : whyMissing.isEmpty() ? "their machine failed or is in quarantine" : whyMissing);
+    }
+}

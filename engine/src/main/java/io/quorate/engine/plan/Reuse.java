@@ -1,0 +1,252 @@
+package io.quorate.engine.plan;
+
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Interner;
+import com.google.common.collect.Interners;
+import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Multiset;
+import com.google.protobuf.ByteString;
+import io.quorate.engine.model.JobHandle;
+import io.quorate.engine.model.MapBasis;
+import io.quorate.engine.model.ShuffleId;
+import io.quorate.protocol.evidence.Limits;
+import io.quorate.protocol.model.Manifests;
+import io.quorate.protocol.wire.Attempt;
+import io.quorate.protocol.wire.KeepOutputs;
+import io.quorate.protocol.wire.KeptOutputs;
+import io.quorate.protocol.wire.Manifest;
+import io.quorate.protocol.wire.OpenJob;
+import io.quorate.protocol.wire.Specification;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+
+/** What one job takes from the {@link KeptMaps}, and what it leaves there. */
+public final class Reuse {
+    /** So many maps show in which scans a stripe's outputs were made. */
+    private static final int MAPS_TO_LOOK_AT = 32;
+
+    /** A map that a preparation has computed. */
+    record Mapped(int task, long run, MapBasis basis) {}
+
+    private final JobHandle job;
+    private final JobRounds rounds;
+    private final KeptMaps kept;
+    private final ByteString layout;
+    private final Predicate<KeptMaps.Key> usable;
+    private final SegmentSums unknownSums;
+
+    /** The kept shuffles that the job's reduces may read, which must stay until it is closed. */
+    private final Set<ShuffleId> inUse = new HashSet<>();
+
+    private final Map<ShuffleId, Long> writtenBytes = new HashMap<>();
+    private final Interner<Optional<List<ByteString>>> starts = Interners.newStrongInterner();
+    private final List<Mapped> mapped = new ArrayList<>();
+
+    /** By map, the digest of its splits. Empty until the manifest is known. */
+    private List<ByteString> maps = List.of();
+
+    private Optional<KeepOutputs> verdict = Optional.empty();
+
+    Reuse(JobHandle job, OpenJob request, KeptMaps kept) {
+        this.job = job;
+        this.rounds = new JobRounds(job);
+        this.kept = kept;
+        this.layout = KeptMaps.layoutOf(job.specification());
+        this.unknownSums = SegmentSums.unknown(job.layout());
+        Set<ByteString> manifests = Set.copyOf(request.getReuseManifestsList());
+        this.usable = key -> key.layout().equals(layout)
+                && (key.root().isEmpty() ? manifests.contains(key.manifest()) : request.getReusePrepared());
+    }
+
+    JobHandle job() {
+        return job;
+    }
+
+    JobRounds rounds() {
+        return rounds;
+    }
+
+    Set<ShuffleId> inUse() {
+        return inUse;
+    }
+
+    /** Whether the manifest should be read, because the job could reuse outputs or is to leave some. */
+    public boolean needsManifest() {
+        return maps.isEmpty()
+                && (kept.hasAny(usable) || verdict.filter(KeepOutputs::getLeave).isPresent());
+    }
+
+    public void setManifest(Manifest manifest) {
+        long splits = Manifests.countSplits(manifest, job.specification().getSplitBytes());
+        if ((splits - 1) / Math.max(1, job.specification().getSplitsPerMap()) + 1
+                == job.specification().getMaps()) {
+            maps = KeptMaps.digestsOfMaps(job, manifest);
+        }
+    }
+
+    /** Whether a map that the coordinator names has a kept output. */
+    public boolean isKept(int jobTask) {
+        return !maps.isEmpty()
+                && find(job.ownTask(jobTask), List.of(job.stripes().stripeOf(jobTask)))
+                        .isPresent();
+    }
+
+    private Optional<KeptMaps.Output> find(int map, List<Integer> stripes) {
+        return map < maps.size() ? kept.find(usable, maps.get(map), stripes) : Optional.empty();
+    }
+
+    /**
+     * Those of the stripes that should share a scan. A scan can reuse only an output that has all of its stripes, so
+     * stripes stay apart if their outputs were made apart, or if only one of them has any.
+     */
+    List<List<Integer>> scansOf(List<Integer> stripes) {
+        return stripes.stream().collect(Collectors.groupingBy(this::usualScanOf)).values().stream()
+                .filter(scan -> scan.size() > 1)
+                .toList();
+    }
+
+    private List<Integer> usualScanOf(int stripe) {
+        Multiset<List<Integer>> scans = HashMultiset.create();
+        for (int map = 0; map < maps.size(); map += 1 + maps.size() / MAPS_TO_LOOK_AT) {
+            scans.add(find(map, List.of(stripe)).map(KeptMaps.Output::stripes).orElse(List.of()));
+        }
+        return scans.elementSet().stream()
+                .filter(scan -> !scan.isEmpty())
+                .max(Comparator.comparingInt(scans::count))
+                .orElse(List.of());
+    }
+
+    /**
+     * Gives the scan the map's kept output, and returns whether there was one.
+     *
+     * @param inDoubt whether the map is to be computed afresh, because it lost a vote or could not be read
+     */
+    boolean takeKept(RoundState scan, int map, boolean inDoubt) {
+        if (inDoubt) {
+            drop(map, scan.stripes());
+        }
+        Optional<KeptMaps.Output> found = find(map, scan.stripes());
+        found.ifPresent(output -> {
+            List<Attempt> attempts = scan.stripes().stream()
+                    .map(stripe -> output.attempts().get(output.stripes().indexOf(stripe)).toBuilder()
+                            .setJobId(job.id())
+                            .setTask(map)
+                            .setReused(true)
+                            .build())
+                    .toList();
+            inUse.add(output.place().shuffle());
+            scan.put(map, new RoundState.Output(attempts, output.place(), unknownSums, 0, Optional.empty()));
+        });
+        return found.isPresent();
+    }
+
+    private void drop(int map, List<Integer> stripes) {
+        if (map < maps.size()) {
+            kept.drop(layout, maps.get(map), stripes);
+        }
+    }
+
+    /** Notes what a run has computed. */
+    RoundState.Output outputOf(RunState run, int task, TaskReport.Computed computed) {
+        ShuffleId shuffle = new ShuffleId(job.serial(), run.stage.number());
+        computed.attempts()
+                .forEach(each -> writtenBytes.merge(shuffle, each.getResult().getOutputBytes(), Long::sum));
+        MapBasis basis = computed.basis();
+        if (job.preparing()) {
+            mapped.add(new Mapped(task, run.id, basis));
+        }
+        return new RoundState.Output(
+                computed.attempts(),
+                new RoundState.Place(shuffle, run.id, task, run.machine),
+                computed.fingerprints(),
+                run.inputFingerprint,
+                starts.intern(Optional.of(basis.stripeStarts()).filter(any -> basis.reusable())));
+    }
+
+    List<Mapped> takeMapped() {
+        List<Mapped> taken = List.copyOf(mapped);
+        mapped.clear();
+        return taken;
+    }
+
+    long writtenBytes() {
+        return writtenBytes.values().stream().mapToLong(Long::longValue).sum();
+    }
+
+    KeptMaps.Output toKeep(RoundState scan, RoundState.Output output) {
+        return new KeptMaps.Output(
+                scan.stripes(),
+                output.attempts(),
+                output.place(),
+                writtenBytes.get(output.place().shuffle()));
+    }
+
+    /** The job has ended. This takes effect when it is closed. */
+    public void ended(KeepOutputs how) {
+        verdict = Optional.of(how);
+    }
+
+    void close() {
+        if (verdict.isEmpty() || maps.isEmpty()) {
+            return;
+        }
+        Set<Integer> doubtful = Set.copyOf(verdict.get().getDoubtfulTasksList());
+        doubtful.stream()
+                .filter(job.stripes()::contains)
+                .forEach(task -> drop(job.ownTask(task), List.of(job.stripes().stripeOf(task))));
+        if (verdict.get().getLeave()) {
+            leave(doubtful);
+        }
+    }
+
+    /** A machine may have sampled other starts than the rest, so the outputs are sorted by theirs, and the most are kept. */
+    private void leave(Set<Integer> doubtful) {
+        Map<List<ByteString>, ListMultimap<ByteString, KeptMaps.Output>> byStarts = new HashMap<>();
+        Function<List<ByteString>, ListMultimap<ByteString, KeptMaps.Output>> with =
+                cuts -> byStarts.computeIfAbsent(cuts, key -> ArrayListMultimap.create());
+        for (RoundState scan : rounds.all()) {
+            for (int map : scan.round() == 0 ? scan.wanted() : Set.<Integer>of()) {
+                if (scan.isPending(map)
+                        || scan.stripes().stream().anyMatch(stripe -> doubtful.contains(job.jobTask(map, stripe)))) {
+                    continue;
+                }
+                RoundState.Output output = scan.output(map).orElseThrow();
+                if (output.attempts().get(0).getReused()) {
+                    find(map, scan.stripes())
+                            .ifPresent(same -> with.apply(job.specification().getStripeStartsList())
+                                    .put(maps.get(map), same));
+                } else {
+                    output.reusableWith().ifPresent(cuts -> with.apply(cuts).put(maps.get(map), toKeep(scan, output)));
+                }
+            }
+        }
+        byStarts.entrySet().stream()
+                .max(Comparator.comparingInt(entry -> entry.getValue().size()))
+                .filter(most -> most.getKey().stream().allMatch(start -> start.size() <= Limits.MAX_STRIPE_START_BYTES))
+                .filter(most -> KeptMaps.bytesOf(most.getValue().values().stream()) <= kept.limitBytes())
+                .ifPresent(most -> {
+                    Specification used = job.specification().toBuilder()
+                            .clearStripeStarts()
+                            .addAllStripeStarts(most.getKey())
+                            .build();
+                    kept.keep(
+                            new KeptMaps.Key(KeptMaps.layoutOf(used), "", used.getManifestDigest()),
+                            KeptOutputs.newBuilder()
+                                    .setSpecification(used)
+                                    .setNote(verdict.orElseThrow().getNote())
+                                    .build(),
+                            most.getValue(),
+                            earlier -> false);
+                });
+    }
+}

@@ -1,0 +1,15 @@
+package io.quorate.store;
+
+import java.io.Serializable;
+import java.util.TreeMap;
+
+/** The sums of those chunks of one {@link UnhashedFile} that a task has read. */
+public final class ChunksRead implements Serializable {
+    private static final long serialVersionUID = 1;
+
+    final TreeMap<Long, byte[]> sums = new TreeMap<>();
+
+    public boolean isEmpty() {
+        return sums.isEmpty();
+    }
+}

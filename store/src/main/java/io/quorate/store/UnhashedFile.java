@@ -1,0 +1,70 @@
+package io.quorate.store;
+
+import static com.google.common.base.Preconditions.checkArgument;
+import static io.quorate.protocol.model.Manifests.CHUNK_BYTES;
+
+import com.google.protobuf.ByteString;
+import io.quorate.protocol.model.Digests;
+import io.quorate.protocol.model.Manifests;
+import io.quorate.protocol.wire.ManifestFile;
+import java.io.Closeable;
+import java.io.IOException;
+import java.util.Arrays;
+import java.util.Optional;
+
+/** A delivered file whose digest is not known yet. Each chunk is hashed in the buffer in which it is handed out. Not thread-safe. */
+public final class UnhashedFile implements Closeable {
+    /** Stands for such a file's digest in a manifest. */
+    public static final ByteString NO_DIGEST = ByteString.copyFrom(new byte[Digests.BYTES]);
+
+    private final StoreKey key;
+    private final String path;
+    private final long lengthBytes;
+    private final Volume.Source source;
+    private final Optional<ReadAhead> readAhead;
+
+    UnhashedFile(Volume volume, StoreKey key, String root, ManifestFile file, Optional<ReadAhead> readAhead)
+            throws IOException {
+        this.key = key;
+        this.path = StorePaths.input(root, file.getPath());
+        this.lengthBytes = file.getLengthBytes();
+        this.readAhead = readAhead;
+        this.source = volume.open(path);
+    }
+
+    /** The site is about to promise that it holds this file, and whoever delivered it may not have synced. */
+    public void sync() throws IOException {
+        source.sync();
+    }
+
+    /** Reads whole chunks. It notes their sums if there is a place for them. */
+    public void read(long position, byte[] buffer, int offset, int length, Optional<ChunksRead> noted)
+            throws IOException {
+        for (int done = 0; done < length; done += CHUNK_BYTES) {
+            long at = position + done;
+            int step = Math.min(CHUNK_BYTES, length - done);
+            checkArgument(
+                    at % CHUNK_BYTES == 0 && step == Manifests.chunkBytes(lengthBytes, at / CHUNK_BYTES),
+                    "%s bytes at %s are not a chunk",
+                    step,
+                    at);
+            boolean wasAhead =
+                    readAhead.isPresent() && readAhead.get().read(path, at, buffer, offset + done, step, source);
+            if (!wasAhead && source.read(at, buffer, offset + done, step) != step) {
+                throw new IOException(path + " shrank while it was read");
+            }
+            if (noted.isPresent()) {
+                byte[] sum = ChunkSums.sumOf(key, buffer, offset + done, step);
+                byte[] earlier = noted.get().sums.putIfAbsent(at / CHUNK_BYTES, sum);
+                if (earlier != null && !Arrays.equals(earlier, sum)) {
+                    throw new IOException(path + " changed while it was read");
+                }
+            }
+        }
+    }
+
+    @Override
+    public void close() throws IOException {
+        source.close();
+    }
+}
