@@ -66,6 +66,7 @@ on which every vote rests; [catch-up](catch-up.md), where our first rule was uns
 | [kernel-speed](kernel-speed.md) | Where did a task's CPU go, step by step? |
 | [two-rounds-for-skew](two-rounds-for-skew.md) | How is a key with 30% of the data kept from one reducer? |
 | [heavy-sets-or-payments](heavy-sets-or-payments.md) | Spread every netting set, or only the heavy ones? |
+| [reading-ahead](reading-ahead.md) | How do maps keep a slow disk busy, and when is the shuffle compressed? |
 | [layout-and-slow-disks](layout-and-slow-disks.md) | Which layout, compression and bundle size, on a fast disk and on a slow one? |
 | [warming-up](warming-up.md) | What can be done for a standby that has never run a job? |
 | [the-second-job](the-second-job.md) | Why was the second job of every contest slow? |

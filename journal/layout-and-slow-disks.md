@@ -1,6 +1,6 @@
 # Segment layout, compression and bundles, on a fast disk and a slow one
 
-Status: The shuffle files and the size of bundles are superseded by [spark-stages](spark-stages.md). Compression remains. The code is in the history, at `d44eaab`.
+Status: The shuffle files and the size of bundles are superseded by [spark-stages](spark-stages.md). Compression remains, and is now [chosen by each machine](reading-ahead.md). The code is in the history, at `d44eaab`.
 
 ## The problem
 
