@@ -10,12 +10,13 @@ import java.util.List;
 final class Collector extends TaskContext {
     private final Partitioner partitioner;
     private final int partitions;
-    private final long limitBytes;
+    private final SortMemory memory;
     private final long[] segmentBytes;
 
     /** A buffer can address 256 MiB. With more memory than that, full ones wait here. */
     private final List<SortBuffer> full = new ArrayList<>();
 
+    private long limitBytes;
     private long fullBytes;
     private SortBuffer buffer;
     /** Null without a combiner: every copy would have to be written out again. */
@@ -23,11 +24,12 @@ final class Collector extends TaskContext {
 
     private final Spills spills;
 
-    Collector(Task task, Partitioner partitioner, int partitions, boolean combined, long memoryBytes) {
+    Collector(Task task, Partitioner partitioner, int partitions, boolean combined, SortMemory memory) {
         super(task);
         this.partitioner = partitioner;
         this.partitions = partitions;
-        this.limitBytes = memoryBytes - task.mergeBytes();
+        this.memory = memory;
+        this.limitBytes = memory.firstBytes();
         this.segmentBytes = new long[partitions];
         this.buffer = newBuffer();
         this.repeated = combined ? new RepeatedPairs(task.workspace(), partitions, limitBytes / 2, this::add) : null;
@@ -69,7 +71,11 @@ final class Collector extends TaskContext {
             full.add(buffer);
             fullBytes += buffer.usedBytes();
             buffer = newBuffer();
-        } else {
+            return;
+        }
+        long moreBytes = memory.takeMore();
+        limitBytes += moreBytes;
+        if (moreBytes == 0) {
             spills.add(Merger.of(sortBuffers()));
             clear();
         }

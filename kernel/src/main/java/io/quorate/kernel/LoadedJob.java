@@ -127,12 +127,12 @@ public final class LoadedJob {
         Task task = new Task(resources, files);
         task.reusableWith = sample.cutsPartitions() ? Optional.empty() : Optional.of(sample.starts());
         try {
-            long memoryBytes = task.mergeBytes() + (resources.memoryBytes() - task.mergeBytes()) / scanned.size();
+            SortMemory memory = new SortMemory(resources.memoryBytes() - task.mergeBytes(), scanned.size());
             SortedMap<Integer, Collector> collectors = new TreeMap<>();
             for (int stripe : scanned) {
                 Partitioner partitioner =
                         checked(task, sample, stripe, 1, sample.partitioners().get(stripe));
-                collectors.put(stripe, collector(task, 1, partitioner, memoryBytes));
+                collectors.put(stripe, collector(task, 1, partitioner, memory));
             }
             JobRunner.map(
                     stripes == 1 ? plan : plan.mappedBy(() -> new StripedMapper(plan, sample.ranges(), collectors)),
@@ -178,7 +178,7 @@ public final class LoadedJob {
             SegmentReader reader = new SegmentReader(task, partition, input, inputBytes(round, resources));
             Run records = reader.open();
             long leftBytes = resources.memoryBytes() - reader.heldBytes() - task.mergeBytes();
-            Collector collector = collector(task, round + 1, partitioner, leftBytes);
+            Collector collector = collector(task, round + 1, partitioner, new SortMemory(leftBytes - task.mergeBytes(), 1));
             JobRunner.reduce(
                     plan.rounds().get(round - 1).reducer(),
                     records,
@@ -269,9 +269,9 @@ public final class LoadedJob {
     }
 
     /** For the pairs that go to this round. */
-    private Collector collector(Task task, int round, Partitioner partitioner, long memoryBytes) {
+    private Collector collector(Task task, int round, Partitioner partitioner, SortMemory memory) {
         boolean combined = plan.rounds().get(round - 1).combiner().isPresent();
-        return new Collector(task, partitioner, partitions.get(round - 1), combined, memoryBytes);
+        return new Collector(task, partitioner, partitions.get(round - 1), combined, memory);
     }
 
     private static boolean fits(Plan plan, List<Integer> partitions, int stripes) {

@@ -10,12 +10,14 @@ import io.quorate.api.Mapper;
 import io.quorate.api.Plan;
 import io.quorate.api.Reducer;
 import io.quorate.api.Round;
+import io.quorate.api.StripeKey;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.TreeMap;
 import java.util.function.IntFunction;
@@ -258,6 +260,16 @@ class SlicingTest {
         assertThat(Tasks.finish(job.map(0, dataset, new Split(0, 0, 50_000), resources))
                         .pieces())
                 .hasSize(8);
+    }
+
+    @Test
+    void aSplitThatLiesInOneStripeMayUseMoreThanThatStripesShareOfMemory() throws Exception {
+        Plan plan = Plan.map(() -> KEY_AND_VALUE).reduce(Tasks.copying().partitionedByRange()).stripedBy(StripeKey.ITSELF);
+        LoadedJob job = new LoadedJob(plan, List.of(1), 3, Map.of());
+        Dataset dataset = Tasks.dataset(Input.SORTED.text(60_000));
+        List<Split> split = List.of(new Split(0, 0, MEMORY_BYTES * 2 / 5));
+        job.map(0, dataset, split, List.of(0, 1, 2), resources(MEMORY_BYTES, Slicing.NONE)).close();
+        assertThat(spilledBytes).isZero();
     }
 
     @Test
