@@ -178,7 +178,8 @@ public final class LoadedJob {
             SegmentReader reader = new SegmentReader(task, partition, input, inputBytes(round, resources));
             Run records = reader.open();
             long leftBytes = resources.memoryBytes() - reader.heldBytes() - task.mergeBytes();
-            Collector collector = collector(task, round + 1, partitioner, new SortMemory(leftBytes - task.mergeBytes(), 1));
+            Collector collector =
+                    collector(task, round + 1, partitioner, new SortMemory(leftBytes - task.mergeBytes(), 1));
             JobRunner.reduce(
                     plan.rounds().get(round - 1).reducer(),
                     records,

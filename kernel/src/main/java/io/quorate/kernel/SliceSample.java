@@ -51,7 +51,8 @@ final class SliceSample {
                 new Resources(memoryBytes, ofMap.scratch(), ofMap.compress(), Tamper.NONE, ofMap.progress());
         try (Task task = new Task(resources, files)) {
             boolean combined = plan.rounds().get(0).combiner().isPresent();
-            Collector sample = new Collector(task, partitioner, partitions, combined, new SortMemory(memoryBytes - task.mergeBytes(), 1));
+            Collector sample = new Collector(
+                    task, partitioner, partitions, combined, new SortMemory(memoryBytes - task.mergeBytes(), 1));
             boolean ofSplits = task.blame().call(() -> plan.mapper().get() instanceof SplitMapper);
             JobRunner.map(
                     plan,

@@ -264,11 +264,14 @@ class SlicingTest {
 
     @Test
     void aSplitThatLiesInOneStripeMayUseMoreThanThatStripesShareOfMemory() throws Exception {
-        Plan plan = Plan.map(() -> KEY_AND_VALUE).reduce(Tasks.copying().partitionedByRange()).stripedBy(StripeKey.ITSELF);
+        Plan plan = Plan.map(() -> KEY_AND_VALUE)
+                .reduce(Tasks.copying().partitionedByRange())
+                .stripedBy(StripeKey.ITSELF);
         LoadedJob job = new LoadedJob(plan, List.of(1), 3, Map.of());
         Dataset dataset = Tasks.dataset(Input.SORTED.text(60_000));
         List<Split> split = List.of(new Split(0, 0, MEMORY_BYTES * 2 / 5));
-        job.map(0, dataset, split, List.of(0, 1, 2), resources(MEMORY_BYTES, Slicing.NONE)).close();
+        job.map(0, dataset, split, List.of(0, 1, 2), resources(MEMORY_BYTES, Slicing.NONE))
+                .close();
         assertThat(spilledBytes).isZero();
     }
 

@@ -27,11 +27,11 @@ final class SlicedShuffle extends RDD<SlicedShuffle.Slices> {
     /** Room for a partition that is larger than the mean, or an output that is larger than its input. */
     private static final int HEADROOM = 2;
 
-    /** Every run writes every block, even if it is empty. So many cost too little to measure. */
+    /** Every run writes every block, even if it is empty. So many take it under two milliseconds. */
     private static final int CHEAP_BLOCKS = 512;
 
-    /** So many take a run about a second, and 8 MiB. */
-    private static final int MOST_BLOCKS = 1 << 18;
+    /** So many take a run about 0.4 s, and 4 MiB. */
+    private static final int MOST_BLOCKS = 1 << 17;
 
     /** What one shuffle holds for one reduce. */
     record Slices(int count, IntFunction<Iterator<Tuple2<Integer, ShuffleBlock>>> opener) {}
