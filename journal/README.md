@@ -78,6 +78,7 @@ on which every vote rests; [catch-up](catch-up.md), where our first rule was uns
 | [scale](scale.md) | What broke at 90,000 maps and 4,000 partitions? |
 | [many-machines](many-machines.md) | What broke between 8 and 250 machines a site? |
 | [many-blocks](many-blocks.md) | Why does a reduce cost more in 3,812 blocks than in 125? |
+| [slices](slices.md) | How does a reduce take five times its memory without spilling? |
 
 ## Operating
 
