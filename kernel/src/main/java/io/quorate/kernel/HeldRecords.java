@@ -52,18 +52,15 @@ final class HeldRecords {
         return new Bytes().view(pages.pageOf(address), Pages.offsetOf(address), trailer.recordsLength());
     }
 
-    /** Copies a run's records, from the first that is given, while they fit. Returns the one that does not, or null. */
-    Cursor copy(Cursor first, Run run, long limitBytes) throws IOException {
+    void copy(Run run) throws IOException {
         startRun();
-        Cursor record = first;
-        for (; record != null && bytes() + record.end() - record.start <= limitBytes; record = run.next()) {
+        for (Cursor record = run.next(); record != null; record = run.next()) {
             int length = record.end() - record.start;
             long address = pages.allocate(length);
             System.arraycopy(record.array, record.start, pages.pageOf(address), Pages.offsetOf(address), length);
             extendRun(address, length);
         }
         latest = null;
-        return record;
     }
 
     /** Nothing may be added after this, until {@link #clear}. */

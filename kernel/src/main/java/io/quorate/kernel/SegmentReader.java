@@ -2,7 +2,9 @@ package io.quorate.kernel;
 
 import io.quorate.api.Bytes;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
 
@@ -23,6 +25,9 @@ final class SegmentReader implements Run {
 
     /** Reading ahead leaves this share of the memory for the records that will be carried. */
     private static final int CARRIED_SHARE_OF_MEMORY = 8;
+
+    /** Each deepens the merge, and wastes part of a page. */
+    private static final int MOST_SLICES_IN_PLACE = 16;
 
     /** A segment whose last piece has not come. */
     private static final class Unfinished {
@@ -52,12 +57,19 @@ final class SegmentReader implements Run {
     private final int partition;
     private final PieceSource source;
     private final long limitBytes;
+    private final long sortBytes;
     private final Spills spills;
     private final SortedMap<Integer, Unfinished> unfinished = new TreeMap<>();
     private final BitSet finishedTasks = new BitSet();
-    private HeldRecords merging;
-    private HeldRecords arriving;
+    private final List<HeldRecords> merging = new ArrayList<>();
+    private long mergingBytes;
     private Run merged;
+
+    /** The length of the records that the merge has not shown yet. */
+    private long carriedBytes;
+
+    private HeldRecords arriving;
+    private long arrivingRecordBytes;
 
     /** Null in the last slice. */
     private Cursor bound;
@@ -75,8 +87,8 @@ final class SegmentReader implements Run {
         this.source = source;
         this.limitBytes = memoryBytes - task.mergeBytes();
         this.spills = new Spills(task, task.mergeBytes());
-        this.merging = new HeldRecords(task, memoryBytes / SORT_SHARE_OF_MEMORY);
-        this.arriving = new HeldRecords(task, memoryBytes / SORT_SHARE_OF_MEMORY);
+        this.sortBytes = memoryBytes / SORT_SHARE_OF_MEMORY;
+        this.arriving = new HeldRecords(task, sortBytes);
     }
 
     /** How large a slice may be, for a reader with so much memory. */
@@ -96,18 +108,18 @@ final class SegmentReader implements Run {
 
     /** Reads the first slice, which is all of a partition that is not cut. Returns the run of all records. */
     Run open() throws IOException {
-        startSlice(false);
+        startSlice(() -> null);
         return inputEnded ? merged : this;
     }
 
     /** The most that it will hold from now on. */
     long heldBytes() {
-        return inputEnded ? merging.bytes() : limitBytes;
+        return inputEnded ? mergingBytes : limitBytes;
     }
 
     /** Checks what a reducer has left unread, since the task will say that it has consumed all. */
     void finish() throws IOException {
-        merging.clear();
+        releaseMerging();
         while (!inputEnded) {
             arriving.clear();
             readPiece();
@@ -118,10 +130,11 @@ final class SegmentReader implements Run {
     public Cursor next() throws IOException {
         Cursor record = merged.next();
         while (bound != null && (record == null || record.compareWith(bound) > 0)) {
-            startSlice(record != null && !carry(record));
+            nextSlice(record);
             record = merged.next();
         }
         if (bound != null) {
+            carriedBytes -= record.end() - record.start;
             leadBytes -= record.end() - record.start;
             if (leadBytes < 0) {
                 readAhead();
@@ -131,41 +144,70 @@ final class SegmentReader implements Run {
     }
 
     private void readAhead() throws IOException {
-        long roomBytes = limitBytes - limitBytes / CARRIED_SHARE_OF_MEMORY - merging.bytes();
+        long roomBytes = limitBytes - limitBytes / CARRIED_SHARE_OF_MEMORY - mergingBytes;
         leadBytes = sliceEnded || arriving.bytes() >= roomBytes ? Long.MAX_VALUE : leadBytes + readPiece();
     }
 
-    /** Moves the records that are beyond the bound into the next slice. Returns false if some had to be spilled. */
-    private boolean carry(Cursor first) throws IOException {
-        // For a moment they are held twice, for which the memory of a merge of spills is borrowed.
-        Cursor left = arriving.copy(first, merged, limitBytes + task.mergeBytes() / 2 - merging.bytes());
-        if (left != null) {
-            spills.add(new ResumedRun(left, merged));
+    /**
+     * Carries the records that are beyond the bound into the next slice. They are copied, which frees the memory of all
+     * that have been shown. If there is no room for the copy they stay in place, as when one map has cut more finely than
+     * the others, and its next slice is small.
+     */
+    private void nextSlice(Cursor firstCarried) throws IOException {
+        Run carried = firstCarried == null ? () -> null : new ResumedRun(firstCarried, merged);
+        if (firstCarried == null || mergingBytes + arriving.bytes() + carriedBytes <= limitBytes) {
+            arriving.copy(carried);
+            arrivingRecordBytes += carriedBytes;
+            carriedBytes = 0;
+            releaseMerging();
+        } else if (merging.size() == MOST_SLICES_IN_PLACE) {
+            spills.add(carried);
+            releaseMerging();
         }
-        return left == null;
+        startSlice(carried);
     }
 
-    /** @param readsAll whether to give the slices up, so that the same records are not spilled again and again */
-    private void startSlice(boolean readsAll) throws IOException {
-        merging.clear();
+    private void startSlice(Run carried) throws IOException {
+        boolean readsAll = false;
         while (!inputEnded && (readsAll || !sliceEnded)) {
             readPiece();
-            if (arriving.bytes() >= limitBytes) {
+            if (mergingBytes + arriving.bytes() < limitBytes) {
+                continue;
+            }
+            if (merging.isEmpty()) {
                 unfinished.values().forEach(Unfinished::bound);
                 spills.add(Merger.of(arriving.runs()));
                 arriving.clear();
+            } else {
+                spills.add(carried);
+                releaseMerging();
+                // If much is carried the cuts are bad, and going on by slices would spill the same records again and
+                // again.
+                readsAll = carriedBytes > limitBytes / CARRIED_SHARE_OF_MEMORY;
             }
         }
         bound = unfinished.values().stream()
                 .map(Unfinished::bound)
                 .min(Cursor::compareWith)
                 .orElse(null);
-        HeldRecords empty = merging;
-        merging = arriving;
-        arriving = empty;
-        merged = spills.mergeWith(merging.runs());
+        List<Run> runs = new ArrayList<>(arriving.runs());
+        if (!merging.isEmpty()) {
+            runs.add(carried);
+        }
+        merged = spills.mergeWith(runs);
+        merging.add(arriving);
+        mergingBytes += arriving.bytes();
+        carriedBytes += arrivingRecordBytes;
+        arriving = new HeldRecords(task, sortBytes);
+        arrivingRecordBytes = 0;
         sliceEnded = inputEnded;
         leadBytes = 0;
+    }
+
+    private void releaseMerging() {
+        merging.forEach(HeldRecords::clear);
+        merging.clear();
+        mergingBytes = 0;
     }
 
     /** Returns the length of its records. */
@@ -186,6 +228,7 @@ final class SegmentReader implements Run {
             Trailer trailer = Trailer.of(piece);
             Unfinished segment = checkPlace(piece, trailer);
             segment.latestPiece = arriving.add(piece, trailer);
+            arrivingRecordBytes += trailer.recordsLength();
             return trailer.recordsLength();
         } catch (Trailer.Damage e) {
             throw new DamagedSegmentException(piece.task(), e.getMessage());

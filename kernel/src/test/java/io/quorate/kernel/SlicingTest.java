@@ -16,6 +16,7 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -124,6 +125,22 @@ class SlicingTest {
         assertThat(spilledBytes).isZero();
         assertThat(reduceLast(job, whole, small)).isEqualTo(expected);
         assertThat(spilledBytes).isGreaterThan(4L * MEMORY_BYTES);
+    }
+
+    /** All the others' records beyond its first cut then wait in a memory that they nearly fill. */
+    @Test
+    void oneMapThatCutsMoreFinelyThanTheOthersCausesNoSpill() throws Exception {
+        LoadedJob job = Tasks.job(Plan.map(() -> KEY_AND_VALUE).reduce(Tasks.copying()), 1);
+        Iterator<Integer> tasks =
+                IntStream.range(0, 40).map(map -> map == 7 ? 400 : 40).iterator();
+        String text = Input.RANDOM.text(78_000);
+        List<Piece> sliced =
+                inSlices(map(job, text, 40, () -> resources(MEMORY_BYTES, new Slicing(64, tasks.next()))), 0);
+        spilledBytes = 0;
+        assertThat(reduceLast(job, sliced, resources(MEMORY_BYTES, Slicing.NONE))
+                        .outputBytes())
+                .isEqualTo(78_000 * 66);
+        assertThat(spilledBytes).isZero();
     }
 
     @Test
