@@ -74,7 +74,8 @@ Four things had made every run a single map, which is 90,000 runs and 18,000 rea
 **A wrong guess:** we first shrank every batch only to three quarters of what had fitted. With small maps, two sites' votes then drifted further apart than `MapOrderTest` allows.
 
 **Another:** we took the carried records to be few, and always copied them. A sort then wrote 1.31 times its data in one run of two. The likely cause, which a test reproduces: one map that cuts more finely than the others makes
-most of a slice wait, and the copy did not fit. Such records now stay in place.
+most of a slice wait, and the copy did not fit. Such records now stay in place. Four more runs gave 1.10 and three times 1.00.
+A task's memory had also followed the JVM's changing figure for its heap, and is now fixed.
 
 A map also spilled at 256 MiB, which is all that one buffer can address. It now fills several, and the stripes of one scan share their memory.
 

@@ -24,7 +24,8 @@ record TaskLoop(
     private static final int MOST_FOLLOWING = 8;
 
     static long shareBytes(MachineInfo machine) {
-        return shareBytes(Runtime.getRuntime().maxMemory(), machine.cores());
+        // A figure that does not change, since maps cut their slices for as much memory as they have themselves.
+        return shareBytes(ChildPool.LARGEST_HEAP_BYTES, machine.cores());
     }
 
     static long shareBytes(long heapBytes, int cores) {
