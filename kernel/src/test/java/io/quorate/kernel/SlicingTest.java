@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.quorate.api.Bytes;
 import io.quorate.api.Mapper;
+import io.quorate.api.PartitionReducer;
 import io.quorate.api.Plan;
 import io.quorate.api.Reducer;
 import io.quorate.api.Round;
@@ -230,7 +231,7 @@ class SlicingTest {
                 throw new IllegalStateException("the job's own words");
             }
         };
-        Reducer readsNothing = (key, values, context) -> {};
+        PartitionReducer readsNothing = (keys, context) -> {};
         List<Piece> sound = slicedPieces();
         assertThat(sound).filteredOn(Piece::isEndOfSlice).hasSize(7);
         for (Reducer reducer : List.of(blamesItself, readsNothing)) {
