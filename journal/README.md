@@ -123,3 +123,4 @@ on which every vote rests; [catch-up](catch-up.md), where our first rule was uns
 | [spark-under-faults](spark-under-faults.md) | What do broken disks, dead threads and strangers do to Spark's scheduler? |
 | [engine-review](engine-review.md) | Did the speed work bring a bug that every site shares? |
 | [stripes-in-custody](stripes-in-custody.md) | How is output proven and restored when no site holds all of it? |
+| [stripes-in-the-engine](stripes-in-the-engine.md) | How does a job declare stripes, and what does skipping a line cost? |

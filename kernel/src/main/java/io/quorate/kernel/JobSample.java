@@ -20,8 +20,8 @@ import java.util.List;
  * @param cutsPartitions whether the sample has chosen where the partitions are cut, too
  */
 record JobSample(List<byte[]> starts, StripeRanges ranges, List<Partitioner> partitioners, boolean cutsPartitions) {
-    /** What validating a line costs, beside all other work on it. It is from the settlement job's profile. */
-    private static final int VALIDATION_PERCENT = 10;
+    /** What validating a line costs, in percent of all work on it after the scan. It is from the settlement job's profile. */
+    private static final int VALIDATION_PERCENT = 15;
 
     /** Reads nothing for a job that does not sort, if it has one stripe or the starts of its stripes are given. */
     static JobSample take(Task task, Plan plan, Dataset dataset, int stripes, List<byte[]> given, int partitions)
