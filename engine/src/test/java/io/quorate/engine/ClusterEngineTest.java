@@ -126,6 +126,32 @@ class ClusterEngineTest {
     }
 
     @Test
+    void recomputesASharedScanForEachOfItsStripesWhenAnExecutorIsKilled() throws Exception {
+        TestJob job = StripedEngineTest.striped(rig, "striped", StripedEngineTest.FILES);
+        List<Integer> all = StripedEngineTest.tasksOf(job, 0, 1, 2);
+        runOn(
+                job,
+                all.stream()
+                        .filter(task -> task % job.layout.tasks() < job.layout.maps())
+                        .toList(),
+                "a1");
+        job.arm(4, "HOLD");
+        job.ask(List.of(4), false, "a2");
+        job.awaitHeld(4);
+
+        cluster.executorOf("a1").destroyForcibly();
+        rig.awaitMachines("a2");
+        Files.delete(job.fault(4, "HOLD"));
+        job.run(all);
+
+        assertThat(job.computed())
+                .filteredOn(task -> task % job.layout.tasks() == 0)
+                .hasSize(6);
+        StripedEngineTest.assertRight(rig, job);
+        rig.awaitMachines("a1", "a2");
+    }
+
+    @Test
     void reportsWhatItRecomputesForAKilledExecutorEvenIfThatIsCorrupt() throws Exception {
         TestJob job = new TestJob(rig, "killed", 4, TestJob.ordinaryFiles(4));
         runOn(job, job.round(0), "a1");

@@ -22,7 +22,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** The contract of engine.proto holds within each stripe. The jobs have three stripes of four maps. */
 class StripedEngineTest {
-    private static final List<String> FILES = TestJob.ordinaryFiles(7);
+    static final List<String> FILES = TestJob.ordinaryFiles(7);
     private static final int MAPS = 4;
 
     private static Rig rig;
@@ -38,7 +38,7 @@ class StripedEngineTest {
         rig.close();
     }
 
-    private static TestJob striped(String id, List<String> files) throws IOException {
+    static TestJob striped(Rig rig, String id, List<String> files) throws IOException {
         Specification.Builder extras = Specification.newBuilder()
                 .setStripes(3)
                 .setSplitsPerMap(2)
@@ -46,7 +46,7 @@ class StripedEngineTest {
         return new TestJob(rig, id, 2, files, extras);
     }
 
-    private static List<Integer> tasksOf(TestJob job, int... stripes) {
+    static List<Integer> tasksOf(TestJob job, int... stripes) {
         return IntStream.of(stripes)
                 .flatMap(stripe -> job.all().stream().mapToInt(task -> stripe * job.layout.tasks() + task))
                 .boxed()
@@ -57,7 +57,7 @@ class StripedEngineTest {
         return tasks.stream().map(task -> job.latest.get(task).getResult()).toList();
     }
 
-    private static void assertRight(TestJob job) throws IOException {
+    static void assertRight(Rig rig, TestJob job) throws IOException {
         StringBuilder joined = new StringBuilder();
         for (int stripe = 0; stripe < 3; stripe++) {
             List<Integer> tasks = tasksOf(job, stripe);
@@ -80,23 +80,23 @@ class StripedEngineTest {
 
     @Test
     void givesEachStripeTheSameResultsWhicheverShareAScan() throws Exception {
-        TestJob together = striped("together", FILES);
+        TestJob together = striped(rig, "together", FILES);
         List<Integer> all = tasksOf(together, 0, 1, 2);
         together.run(all);
         assertThat(together.computed()).containsExactlyInAnyOrderElementsOf(all);
 
-        TestJob apart = striped("apart", FILES);
+        TestJob apart = striped(rig, "apart", FILES);
         apart.run(tasksOf(apart, 0, 2));
         assertThat(apart.computed()).containsExactlyInAnyOrderElementsOf(tasksOf(apart, 0, 2));
         apart.run(tasksOf(apart, 1));
 
         assertThat(resultsOf(apart, all)).isEqualTo(resultsOf(together, all));
-        assertRight(together);
+        assertRight(rig, together);
     }
 
     @Test
     void computesATieBreakForItsStripeOnlyAndStillSharesTheScanOfATakeover() throws Exception {
-        TestJob job = striped("tie", FILES);
+        TestJob job = striped(rig, "tie", FILES);
         int second = job.layout.tasks();
         job.run(List.of(0, second + 1));
         assertThat(job.computed()).containsExactlyInAnyOrder(0, second + 1);
@@ -108,12 +108,12 @@ class StripedEngineTest {
         job.ask(List.of(2), true);
         job.await(List.of(2, second + 2, 2 * second + 2));
 
-        assertRight(job);
+        assertRight(rig, job);
     }
 
     @Test
     void finishesAStripeWhoseCompanyIsNeverAskedToReduce() throws Exception {
-        TestJob job = striped("half", FILES);
+        TestJob job = striped(rig, "half", FILES);
         List<Integer> tasks = new ArrayList<>(tasksOf(job, 0).subList(0, MAPS));
         tasks.addAll(tasksOf(job, 1));
         job.run(tasks);
@@ -123,7 +123,7 @@ class StripedEngineTest {
 
     @Test
     void mendsADamagedSegmentForEveryStripeOfItsScan() throws Exception {
-        TestJob job = striped("damaged", FILES);
+        TestJob job = striped(rig, "damaged", FILES);
         job.arm(1, "SEGMENT");
         job.run(tasksOf(job, 0, 1, 2));
 
@@ -131,20 +131,20 @@ class StripedEngineTest {
                         .filter(EngineEvent::hasMended)
                         .map(event -> event.getMended().getTask()))
                 .contains(1, job.layout.tasks() + 1, 2 * job.layout.tasks() + 1);
-        assertRight(job);
+        assertRight(rig, job);
     }
 
     @Test
     void reportsAFailureOnlyForTheStripeThatCausesIt() throws Exception {
         List<String> files = new ArrayList<>(FILES);
         files.set(0, files.get(0) + "!throw\n");
-        TestJob shared = striped("failing", files);
+        TestJob shared = striped(rig, "failing", files);
         shared.ask(tasksOf(shared, 0, 1, 2), false);
         shared.await(tasksOf(shared, 1, 2));
         if (!shared.latest.containsKey(0)) {
             shared.await(List.of(0));
         }
-        TestJob alone = striped("failing-alone", files);
+        TestJob alone = striped(rig, "failing-alone", files);
         Attempt failure = alone.run(0, false);
         alone.run(tasksOf(alone, 2));
 
