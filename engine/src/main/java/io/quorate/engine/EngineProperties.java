@@ -94,19 +94,23 @@ public record EngineProperties(
                 properties.getProperty("executor.java.options", ""),
                 atLeast(0, properties, "rehearsal.scenes", DEFAULT_WARM_UP_JOBS),
                 spark,
-                new KeptMaps.Settings(
-                        (long) atLeast(0, properties, "keep.mib", (int)
-                                        (KeptMaps.Settings.DEFAULT.bytesPerMachine() >> 20))
-                                << 20,
-                        Duration.ofSeconds(positive(properties, "keep.seconds", (int)
-                                KeptMaps.Settings.DEFAULT.age().toSeconds())),
-                        Boolean.parseBoolean(spark.get("spark.shuffle.service.enabled"))),
+                keeping(properties),
                 new MachineSettings(
                         absolute(required(properties, "store")),
                         hadoop,
                         required(properties, "store.key"),
                         positive(properties, "task.limit.seconds", DEFAULT_TASK_LIMIT_SECONDS),
                         compression(properties)));
+    }
+
+    /** Without a shuffle service, Spark would never give back an executor that holds kept output. */
+    private static KeptMaps.Settings keeping(Properties properties) {
+        KeptMaps.Settings usual = KeptMaps.Settings.DEFAULT;
+        boolean served = Boolean.parseBoolean(properties.getProperty("spark.shuffle.service.enabled"));
+        boolean releases = Boolean.parseBoolean(properties.getProperty("spark.dynamicAllocation.enabled"));
+        long mib = atLeast(0, properties, "keep.mib", releases && !served ? 0 : (int) (usual.bytesPerMachine() >> 20));
+        int seconds = positive(properties, "keep.seconds", (int) usual.age().toSeconds());
+        return new KeptMaps.Settings(mib << 20, Duration.ofSeconds(seconds), served);
     }
 
     int machinesPerSpeculation() {

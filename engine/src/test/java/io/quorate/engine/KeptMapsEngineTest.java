@@ -72,6 +72,16 @@ class KeptMapsEngineTest {
     }
 
     @Test
+    void deletingAJobsOwnShufflesSparesTheKeptOnesThatItRead() throws Exception {
+        Night night = prepared("spared").deliver("a", lines("a", 50));
+        List<Path> before = rig.files(".data");
+        night.run().end(false);
+        Rig.eventually(() -> before.containsAll(rig.files(".data")));
+
+        assertThat(night.run().reused()).hasSize(4);
+    }
+
+    @Test
     void mapsAFileAgainThatChangedInPlaceEvenIfOnlyALineThatCrossesIntoTheNextSplitDid() throws Exception {
         String before = "x\n" + lines("b", 8_000);
         Night night = new Night(rig, "changed").deliver("b", before).deliver("d", lines("d", 100));

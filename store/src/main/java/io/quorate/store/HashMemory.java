@@ -1,9 +1,11 @@
 package io.quorate.store;
 
+import java.time.Duration;
 import io.quorate.protocol.wire.HashedFile;
 import io.quorate.protocol.wire.HashedFiles;
 import io.quorate.protocol.wire.Manifest;
 import io.quorate.protocol.wire.ManifestFile;
+import java.time.Instant;
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.List;
@@ -32,6 +34,11 @@ public final class HashMemory {
     /** Whether a listing made at this time can tell any later change of the file. */
     public static boolean isSettled(StoredFile file, long listedEpochMillis) {
         return Math.abs(listedEpochMillis - file.modifiedEpochMillis()) > SETTLED_AFTER_MILLIS;
+    }
+
+    /** Whether a file that is changed again could keep this time of change, on a file system that counts whole seconds. */
+    static boolean mayRepeat(Instant changed, Instant now) {
+        return changed.getNano() == 0 && Duration.between(changed, now).abs().toMillis() <= SETTLED_AFTER_MILLIS;
     }
 
     /** By path, the stamps of those listed files that may be remembered. */

@@ -1,11 +1,13 @@
 package io.quorate.store;
 
+import java.nio.file.attribute.FileTime;
 import static java.nio.file.StandardOpenOption.CREATE_NEW;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
+import java.time.Instant;
 import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -181,7 +183,8 @@ final class LocalVolume implements Volume {
     private static String stampOf(Path file, BasicFileAttributes attributes) {
         String stamp = attributes.lastModifiedTime() + " " + attributes.fileKey();
         try {
-            return stamp + " " + Files.getAttribute(file, "unix:ctime");
+            FileTime changed = (FileTime) Files.getAttribute(file, "unix:ctime");
+            return HashMemory.mayRepeat(changed.toInstant(), Instant.now()) ? StoredFile.NO_STAMP : stamp + " " + changed;
         } catch (IOException | UnsupportedOperationException goneOrNotUnix) {
             return StoredFile.NO_STAMP;
         }

@@ -6,6 +6,7 @@ import io.quorate.protocol.model.Digests;
 import io.quorate.protocol.model.Manifests;
 import io.quorate.protocol.wire.Manifest;
 import io.quorate.protocol.wire.ManifestFile;
+import java.time.Instant;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -94,5 +95,13 @@ class HashMemoryTest {
 
     private Map<String, ManifestFile> recall() throws IOException {
         return store.hashMemory().recall("inbox", store.inputs().list("inbox"));
+    }
+
+    @Test
+    void aTimeOfChangeInWholeSecondsIsNoStampUntilThatSecondIsOver() {
+        Instant changed = Instant.ofEpochSecond(1_000);
+
+        assertThat(HashMemory.mayRepeat(changed, changed.plusMillis(900))).isTrue();
+        assertThat(HashMemory.mayRepeat(changed, changed.plusSeconds(3))).isFalse();
     }
 }

@@ -36,8 +36,8 @@ import java.util.stream.Stream;
  * process only, so a new release starts with none.
  */
 public final class KeptMaps {
-    /** With their counters they take some 250 MB of the driver's heap. */
-    private static final int MOST_OUTPUTS = 1 << 19;
+    /** They take as much of the driver's heap as the largest job does. */
+    private static final long MOST_OUTPUTS = Limits.MAX_TASKS;
 
     /** @param outliveExecutors whether a shuffle service serves the files of executors that are gone */
     public record Settings(long bytesPerMachine, Duration age, boolean outliveExecutors) {

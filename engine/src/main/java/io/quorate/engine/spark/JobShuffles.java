@@ -1,5 +1,6 @@
 package io.quorate.engine.spark;
 
+import java.util.ArrayList;
 import com.google.common.base.Suppliers;
 import com.google.common.collect.Iterators;
 import io.quorate.engine.model.OutputSnapshot;
@@ -19,6 +20,7 @@ import org.apache.spark.api.java.JavaRDD;
 import org.apache.spark.api.java.JavaSparkContext;
 import org.apache.spark.rdd.PartitionPruningRDD;
 import org.apache.spark.rdd.RDD;
+import org.apache.spark.storage.StorageLevel;
 import org.apache.spark.rdd.ShuffledRDD;
 import scala.Function1;
 import scala.Tuple2;
@@ -36,6 +38,9 @@ final class JobShuffles {
     private final Supplier<Integer> slicesOfJob;
 
     private final Map<ShuffleId, JavaRDD<SlicedShuffle.Slices>> shuffles = new ConcurrentHashMap<>();
+
+    /** The RDDs that read one shuffle and write another. */
+    private final List<RDD<?>> middleRounds = new ArrayList<>();
 
     /** The engine's shuffles that have outlived their jobs. */
     private final Map<ShuffleId, JavaRDD<SlicedShuffle.Slices>> kept;
@@ -64,6 +69,9 @@ final class JobShuffles {
         }
         if (!stage.writesShuffle()) {
             return tasks::count;
+        }
+        if (stage.round() > 0) {
+            middleRounds.add(tasks);
         }
         // Spark runs a shuffle's stage only for a job that reads the shuffle. So one more partition, which stays
         // empty, gives a job something to read.
@@ -113,6 +121,9 @@ final class JobShuffles {
 
     /** Has every executor delete the job's shuffle files. */
     synchronized void delete() {
+        // Spark also deletes the shuffles that a shuffle was made from, which may be kept. It stops at a persisted RDD.
+        middleRounds.forEach(tasks -> tasks.persist(StorageLevel.DISK_ONLY()));
         shuffles.values().forEach(shuffle -> shuffle.rdd().cleanShuffleDependencies(false));
+        middleRounds.forEach(tasks -> tasks.unpersist(false));
     }
 }

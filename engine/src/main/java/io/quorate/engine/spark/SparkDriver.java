@@ -184,7 +184,7 @@ public final class SparkDriver {
      */
     private static String poolOf(Stage stage) {
         if (stage.job().preparing()) {
-            return "hashing";
+            return "preparing";
         }
         boolean endsStripe = stage.round() > 1 && stage.job().stripes().count() > 1;
         return stage.request().goesFirst() || endsStripe

@@ -1,0 +1,82 @@
+package io.quorate.engine;
+
+import java.util.List;
+import java.util.stream.IntStream;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import com.google.common.collect.Lists;
+import io.quorate.protocol.wire.EngineEvent;
+import io.quorate.protocol.wire.Kept;
+import io.quorate.protocol.wire.KeptOutputs;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.io.TempDir;
+import static org.assertj.core.api.Assertions.assertThat;
+import static io.quorate.engine.Night.lines;
+
+/** Kept outputs go with their machines, and stay within their limit. A machine keeps 1 MiB here. */
+class KeptMapsClusterTest {
+    private static StandaloneCluster cluster;
+    private static Rig rig;
+
+    @BeforeAll
+    static void start(@TempDir Path folder) throws Exception {
+        cluster = new StandaloneCluster(folder.resolve("spark"));
+        cluster.start(1, "a1", "a2");
+        rig = cluster.startEngine(folder, "keep.mib=1");
+        rig.awaitMachines("a1", "a2");
+    }
+
+    @AfterAll
+    static void stop() throws IOException {
+        cluster.close();
+        rig.close();
+    }
+
+    private static void replaceTheExecutorOf(String machine) {
+        cluster.executorOf(machine).destroyForcibly();
+        rig.awaitMachines(machine.equals("a1") ? "a2" : "a1");
+        rig.awaitMachines("a1", "a2");
+    }
+
+    private static List<Integer> mapsOf(Night.Run job, String machine) {
+        return job.reused().stream().filter(map -> job.latest.get(map).getMachine().equals(machine)).toList();
+    }
+
+    /** Spark tries to make the lost part of the kept shuffle again, for a job that is long closed. */
+    @Test
+    void computesOnlyTheMapsThatWentWithAnExecutorBeforeOrAfterAJobTookThem() throws Exception {
+        Night night = new Night(rig, "lost").deliver("b", lines("b", 25_000));
+        night.prepare();
+        List<Integer> maps = IntStream.range(0, 8).boxed().toList();
+        Night.Run early = night.open(opening -> {}).ask(maps, false);
+        List<Integer> surviving = mapsOf(early, "a2");
+        assertThat(surviving).isNotEmpty().hasSizeLessThan(8);
+
+        replaceTheExecutorOf("a1");
+        Night.Run late = night.open(opening -> {}).ask(maps, false);
+        assertThat(late.reused()).isEqualTo(surviving);
+
+        assertThat(late.finish().end(false).reused()).isEqualTo(surviving);
+        assertThat(early.finish().end(false).reused()).isEqualTo(surviving);
+    }
+
+    @Test
+    void olderOutputsGiveWayAndTheirFilesGoOnceNoJobReadsThem() throws Exception {
+        Night old = new Night(rig, "old").deliver("b", lines("b", 25_000));
+        old.prepare();
+        Night.Run reading = old.open(opening -> {}).ask(IntStream.range(0, 8).boxed().toList(), false);
+        Night large = new Night(rig, "large").deliver("b", lines("b", 65_000));
+        large.prepare();
+        large.deliver("a", lines("a", 3_000));
+        List<Path> files = rig.files(".data");
+
+        assertThat(large.prepare().getWhyMissing()).contains("keeps no more than 2 MiB");
+        Kept kept = Lists.reverse(rig.events).stream().filter(EngineEvent::hasKept).findFirst().orElseThrow().getKept();
+        assertThat(kept.getLayoutsList()).map(KeptOutputs::getPreparedRoot).containsExactly(large.root);
+        assertThat(reading.finish().end(false).reused()).hasSize(8);
+        Rig.eventually(() -> files.stream().filter(file -> !Files.exists(file)).count() >= 8);
+    }
+}
