@@ -55,6 +55,7 @@ class SparkApiIT {
             "serializer.SerializationStream",
             "serializer.Serializer",
             "serializer.SerializerInstance",
+            "storage.StorageLevel",
             "util.TaskCompletionListener",
             "util.TaskFailureListener");
 

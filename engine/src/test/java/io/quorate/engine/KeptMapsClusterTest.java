@@ -1,20 +1,21 @@
 package io.quorate.engine;
 
-import java.util.List;
-import java.util.stream.IntStream;
-import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
+import static io.quorate.engine.Night.lines;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import com.google.common.collect.Lists;
 import io.quorate.protocol.wire.EngineEvent;
 import io.quorate.protocol.wire.Kept;
 import io.quorate.protocol.wire.KeptOutputs;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.BeforeAll;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import static org.assertj.core.api.Assertions.assertThat;
-import static io.quorate.engine.Night.lines;
 
 /** Kept outputs go with their machines, and stay within their limit. A machine keeps 1 MiB here. */
 class KeptMapsClusterTest {
@@ -42,7 +43,9 @@ class KeptMapsClusterTest {
     }
 
     private static List<Integer> mapsOf(Night.Run job, String machine) {
-        return job.reused().stream().filter(map -> job.latest.get(map).getMachine().equals(machine)).toList();
+        return job.reused().stream()
+                .filter(map -> job.latest.get(map).getMachine().equals(machine))
+                .toList();
     }
 
     /** Spark tries to make the lost part of the kept shuffle again, for a job that is long closed. */
@@ -67,14 +70,19 @@ class KeptMapsClusterTest {
     void olderOutputsGiveWayAndTheirFilesGoOnceNoJobReadsThem() throws Exception {
         Night old = new Night(rig, "old").deliver("b", lines("b", 25_000));
         old.prepare();
-        Night.Run reading = old.open(opening -> {}).ask(IntStream.range(0, 8).boxed().toList(), false);
+        Night.Run reading =
+                old.open(opening -> {}).ask(IntStream.range(0, 8).boxed().toList(), false);
         Night large = new Night(rig, "large").deliver("b", lines("b", 65_000));
         large.prepare();
         large.deliver("a", lines("a", 3_000));
         List<Path> files = rig.files(".data");
 
         assertThat(large.prepare().getWhyMissing()).contains("keeps no more than 2 MiB");
-        Kept kept = Lists.reverse(rig.events).stream().filter(EngineEvent::hasKept).findFirst().orElseThrow().getKept();
+        Kept kept = Lists.reverse(rig.events).stream()
+                .filter(EngineEvent::hasKept)
+                .findFirst()
+                .orElseThrow()
+                .getKept();
         assertThat(kept.getLayoutsList()).map(KeptOutputs::getPreparedRoot).containsExactly(large.root);
         assertThat(reading.finish().end(false).reused()).hasSize(8);
         Rig.eventually(() -> files.stream().filter(file -> !Files.exists(file)).count() >= 8);

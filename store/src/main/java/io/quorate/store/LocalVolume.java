@@ -1,13 +1,11 @@
 package io.quorate.store;
 
-import java.nio.file.attribute.FileTime;
 import static java.nio.file.StandardOpenOption.CREATE_NEW;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
-import java.time.Instant;
 import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -22,6 +20,8 @@ import java.nio.file.Path;
 import java.nio.file.SimpleFileVisitor;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.BasicFileAttributes;
+import java.nio.file.attribute.FileTime;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
@@ -184,7 +184,9 @@ final class LocalVolume implements Volume {
         String stamp = attributes.lastModifiedTime() + " " + attributes.fileKey();
         try {
             FileTime changed = (FileTime) Files.getAttribute(file, "unix:ctime");
-            return HashMemory.mayRepeat(changed.toInstant(), Instant.now()) ? StoredFile.NO_STAMP : stamp + " " + changed;
+            return HashMemory.mayRepeat(changed.toInstant(), Instant.now())
+                    ? StoredFile.NO_STAMP
+                    : stamp + " " + changed;
         } catch (IOException | UnsupportedOperationException goneOrNotUnix) {
             return StoredFile.NO_STAMP;
         }

@@ -17,12 +17,13 @@ import java.util.Optional;
  * task on its core will, and a thread reads them into a bounded buffer. While the store is fast, as the page cache
  * is, there is no thread and no buffer.
  *
- * <p>No answer depends on this class. {@link InputFile} checks what it gets from here after the last copy, and reads the
- * store itself if that fails. One task uses a read-ahead at a time.
+ * <p>{@link InputFile} checks what it gets from here after the last copy, and reads the store itself if that fails. An
+ * {@link UnhashedFile} cannot, and its file may have been replaced since an earlier job. So no block and no open file
+ * serves two jobs. One task uses a read-ahead at a time.
  */
 public final class ReadAhead implements Closeable {
-    /** Some bytes of a dataset's file. */
-    public record Range(String root, ManifestFile file, long offsetBytes, long lengthBytes) {}
+    /** Some bytes of a dataset's file, for the job with this serial. */
+    public record Range(int job, String root, ManifestFile file, long offsetBytes, long lengthBytes) {}
 
     static final int BLOCK_BYTES = 4 * CHUNK_BYTES;
 
@@ -35,7 +36,7 @@ public final class ReadAhead implements Closeable {
     /** The buffer is freed when nobody has used it for so long. */
     private static final long IDLE_MILLIS = 30_000;
 
-    private record Place(String path, long position, int length) {}
+    private record Place(int job, String path, long position, int length) {}
 
     /** Nobody changes its bytes once they are set. They are empty if the block was not read ahead. */
     private static final class Block {
@@ -80,7 +81,7 @@ public final class ReadAhead implements Closeable {
             for (long at = Math.max(0, range.offsetBytes() - 1) / BLOCK_BYTES * BLOCK_BYTES;
                     at < end && plan.size() < MOST_PLANNED_BLOCKS;
                     at += BLOCK_BYTES) {
-                Place place = new Place(path, at, (int) Math.min(BLOCK_BYTES, fileBytes - at));
+                Place place = new Place(range.job(), path, at, (int) Math.min(BLOCK_BYTES, fileBytes - at));
                 if (plan.isEmpty() || !plan.get(plan.size() - 1).place.equals(place)) {
                     Block kept = plan.size() < mostBlocks ? known.remove(place) : null;
                     plan.add(kept == null ? new Block(place) : kept);
@@ -162,8 +163,13 @@ public final class ReadAhead implements Closeable {
         try {
             for (Block block = claim(); block != null; ) {
                 String path = block.place.path();
+                int job = block.place.job();
                 try (Volume.Source source = volume.open(path)) {
-                    for (; block != null && block.place.path().equals(path); block = claim()) {
+                    for (;
+                            block != null
+                                    && block.place.job() == job
+                                    && block.place.path().equals(path);
+                            block = claim()) {
                         byte[] bytes = new byte[block.place.length()];
                         boolean whole = pool.timedRead(source, block.place.position(), bytes, 0, bytes.length);
                         deliver(block, whole ? Optional.of(bytes) : Optional.empty());

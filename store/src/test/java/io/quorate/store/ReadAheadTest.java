@@ -123,6 +123,26 @@ class ReadAheadTest {
                         damage -> assertThat(damage.chunk()).isEqualTo(9));
     }
 
+    /** The old bytes are in the buffer, and the thread has the old file open. */
+    @Test
+    void aFileWithoutADigestIsNeverReadFromWhatAnEarlierJobReadAhead() throws Exception {
+        makeSlow();
+        ReadAhead ahead = store.readAheads().take(whole(first));
+        ahead.expect(List.of(whole(first)), LIMIT_BYTES);
+        blocksReadAhead.acquire(4);
+        byte[] corrected = Fixtures.randomBytes(BYTES.length, 2);
+        Files.delete(folder.resolve("in/first"));
+        Files.write(folder.resolve("in/first"), corrected);
+
+        ahead.expect(List.of(new Range(2, "in", first, 0, BYTES.length)), LIMIT_BYTES);
+        byte[] found = new byte[BYTES.length];
+        try (UnhashedFile file = store.inputs().openUnhashed("in", first, Optional.of(ahead))) {
+            file.read(0, found, 0, found.length, Optional.empty());
+        }
+
+        assertThat(Arrays.mismatch(found, corrected)).isEqualTo(-1);
+    }
+
     @Test
     void aTaskMayReadInAnyOrder() throws IOException {
         makeSlow();
@@ -132,7 +152,7 @@ class ReadAheadTest {
             for (int read = 0; read < 500; read++) {
                 int at = random.nextInt(BYTES.length - 100);
                 if (read % 20 == 0) {
-                    ahead.expect(List.of(new Range("in", first, at, random.nextInt(BYTES.length))), LIMIT_BYTES);
+                    ahead.expect(List.of(new Range(1, "in", first, at, random.nextInt(BYTES.length))), LIMIT_BYTES);
                 }
                 byte[] found = new byte[100];
                 file.read(at, found, 0, found.length);
@@ -158,7 +178,7 @@ class ReadAheadTest {
     }
 
     private static Range whole(ManifestFile file) {
-        return new Range("in", file, 0, file.getLengthBytes());
+        return new Range(1, "in", file, 0, file.getLengthBytes());
     }
 
     private ManifestFile deliver(String name) throws IOException {

@@ -39,7 +39,10 @@ public final class KeptMaps {
     /** They take as much of the driver's heap as the largest job does. */
     private static final long MOST_OUTPUTS = Limits.MAX_TASKS;
 
-    /** @param outliveExecutors whether a shuffle service serves the files of executors that are gone */
+    /**
+     * How much is kept, and for how long.
+     *
+     * @param outliveExecutors whether a shuffle service serves the files of executors that are gone */
     public record Settings(long bytesPerMachine, Duration age, boolean outliveExecutors) {
         public static final Settings DEFAULT = new Settings(100L << 30, Duration.ofHours(36), false);
     }

@@ -1,12 +1,12 @@
 package io.quorate.engine.spark;
 
-import java.util.ArrayList;
 import com.google.common.base.Suppliers;
 import com.google.common.collect.Iterators;
 import io.quorate.engine.model.OutputSnapshot;
 import io.quorate.engine.model.ShuffleId;
 import io.quorate.engine.plan.Stage;
 import java.io.Serializable;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
@@ -20,8 +20,8 @@ import org.apache.spark.api.java.JavaRDD;
 import org.apache.spark.api.java.JavaSparkContext;
 import org.apache.spark.rdd.PartitionPruningRDD;
 import org.apache.spark.rdd.RDD;
-import org.apache.spark.storage.StorageLevel;
 import org.apache.spark.rdd.ShuffledRDD;
+import org.apache.spark.storage.StorageLevel;
 import scala.Function1;
 import scala.Tuple2;
 

@@ -24,6 +24,7 @@ final class CheckedDataset implements Dataset, Closeable {
     private final String root;
     private final Manifest manifest;
     private final Progress progress;
+    private final int serial;
     private final boolean preparing;
     private InputFile open;
     private UnhashedFile unhashed;
@@ -36,6 +37,7 @@ final class CheckedDataset implements Dataset, Closeable {
     CheckedDataset(Store store, JobHandle job, Manifest manifest, Progress progress) {
         this.store = store;
         this.root = job.datasetRoot();
+        this.serial = job.serial();
         this.preparing = job.preparing();
         this.manifest = manifest;
         this.progress = progress;
@@ -45,7 +47,7 @@ final class CheckedDataset implements Dataset, Closeable {
     void expect(List<Manifests.Split> splits, long bufferBytes) {
         List<ReadAhead.Range> ranges = splits.stream()
                 .map(split -> new ReadAhead.Range(
-                        root, manifest.getFiles(split.file()), split.offsetBytes(), split.lengthBytes()))
+                        serial, root, manifest.getFiles(split.file()), split.offsetBytes(), split.lengthBytes()))
                 .toList();
         if (readAhead.isEmpty()) {
             readAhead = Optional.of(store.readAheads().take(ranges.get(0)));

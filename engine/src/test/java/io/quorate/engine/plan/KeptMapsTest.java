@@ -1,20 +1,21 @@
 package io.quorate.engine.plan;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
+import com.google.protobuf.ByteString;
+import io.quorate.engine.model.MachineInfo;
+import io.quorate.engine.model.ProbeResult;
+import io.quorate.engine.model.ProbeResult.Finding;
+import io.quorate.engine.model.ShuffleId;
+import io.quorate.protocol.evidence.Limits;
+import io.quorate.protocol.wire.KeptOutputs;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
-import java.time.Duration;
-import com.google.protobuf.ByteString;
-import com.google.common.collect.ListMultimap;
-import com.google.common.collect.ArrayListMultimap;
-import io.quorate.protocol.wire.KeptOutputs;
-import io.quorate.protocol.evidence.Limits;
-import io.quorate.engine.model.ShuffleId;
-import io.quorate.engine.model.MachineInfo;
-import io.quorate.engine.model.ProbeResult;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
-import io.quorate.engine.model.ProbeResult.Finding;
 
 /** What makes kept outputs go, where a real engine would need days or a full disk. */
 class KeptMapsTest {
@@ -22,7 +23,8 @@ class KeptMapsTest {
     private static final MachineInfo A2 = new MachineInfo("2", "a2", "a2", 1);
 
     private static Planner planner(boolean shuffleService) {
-        Planner planner = new Planner(Optional.empty(), 1, new KeptMaps.Settings(1_000, Duration.ofMillis(500), shuffleService));
+        Planner planner =
+                new Planner(Optional.empty(), 1, new KeptMaps.Settings(1_000, Duration.ofMillis(500), shuffleService));
         List.of(A1, A2).forEach(machine -> probe(planner, machine, Finding.PASSED, ""));
         return planner;
     }
@@ -38,7 +40,12 @@ class KeptMapsTest {
             RoundState.Place place = new RoundState.Place(new ShuffleId(shuffle, 0), 0, 0, holder);
             outputs.put(ByteString.copyFromUtf8(holder.name()), new KeptMaps.Output(List.of(0), List.of(), place, 1));
         }
-        planner.kept().keep(new KeptMaps.Key(ByteString.EMPTY, "root-" + shuffle, ByteString.EMPTY), KeptOutputs.getDefaultInstance(), outputs, map -> true);
+        planner.kept()
+                .keep(
+                        new KeptMaps.Key(ByteString.EMPTY, "root-" + shuffle, ByteString.EMPTY),
+                        KeptOutputs.getDefaultInstance(),
+                        outputs,
+                        map -> true);
     }
 
     private static List<Integer> shuffles(Planner planner) {
