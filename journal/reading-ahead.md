@@ -28,7 +28,8 @@ the check is read again from the store. It lives wherever the task runs, so a ch
 ## What else was in the way
 
 - **A cold site lost its locality.** The engine waited 5 s for the NameNode to say where the splits lie, and then ran the whole job without knowing. On a head that had just
-  started, maps then read at 45 MiB/s and took twice the CPU. The late answer is now used: the maps that have not started are placed anew.
+  started, maps then read at 45 MiB/s and took twice the CPU. It now waits for 30 s. We first kept the 5 s, and withdrew the stage when the answer came (`b62def8`).
+  That was worse: with 24,394 small maps, the withdrawn stage's empty Spark tasks kept four cores from any work for minutes, and a standby started.
 - **`adopt` had no locality at all.** A step of hashing now prefers the host of its first range. With the caps off, 52 to 55 GB took 95 s instead of 186 s.
 - **Samples.** Every executor samples the input for the stripes, and again for the slices, and its disk idles meanwhile. On HDFS a window costs two calls to the NameNode and three to DataNodes.
   512 windows took 20 s on a cold machine. Small reads are now positioned ones, and each sample has about 128 windows. The two together still take 10 to 12 s on a warm machine.

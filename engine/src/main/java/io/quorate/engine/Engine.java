@@ -39,8 +39,8 @@ import org.slf4j.LoggerFactory;
 final class Engine implements ControlServer.Listener, SparkDriver.Owner {
     private static final Logger LOG = LoggerFactory.getLogger(Engine.class);
 
-    /** Maps wait no longer than this to learn where their splits lie. */
-    private static final long LOCATING_SECONDS = 5;
+    /** A cold name node takes over 5 s to place the splits. Maps that start without knowing lose far more than that. */
+    private static final long LOCATING_SECONDS = 30;
 
     private final EngineProperties settings;
     private final Planner planner;
@@ -167,16 +167,14 @@ final class Engine implements ControlServer.Listener, SparkDriver.Owner {
                 done.complete(true);
             }
         });
-        var unused = done.copy()
-                .completeOnTimeout(false, LOCATING_SECONDS, TimeUnit.SECONDS)
+        var unused = done.completeOnTimeout(false, LOCATING_SECONDS, TimeUnit.SECONDS)
                 .thenAcceptAsync(inTime -> {
-                    act(() -> job.batching().located(hosts));
                     if (!inTime) {
                         LOG.warn(
                                 "The store is slow to say where the splits of job {} lie",
                                 job.job().id());
-                        var unusedToo = done.thenRunAsync(() -> act(() -> job.locatedLate(hosts)));
                     }
+                    act(() -> job.batching().located(hosts));
                 });
     }
 

@@ -89,10 +89,6 @@ public final class Batching {
         unansweredLookups--;
     }
 
-    void locatedLate(Map<Integer, List<String>> hosts) {
-        hostsByMap.putAll(hosts);
-    }
-
     boolean isLocating() {
         return unansweredLookups > 0;
     }

@@ -92,12 +92,6 @@ public final class JobStages {
         return batching;
     }
 
-    /** The maps were started before the store had said where all their splits lie. Those still to run are placed anew. */
-    public void locatedLate(Map<Integer, List<String>> hosts) {
-        batching.locatedLate(hosts);
-        stages.all().stream().filter(stage -> stage.round() == 0).forEach(this::withdraw);
-    }
-
     void ask(RunTasks request) {
         Stage.Request how = new Stage.Request(request.getAgain(), Set.copyOf(request.getAvoidMachinesList()));
         if (how.again()) {

@@ -391,20 +391,6 @@ class ContractTest {
     }
 
     @Test
-    void placesTheMapsAnewWhenTheStoreSaysLateWhereTheyLie() {
-        spark.join("a1", 1);
-        spark.open(64, 1);
-        JobStages job = spark.planner.find(FakeSpark.JOB).orElseThrow();
-        List<Integer> maps = IntStream.range(0, 64).boxed().toList();
-        spark.ask(false, Ints.toArray(maps));
-
-        job.locatedLate(Maps.toMap(maps, map -> List.of("host" + map % 2)));
-        spark.step();
-
-        assertThat(job.hostsOf(spark.stages.get(1)).values()).containsOnly(List.of("host0"), List.of("host1"));
-    }
-
-    @Test
     void tellsARunWhichMapsOfItsHostWillFollowOnItsCore() {
         spark.join("a1", 2);
         spark.open(8, 1);
