@@ -36,7 +36,7 @@ public record ScratchDisk(Path folder) {
         }
     }
 
-    /** @param cause what {@link #check} threw */
+    /** What a probe reports when {@link #check} has thrown this. */
     public ProbeResult unwritable(IOException cause) {
         String reason = cause instanceof FileSystemException failed
                 ? Objects.requireNonNullElse(

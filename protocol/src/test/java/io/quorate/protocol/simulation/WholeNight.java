@@ -57,14 +57,15 @@ final class WholeNight {
 
     private WholeNight() {}
 
-    /** Runs the nights whose first two columns contain all the arguments. */
+    /** Runs the nights whose first two columns contain all the arguments, which are regular expressions. */
     public static void main(String[] arguments) {
         System.out.println(
                 "| Stripes | Night | Finish, s | Tasks at a, b, c, d | In quarantine | MB | Messages | Core of b, s |");
         System.out.println("|---|---|---|---|---|---|---|---|");
         Arrays.stream(Sharing.values())
                 .flatMap(sharing -> nights(sharing).stream().map(night -> new Run(night, sharing)))
-                .filter(run -> Arrays.stream(arguments).allMatch(run.title()::contains))
+                .filter(run ->
+                        Arrays.stream(arguments).allMatch(words -> run.title().matches(".*(" + words + ").*")))
                 .toList()
                 .parallelStream()
                 .map(WholeNight::run)
