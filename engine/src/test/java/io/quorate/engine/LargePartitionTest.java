@@ -30,6 +30,8 @@ class LargePartitionTest {
     private static final int MAPS = 20;
     private static final int LINE_BYTES = 1024;
     private static final int LINES_PER_MAP = PARTITION_BYTES / MAPS / LINE_BYTES;
+
+    @SuppressWarnings("UnnecessaryLambda") // It is only ever passed on.
     private static final IntUnaryOperator RANDOM = line -> line * 0x9E3779B9;
 
     private static StandaloneCluster cluster;
