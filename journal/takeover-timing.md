@@ -1,5 +1,7 @@
 # When a standby takes over
 
+The timers on single tasks and rounds that this page describes have since been replaced: see [takeover-rules](takeover-rules.md).
+
 ## The problem
 
 The number that matters most is the time to a certified result when a provider fails at the worst moment. A reducer needs

@@ -54,7 +54,6 @@ class MapOrderTest {
         assertThat(one.remoteMaps).as("maps that are read from another machine").isLessThan(MAPS / 10);
     }
 
-    /** A standby gives any one map three allowances, as long as the number of agreed maps lags by less than one. */
     @Test
     void sitesWhoseMachinesDifferFourfoldKeepPaceByTheNumberOfAgreedMaps() {
         List<long[]> sites = IntStream.rangeClosed(1, Boolean.getBoolean("quorate.thorough") ? 20 : 2)

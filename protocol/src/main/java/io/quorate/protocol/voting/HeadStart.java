@@ -31,19 +31,19 @@ final class HeadStart {
         }
     }
 
-    /** The maps to add now, when this site has finished so many. */
-    BitSet next(int finished) {
+    /** The maps to add now, when this site has finished so many and may be given so many in all. */
+    BitSet next(int finished, int limit) {
         BitSet tasks = new BitSet();
-        if (given - finished < window()) {
-            tasks.set(given, (int) Math.min(maps, given + window()));
-            given = Math.max(given, tasks.length());
+        if (given < limit && given - finished < window()) {
+            tasks.set(given, (int) Math.min(limit, given + window()));
+            given = tasks.length();
         }
         return tasks;
     }
 
     /** Whether the engine will soon be idle, and no map is left to give it. */
-    boolean isUsedUp(int finished) {
-        return given == maps && given - finished < window();
+    boolean isUsedUp(int finished, int limit) {
+        return given >= limit && given - finished < window();
     }
 
     /** The time to the first vote is that of one map, so the active sites' pace over that time is one map for each core. */

@@ -15,7 +15,7 @@ import java.util.function.Predicate;
  * WAITING      to HEAD_START   on a first sign of trouble at a site ahead
  *              to TAKEN_OVER   on a firm sign
  * HEAD_START   to WAITING      when the sign has passed
- *              to TAKEN_OVER   on a firm sign, or when the head start has reached its last maps
+ *              to TAKEN_OVER   on a firm sign, or when the head start is used up
  * TAKEN_OVER   is journaled, and never left
  * </pre>
  *
@@ -115,15 +115,19 @@ final class Standby {
         transitionTo(State.WAITING);
     }
 
-    /** Returns whether the head start is used up, so that a takeover would add little to it. */
-    boolean startEarly() {
+    /**
+     * Returns whether the head start is used up. Stripes share a scan only if most of their maps are asked for at once,
+     * so a head start that stands for several stripes ends early.
+     */
+    boolean startEarly(int stripes) {
         transitionTo(State.HEAD_START);
-        BitSet maps = headStart.next(progress.votesOf(self));
+        int limit = job.layout().maps() / (stripes == 1 ? 1 : 4);
+        BitSet maps = headStart.next(progress.votesOf(self), limit);
         if (maps.get(0)) {
             findings.ofJob("Site " + self + " begins a few tasks, in case it has to take over" + job.inWords() + ".");
         }
         recovery.want(maps);
-        return headStart.isUsedUp(progress.votesOf(self));
+        return headStart.isUsedUp(progress.votesOf(self), limit);
     }
 
     void takeOver(Suspicion suspicion, boolean mayBlame) {

@@ -4,7 +4,9 @@ import io.quorate.protocol.core.Context;
 import io.quorate.protocol.core.Timing;
 import io.quorate.protocol.voting.Suspicion.Sign;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.function.ToIntFunction;
@@ -67,20 +69,16 @@ final class Takeovers {
         if (hasOwnWork || context.peers().stream().allMatch(peer -> presence.isQuiet(peer, 0))) {
             return;
         }
-        Optional<Boolean> isHeadStartUsedUp = Optional.empty();
-        for (Standby stripe : waiting) {
-            Suspicion suspicion = suspicion(stripe).orElse(null);
-            if (suspicion == null) {
-                stripe.keepWaiting();
-                continue;
-            }
-            if (!suspicion.isFirm() && isHeadStartUsedUp.isEmpty()) {
-                isHeadStartUsedUp = Optional.of(stripe.startEarly());
-            }
-            if (suspicion.isFirm() || isHeadStartUsedUp.get()) {
-                stripe.takeOver(suspicion, !presence.seemsCutOff());
-            }
+        Map<Standby, Suspicion> suspected = new LinkedHashMap<>();
+        waiting.forEach(stripe ->
+                suspicion(stripe).ifPresentOrElse(suspicion -> suspected.put(stripe, suspicion), stripe::keepWaiting));
+        List<Standby> doubtful = suspected.keySet().stream()
+                .filter(stripe -> !suspected.get(stripe).isFirm())
+                .toList();
+        if (!doubtful.isEmpty() && !doubtful.get(0).startEarly(doubtful.size())) {
+            doubtful.forEach(suspected::remove);
         }
+        suspected.forEach((stripe, suspicion) -> stripe.takeOver(suspicion, !presence.seemsCutOff()));
     }
 
     private Optional<Suspicion> suspicion(Standby stripe) {
