@@ -4,7 +4,6 @@ import static io.quorate.protocol.simulation.NightModel.MAPS;
 import static java.math.RoundingMode.CEILING;
 
 import com.google.common.math.IntMath;
-import io.quorate.protocol.voting.QueueLimits;
 import io.quorate.protocol.wire.Specification;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -18,9 +17,6 @@ import java.util.stream.Collectors;
 /** The 60 TB night on four sites of 250 machines, with real coordinators, the oracle, and {@link NightModel}'s engines. */
 final class WholeNight {
     private static final long DEADLINE_MILLIS = 30 * 60_000;
-
-    /** Six stripes are more tasks than a coordinator accepts with its default heap. */
-    private static final QueueLimits LIMITS = new QueueLimits(32, 256, 4L << 30);
 
     private enum Sharing {
         FOUR_SITES("4 sites share 6 stripes", 6, 4),
@@ -168,7 +164,7 @@ final class WholeNight {
     }
 
     private static String run(Run run) {
-        Scenario scenario = new Scenario(World.Shape.of(1, NightModel.MACHINES), MAPS, LIMITS);
+        Scenario scenario = new Scenario(World.Shape.of(1, NightModel.MACHINES), MAPS);
         scenario.world.nodes().forEach(node -> NightModel.applyTo(node.engine()));
         int stripes = run.sharing().stripes;
         Specification striped = Specification.newBuilder()
