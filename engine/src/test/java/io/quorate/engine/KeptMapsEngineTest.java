@@ -188,10 +188,11 @@ class KeptMapsEngineTest {
 
     @Test
     void keepsNoFailureAndStillHashesAndMapsTheRest() throws Exception {
-        Night night = night("failing").deliver("c", "!throw\n");
+        Night night = night("failing").striped(0, 1).deliver("c", "!throw\n");
+        night.program.addAllStripeStarts(night.cut().getStripeStartsList());
         Prepared answer = night.prepare();
 
-        assertThat(answer.getNewMaps()).isEqualTo(4);
+        assertThat(answer.getNewMaps()).isEqualTo(8);
         assertThat(answer.getWhyMissing()).contains("the job fails on c");
         assertThat(answer.getSurveyed().getManifestDigest())
                 .isEqualTo(rig.survey(night.root).getManifestDigest());
