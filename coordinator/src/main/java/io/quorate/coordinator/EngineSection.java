@@ -160,7 +160,8 @@ final class EngineSection {
         engine.optional("task_limit", Units::positiveMillis)
                 .ifPresent(millis -> properties.put("task.limit.seconds", String.valueOf((millis + 999) / 1_000)));
         engine.optional("keep_size", text -> text.equals("0") ? 0 : Units.bytes(text))
-                .ifPresent(bytes -> properties.put("keep.mib", String.valueOf(Math.min(Integer.MAX_VALUE, bytes >> 20))));
+                .ifPresent(
+                        bytes -> properties.put("keep.mib", String.valueOf(Math.min(Integer.MAX_VALUE, bytes >> 20))));
         engine.optional("keep_for", Units::positiveMillis)
                 .ifPresent(millis -> properties.put("keep.seconds", String.valueOf((millis + 999) / 1_000)));
         properties.put("executor.classpath", classpath(engine, "executor_classpath"));

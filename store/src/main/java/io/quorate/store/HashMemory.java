@@ -38,7 +38,8 @@ public final class HashMemory {
 
     /** Whether a file that is changed again could keep this time of change, on a file system that counts whole seconds. */
     static boolean mayRepeat(Instant changed, Instant now) {
-        return changed.getNano() == 0 && Duration.between(changed, now).abs().toMillis() <= SETTLED_AFTER_MILLIS;
+        return changed.equals(Instant.ofEpochSecond(changed.getEpochSecond()))
+                && Duration.between(changed, now).abs().toMillis() <= SETTLED_AFTER_MILLIS;
     }
 
     /** By path, the stamps of those listed files that may be remembered. */
