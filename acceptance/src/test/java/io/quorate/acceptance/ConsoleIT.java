@@ -21,6 +21,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
@@ -164,6 +165,10 @@ class ConsoleIT {
         Path files =
                 lab.write("banks", Map.of("07", payment.formatted("BK07DEFF"), "21", payment.formatted("BK21GB2L")));
         lab.run("lab deliver %s delivered/2027-01-05", files).expect(0);
+        Path expected = lab.home().resolve("expected-files");
+        Files.writeString(expected, "07\n21\n33\n");
+        assertThat(settleNight(2, "settle", lab.file("first"), "2027-01-05")).contains("lacks 33 ");
+        Files.writeString(expected, "07\n21\n");
 
         assertThat(settleNight("first")).contains("is accepted");
         assertThat(settleNight("first")).isEmpty();
@@ -174,13 +179,32 @@ class ConsoleIT {
             assertThat(Lab.joinParts(lab.file(results).resolve("2027-01-05")))
                     .isEqualTo("2027-01-05,EUR,BK07DEFF,BK21GB2L,1,125,0,125,0,0\n");
         }
+
+        String larger = payment.replace("125", "130");
+        Path corrected =
+                lab.write("corrected", Map.of("07", larger.formatted("BK07DEFF"), "21", larger.formatted("BK21GB2L")));
+        for (String said : List.of("is accepted", "was submitted before")) {
+            assertThat(settleNight(0, "correct", lab.file("first"), "2027-01-05", 1, corrected))
+                    .contains(said, "supersedes job settle-2027-01-05");
+        }
+        assertThat(Lab.joinParts(lab.file("first").resolve("2027-01-05-c1")))
+                .isEqualTo("2027-01-05,EUR,BK07DEFF,BK21GB2L,1,130,0,130,0,0\n");
+        Path nothing = Files.createDirectory(lab.file("nothing"));
+        assertThat(settleNight(0, "correct", lab.file("first"), "2027-01-05", 2, nothing, "21"))
+                .contains("1 file", "supersedes job settle-2027-01-05-c1");
+        assertThat(new String(get("/api/v1/jobs/settle-2027-01-05"), UTF_8))
+                .contains("\"supersededBy\":[\"settle-2027-01-05-c2\"]");
     }
 
     private String settleNight(String results) throws IOException, InterruptedException {
+        return settleNight(0, "settle", lab.file(results), "2027-01-05");
+    }
+
+    private String settleNight(int exitCode, Object... arguments) throws IOException, InterruptedException {
         ProcessBuilder script = new ProcessBuilder(
-                Checkout.ROOT.resolve("examples/cron/settle-night").toString(),
-                lab.file(results).toString(),
-                "2027-01-05");
+                Stream.concat(Stream.of(Checkout.ROOT.resolve("examples/cron/settle-night")), Stream.of(arguments))
+                        .map(Object::toString)
+                        .toList());
         script.environment()
                 .putAll(Map.of(
                         "PATH",
@@ -189,7 +213,11 @@ class ConsoleIT {
                         lab.home().toString(),
                         "QUORATE_NO_BUILD",
                         "1"));
-        return Tools.run(script);
+        Path log = lab.file("settle-night.log");
+        Process process =
+                script.redirectErrorStream(true).redirectOutput(log.toFile()).start();
+        assertThat(process.waitFor()).as(() -> Lab.read(log)).isEqualTo(exitCode);
+        return Lab.read(log);
     }
 
     private String log() {

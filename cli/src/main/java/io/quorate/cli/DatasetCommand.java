@@ -5,9 +5,16 @@ import com.google.gson.JsonObject;
 import io.quorate.client.Client;
 import io.quorate.client.Dataset;
 import io.quorate.client.Holding;
+import io.quorate.client.QuorateException;
+import io.quorate.client.Untrusted;
+import io.quorate.protocol.model.Digests;
+import io.quorate.protocol.wire.ManifestFile;
 import io.quorate.transport.Units;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import picocli.CommandLine.Command;
@@ -22,9 +29,11 @@ import picocli.CommandLine.Parameters;
             DatasetCommand.Put.class,
             HashCommand.class,
             DatasetCommand.Adopt.class,
+            DatasetCommand.Derive.class,
             DatasetCommand.FromJob.class,
             DatasetCommand.ListAll.class,
             DatasetCommand.Show.class,
+            DatasetCommand.ListFiles.class,
             DatasetCommand.Remove.class
         })
 final class DatasetCommand {
@@ -78,14 +87,75 @@ final class DatasetCommand {
     @Command(
             name = "adopt",
             description = "Takes files already delivered under PATH in each site's store.",
-            footer = {"%nExamples:", "  quorate dataset adopt night-0104 delivered/2027-01-04"})
+            footer = {"%nExamples:", "  quorate dataset adopt night-0104 delivered/2027-01-04 --expect banks.txt"})
     static final class Adopt extends Bind {
         @Parameters(index = "1", paramLabel = "PATH", description = "Relative to the top of each store.")
         String root;
 
+        @Option(
+                names = "--expect",
+                paramLabel = "FILE",
+                description =
+                        "Binds nothing unless each path or glob in FILE, one a line, matches a file that is not empty.")
+        Optional<Path> expected = Optional.empty();
+
         @Override
         Holding bind(Client client) {
-            return client.adopt(name, root, timeout);
+            try {
+                return expected.isEmpty()
+                        ? client.adopt(name, root, timeout)
+                        : client.adopt(name, root, Files.readAllLines(expected.get()), timeout);
+            } catch (IOException e) {
+                throw QuorateException.refused("read " + expected.get(), e);
+            }
+        }
+    }
+
+    @Command(
+            name = "derive",
+            description = "Makes a dataset from another, with files added, replaced or left out. Only those are sent.",
+            footer = {"%nExamples:", "  quorate dataset derive night-0104-c1 --from night-0104 --put corrections"})
+    static final class Derive extends Bind {
+        @Option(names = "--from", required = true, paramLabel = "BASE", description = "The dataset to start from.")
+        String base;
+
+        @Option(
+                names = "--put",
+                paramLabel = "DIR",
+                description = "Adds the files under DIR, in place of those with the same paths.")
+        Optional<Path> folder = Optional.empty();
+
+        @Option(
+                names = "--without",
+                paramLabel = "FILE",
+                description = "Leaves out this file of BASE. May be repeated.")
+        List<String> without = new ArrayList<>();
+
+        @Override
+        Holding bind(Client client) {
+            return client.derive(name, base, folder, without, timeout);
+        }
+    }
+
+    @Command(
+            name = "files",
+            description = "Lists a dataset's files, with their sizes and digests, checked against its binding.",
+            footer = {"%nExamples:", "  quorate dataset files night-0104 --json | jq -r '.files[].name'"})
+    static final class ListFiles extends Subcommand {
+        @Parameters(paramLabel = "NAME")
+        String name;
+
+        @Override
+        int run(Client client, Terminal terminal) {
+            Table table = new Table().row("NAME", "BYTES", "DIGEST");
+            JsonArray documents = new JsonArray();
+            for (ManifestFile file : client.listFiles(name)) {
+                String digest = Digests.hex(file.getDigest());
+                table.row(Untrusted.line(file.getPath()), file.getLengthBytes(), digest);
+                documents.add(Json.object("name", file.getPath(), "bytes", file.getLengthBytes(), "digest", digest));
+            }
+            terminal.result(Json.object("name", name, "files", documents), table.lines());
+            return DONE;
         }
     }
 
@@ -148,6 +218,7 @@ final class DatasetCommand {
                     .row("root", dataset.root())
                     .row("manifest", dataset.manifestDigest())
                     .row("held by", String.join(", ", holding.holders()));
+            dataset.base().ifPresent(base -> table.row("derived from", base));
             holding.others().forEach((site, why) -> table.row("site " + site, why));
             JsonObject document = document(dataset, holding.holders());
             document.add("others", Json.of(holding.others()));
@@ -184,6 +255,7 @@ final class DatasetCommand {
                 "files", dataset.files(),
                 "bytes", dataset.totalBytes(),
                 "root", dataset.root(),
+                "base", dataset.base(),
                 "manifestDigest", dataset.manifestDigest());
     }
 }

@@ -2,9 +2,14 @@ package io.quorate.cli;
 
 import com.google.gson.JsonArray;
 import io.quorate.client.Client;
+import io.quorate.client.JobState;
 import io.quorate.client.JobSummary;
 import io.quorate.client.Untrusted;
+import io.quorate.protocol.model.Corrections;
 import io.quorate.protocol.wire.Specification;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
 import picocli.CommandLine.Command;
 
 @Command(
@@ -16,9 +21,18 @@ final class JobsCommand extends Subcommand {
 
     @Override
     int run(Client client, Terminal terminal) {
-        Table table = new Table().row("ID", "STATE", "INPUT", "CLASS", "RESULT");
+        List<JobSummary> jobs = client.jobs();
+        Corrections corrections = new Corrections();
+        jobs.forEach(summary -> corrections.add(summary.job()));
+        Set<String> committed = jobs.stream()
+                .filter(summary -> summary.state() == JobState.COMMITTED)
+                .map(summary -> summary.job().getId())
+                .collect(Collectors.toSet());
+        boolean anyLink = jobs.stream().anyMatch(summary -> summary.job().getSupersedesCount() > 0);
+        Table table = new Table().row("ID", "STATE", "INPUT", "CLASS", "RESULT", anyLink ? "STANDING" : "");
         JsonArray documents = new JsonArray();
-        for (JobSummary summary : client.jobs()) {
+        for (JobSummary summary : jobs) {
+            Corrections.Standing standing = corrections.standingOf(summary.job().getId(), committed::contains);
             Specification specification = summary.job().getSpecification();
             table.row(
                     summary.job().getId(),
@@ -27,13 +41,16 @@ final class JobsCommand extends Subcommand {
                     Untrusted.line(specification.getClassName()),
                     summary.resultDigest()
                             .map(digest -> digest.substring(0, SHOWN_DIGEST_CHARACTERS))
-                            .orElse(""));
-            documents.add(Json.object(
-                    "id", summary.job().getId(),
-                    "state", summary.state(),
-                    "input", specification.getDataset(),
-                    "class", specification.getClassName(),
-                    "resultDigest", summary.resultDigest()));
+                            .orElse(""),
+                    StatusCommand.describe(summary.job().getId(), standing).orElse(""));
+            documents.add(StatusCommand.with(
+                    standing,
+                    Json.object(
+                            "id", summary.job().getId(),
+                            "state", summary.state(),
+                            "input", specification.getDataset(),
+                            "class", specification.getClassName(),
+                            "resultDigest", summary.resultDigest())));
         }
         terminal.result(Json.object("jobs", documents), table.lines());
         return DONE;

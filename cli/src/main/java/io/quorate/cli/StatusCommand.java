@@ -1,6 +1,12 @@
 package io.quorate.cli;
 
+import com.google.gson.JsonObject;
 import io.quorate.client.Client;
+import io.quorate.client.JobStatus;
+import io.quorate.protocol.model.Corrections;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Parameters;
 
@@ -14,7 +20,41 @@ final class StatusCommand extends Subcommand {
 
     @Override
     int run(Client client, Terminal terminal) {
-        StatusReport.print(terminal, client.status(id));
+        CompletableFuture<Corrections.Standing> asked = CompletableFuture.supplyAsync(() -> client.standing(id));
+        JobStatus status = client.status(id);
+        Corrections.Standing standing = asked.join();
+        Table table = StatusReport.table(status);
+        if (!standing.supersedes().isEmpty()) {
+            table.row("supersedes", String.join(", ", standing.supersedes()));
+        }
+        describe(id, standing).ifPresent(words -> table.row("standing", words));
+        terminal.result(with(standing, StatusReport.document(status)), table.lines());
         return DONE;
+    }
+
+    /** Empty for a job that has nothing to do with a correction. */
+    static Optional<String> describe(String id, Corrections.Standing standing) {
+        List<String> current = standing.current();
+        if (current.isEmpty()
+                || (current.equals(List.of(id)) && standing.supersedes().isEmpty())) {
+            return Optional.empty();
+        }
+        if (current.size() > 1) {
+            return Optional.of("no single result is current: " + String.join(", ", current)
+                    + " are rivals until one job supersedes them all");
+        }
+        return Optional.of(
+                current.contains(id)
+                        ? "current"
+                        : standing.supersededBy().isEmpty()
+                                ? "the current result is " + current.get(0)
+                                : "superseded by " + current.get(0));
+    }
+
+    static JsonObject with(Corrections.Standing standing, JsonObject document) {
+        document.add("supersedes", Json.of(standing.supersedes()));
+        document.add("supersededBy", Json.of(standing.supersededBy()));
+        document.add("current", Json.of(standing.current()));
+        return document;
     }
 }

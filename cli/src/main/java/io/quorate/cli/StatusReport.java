@@ -40,6 +40,10 @@ final class StatusReport {
     }
 
     static List<String> lines(JobStatus status) {
+        return table(status).lines();
+    }
+
+    static Table table(JobStatus status) {
         Table table = new Table().row("job", status.id()).row("state", status.state());
         status.reason().ifPresent(reason -> table.row("reason", reason));
         status.resultDigest().ifPresent(digest -> table.row("result", digest));
@@ -54,7 +58,7 @@ final class StatusReport {
         stripeLines(status).forEach(line -> table.row("stripe", line));
         status.counters().forEach((name, value) -> table.row("counter", name + " = " + value));
         status.warnings().forEach(warning -> table.row("warning", warning));
-        return table.lines();
+        return table;
     }
 
     /** Who runs each stripe and how far it is. A job with one stripe has nothing to add to its own figures. */

@@ -8,6 +8,8 @@ import io.quorate.client.JobStatus;
 import io.quorate.protocol.model.Stripes;
 import io.quorate.transport.Units;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Optional;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -49,6 +51,12 @@ final class SubmitCommand extends Subcommand {
             converter = Converters.Time.class,
             description = "Starts a standby at the last moment that still meets this time.")
     Optional<Duration> deadline = Optional.empty();
+
+    @Option(
+            names = "--supersedes",
+            paramLabel = "ID",
+            description = "Once this job is committed, its result replaces that job's. The receipt says so.")
+    List<String> superseded = new ArrayList<>();
 
     @Option(names = "--via", paramLabel = "SITE", description = "Sends the signed request through this site only.")
     Optional<String> via = Optional.empty();
@@ -103,6 +111,7 @@ final class SubmitCommand extends Subcommand {
         sites.applyTo(request);
         deadline.ifPresent(request::deadline);
         via.ifPresent(request::via);
+        superseded.forEach(request::supersedes);
         return request;
     }
 }

@@ -32,18 +32,28 @@ final class VerifyCommand implements Runnable {
 
     static void print(Terminal terminal, Path folder, Outcome outcome) {
         long bytes = outcome.parts().stream().mapToLong(Part::getLengthBytes).sum();
+        List<String> superseded = outcome.job().getSupersedesList();
         terminal.result(
                 Json.object(
-                        "id", outcome.job().getId(),
-                        "verified", true,
-                        "resultDigest", outcome.resultDigest(),
-                        "parts", outcome.parts().size(),
-                        "bytes", bytes,
-                        "witnesses", outcome.witnesses()),
+                        "id",
+                        outcome.job().getId(),
+                        "verified",
+                        true,
+                        "supersedes",
+                        superseded,
+                        "resultDigest",
+                        outcome.resultDigest(),
+                        "parts",
+                        outcome.parts().size(),
+                        "bytes",
+                        bytes,
+                        "witnesses",
+                        outcome.witnesses()),
                 List.of(folder + " is verified: job " + outcome.job().getId() + ", "
                         + Units.count(outcome.parts().size(), "part") + ", " + Units.describeBytes(bytes)
                         + ", certified by "
                         + String.join(", ", outcome.witnesses()) + ", result "
-                        + outcome.resultDigest().orElseThrow()));
+                        + outcome.resultDigest().orElseThrow()
+                        + (superseded.isEmpty() ? "" : ", which supersedes job " + String.join(", ", superseded))));
     }
 }

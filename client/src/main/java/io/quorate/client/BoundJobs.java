@@ -5,6 +5,7 @@ import io.grpc.Deadline;
 import io.quorate.protocol.evidence.JobOutput;
 import io.quorate.protocol.evidence.Receipts;
 import io.quorate.protocol.evidence.Requests;
+import io.quorate.protocol.model.Corrections;
 import io.quorate.protocol.model.Digests;
 import io.quorate.protocol.model.Names;
 import io.quorate.protocol.model.Signer;
@@ -96,6 +97,10 @@ final class BoundJobs {
                         .findAny();
             }
         });
+    }
+
+    Corrections.Standing standing(String id) {
+        return RelatedJobs.standingOf(id, views(id, false).answers().values(), sites, register);
     }
 
     List<Incident> incidents(String id) {

@@ -5,9 +5,11 @@ import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.grpc.Deadline;
+import io.quorate.protocol.model.Corrections;
 import io.quorate.protocol.model.Names;
 import io.quorate.protocol.model.Notary;
 import io.quorate.protocol.model.Signer;
+import io.quorate.protocol.wire.ManifestFile;
 import io.quorate.protocol.wire.SiteView;
 import io.quorate.transport.ConfigurationException;
 import io.quorate.transport.Dialer;
@@ -114,7 +116,23 @@ public final class Client implements AutoCloseable {
      */
     @CanIgnoreReturnValue
     public Holding adopt(String name, String root, Duration timeout) {
-        return datasets.adopt(datasetName(name), root, Patience.after(timeout));
+        return datasets.adopt(datasetName(name), root, Optional.empty(), Patience.after(timeout));
+    }
+
+    /** The same, but it binds nothing unless every expected path or glob matches a file that is not empty or hidden. */
+    @CanIgnoreReturnValue
+    public Holding adopt(String name, String root, List<String> expected, Duration timeout) {
+        return datasets.adopt(
+                datasetName(name), root, Optional.of(new ExpectedFiles(expected)), Patience.after(timeout));
+    }
+
+    /**
+     * Binds the files of {@code base}, with those under {@code put} added or in their place, and without some. Only the
+     * files that are put are sent, stored and hashed. Either dataset can be removed without the other.
+     */
+    @CanIgnoreReturnValue
+    public Holding derive(String name, String base, Optional<Path> put, List<String> without, Duration timeout) {
+        return datasets.derive(datasetName(name), datasetName(base), put, without, Patience.after(timeout));
     }
 
     /**
@@ -160,6 +178,11 @@ public final class Client implements AutoCloseable {
         return datasets.filesOf(datasetName(name), soon());
     }
 
+    /** The dataset's manifest, checked against its binding, in order of path. A removed dataset is refused. */
+    public List<ManifestFile> listFiles(String name) {
+        return datasets.listFiles(datasetName(name), soon());
+    }
+
     public Dataset dataset(String name) {
         return datasets.show(datasetName(name), soon());
     }
@@ -174,7 +197,19 @@ public final class Client implements AutoCloseable {
     public Accepted submit(JobRequest request, Duration timeout) {
         jobId(request.id);
         datasetName(request.dataset);
-        return new Submission(sites, register, datasets, request, Patience.after(timeout)).run(signer);
+        Deadline deadline = Patience.after(timeout);
+        List<String> superseded = request.options.getSupersedesList();
+        superseded.forEach(id -> jobs.find(jobId(id), deadline));
+        Accepted accepted = new Submission(sites, register, datasets, request, deadline).run(signer);
+        List<String> bound = accepted.job().getSupersedesList();
+        if (!superseded.isEmpty() && !superseded.equals(bound)) {
+            throw new QuorateException(
+                    QuorateException.Kind.CONFLICT,
+                    "job " + request.id + " is bound already, and supersedes "
+                            + (bound.isEmpty() ? "nothing" : String.join(", ", bound))
+                            + ". That cannot be changed; submit yours under another ID");
+        }
+        return accepted;
     }
 
     /** The job's verified outcome, or empty if it has none in time. */
@@ -201,6 +236,11 @@ public final class Client implements AutoCloseable {
         return outcome.state() == JobState.COMMITTED
                 ? jobs.counters(outcome, sites.patience().answer())
                 : Optional.empty();
+    }
+
+    /** What the job supersedes, what has superseded it, and which result is the current one, by proven decisions. */
+    public Corrections.Standing standing(String id) {
+        return jobs.standing(jobId(id));
     }
 
     /** What went wrong during the job, and what was done about it, oldest first. */

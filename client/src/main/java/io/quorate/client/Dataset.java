@@ -6,6 +6,7 @@ import io.quorate.protocol.wire.BindDataset;
 import io.quorate.protocol.wire.Proposal;
 import io.quorate.protocol.wire.Signed;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * A bound dataset.
@@ -13,9 +14,16 @@ import java.util.List;
  * @param root the folder that holds its files, in each site's store
  * @param manifestDigest in hex
  * @param witnesses the sites whose statements bound it; others may hold it too
+ * @param base the dataset that it was derived from. The files that they share are not under this one's root
  */
 public record Dataset(
-        String name, String root, String manifestDigest, long files, long totalBytes, List<String> witnesses) {
+        String name,
+        String root,
+        String manifestDigest,
+        long files,
+        long totalBytes,
+        List<String> witnesses,
+        Optional<String> base) {
 
     static Dataset of(Proposal binding) {
         BindDataset request = Requests.datasetOf(binding.getDataset());
@@ -28,6 +36,7 @@ public record Dataset(
                 binding.getDataset().getStatementsList().stream()
                         .map(Signed::getSigner)
                         .sorted()
-                        .toList());
+                        .toList(),
+                Optional.of(request.getBase()).filter(name -> !name.isEmpty()));
     }
 }

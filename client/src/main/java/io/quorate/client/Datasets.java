@@ -1,17 +1,21 @@
 package io.quorate.client;
 
+import com.google.common.collect.Iterables;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.ByteString;
 import io.grpc.Deadline;
 import io.quorate.protocol.evidence.DatasetAdvice;
+import io.quorate.protocol.evidence.Limits;
 import io.quorate.protocol.evidence.RequestRules;
 import io.quorate.protocol.evidence.Requests;
 import io.quorate.protocol.model.Digests;
+import io.quorate.protocol.model.Manifests;
 import io.quorate.protocol.model.Names;
 import io.quorate.protocol.model.Signer;
 import io.quorate.protocol.wire.BindDataset;
 import io.quorate.protocol.wire.DatasetBinding;
 import io.quorate.protocol.wire.Manifest;
+import io.quorate.protocol.wire.ManifestFile;
 import io.quorate.protocol.wire.Proposal;
 import io.quorate.protocol.wire.RemoveDataset;
 import io.quorate.protocol.wire.Request;
@@ -67,36 +71,73 @@ final class Datasets {
                     .map(binding -> Requests.datasetOf(binding.getDataset()))
                     .filter(dataset -> dataset.getFromJob().equals(jobId.get()))
                     .orElseThrow(() -> failure);
-            return adopt(name, copy.getRoot(), deadline);
+            return adopt(name, copy.getRoot(), Optional.empty(), deadline);
         }
         lastManifest = new Known(local.manifestDigest(), local.manifest());
         Optional<Dataset> bound = Sites.join(earlier).map(Dataset::of);
         if (bound.isPresent()) {
             requireSame(bound.get(), local.manifestDigest(), local.root());
             if (!bound.get().root().equals(local.root())) {
-                return adopt(name, bound.get().root(), deadline);
+                return adopt(name, bound.get().root(), Optional.empty(), deadline);
             }
         }
-        Surveys surveys = new Surveys(sites, local.root(), Surveys.Reading.EVERY_FILE);
+        return upload(BindDataset.newBuilder().setName(name), local, jobId, bound.isPresent(), deadline);
+    }
+
+    /** Repeating it refills a site, even after the base was removed. */
+    Holding derive(String name, String baseName, Optional<Path> put, List<String> without, Deadline deadline) {
+        if (put.isEmpty() && without.isEmpty()) {
+            throw QuorateException.refused("name a folder of files to put, or a file to leave out");
+        }
+        Deadline soon = Patience.after(sites.patience().answer()).minimum(deadline);
+        CompletableFuture<Optional<Proposal>> earlier = sites.meanwhile(() -> earlier(name, deadline));
+        CompletableFuture<Optional<Register.Proof>> removal =
+                sites.meanwhile(() -> register.peek(Names.REMOVAL + baseName, soon));
+        BindDataset base = Requests.datasetOf(find(baseName, soon).getDataset());
+        Optional<Dataset> bound = Sites.join(earlier).map(Dataset::of);
+        if (bound.isEmpty() && Sites.join(removal).isPresent()) {
+            throw removed(baseName);
+        }
+        LocalDataset local = LocalDataset.derive(base, manifestOf(base, deadline), put, without);
+        bound.ifPresent(dataset -> requireSame(dataset, local.manifestDigest(), local.root()));
+        BindDataset.Builder request = BindDataset.newBuilder().setName(name).setBase(baseName);
+        request.addAncestorsBuilder().setRoot(base.getRoot()).setManifestDigest(base.getManifestDigest());
+        request.addAllAncestors(Iterables.limit(base.getAncestorsList(), Limits.MAX_KEPT_LAYOUTS - 1));
+        return upload(request, local, Optional.empty(), bound.isPresent(), deadline);
+    }
+
+    private Holding upload(
+            BindDataset.Builder request, LocalDataset local, Optional<String> jobId, boolean bound, Deadline deadline) {
+        List<String> baseRoots = Manifests.baseRoots(local.manifest());
+        request.setRoot(local.root()).addAllBaseRoots(baseRoots).setFromJob(jobId.orElse(""));
+        Surveys surveys = new Surveys(sites, local.root(), baseRoots, Surveys.Reading.EVERY_FILE);
         Delivery delivery = new Delivery(local, jobId, surveys);
         // The only point of putting a bound dataset is to refill the others, so that is waited for.
-        LongSupplier refilled = bound.isPresent() ? delivery::sentBytes : () -> 0;
-        Surveys.Agreement agreement = surveys.collectUploaded(delivery::to, refilled, "dataset " + name, deadline);
+        LongSupplier refilled = bound ? delivery::sentBytes : () -> 0;
+        Surveys.Agreement agreement =
+                surveys.collectUploaded(delivery::to, refilled, "dataset " + request.getName(), deadline);
         if (!agreement.manifestDigest().equals(local.manifestDigest())) {
             throw QuorateException.refused(
                     "the sites see other files than those in " + local.folder() + "; did they change? Repeat this");
         }
-        return bind(name, local.root(), jobId, agreement, deadline);
+        return bind(request, agreement, deadline);
     }
 
     /** A name that is bound already is adopted again to refill a site, which must then read all that it holds. */
-    Holding adopt(String name, String path, Deadline deadline) {
+    Holding adopt(String name, String path, Optional<ExpectedFiles> expected, Deadline deadline) {
         String root = rootAt(path);
-        Surveys surveys = new Surveys(
-                sites,
-                root,
-                earlier(name, deadline).isPresent() ? Surveys.Reading.EVERY_FILE : Surveys.Reading.NEW_FILES);
-        return bind(name, root, Optional.empty(), surveys.collectDelivered("dataset " + name, deadline), deadline);
+        Optional<BindDataset> bound = earlier(name, deadline).map(value -> Requests.datasetOf(value.getDataset()));
+        if (bound.isPresent() && expected.isPresent()) {
+            expected.get()
+                    .requireAmong(manifestOf(bound.get(), deadline), "dataset " + name + " is bound already, and");
+        }
+        Surveys surveys =
+                new Surveys(sites, root, bound.isPresent() ? Surveys.Reading.EVERY_FILE : Surveys.Reading.NEW_FILES);
+        Surveys.Agreement agreement = surveys.collectDelivered("dataset " + name, deadline);
+        BindDataset.Builder request = BindDataset.newBuilder().setName(name).setRoot(root);
+        expected.ifPresent(files -> files.requireAmong(
+                manifestOf(withFiles(request, agreement), deadline), "dataset " + name + " is refused: " + root));
+        return bind(request, agreement, deadline);
     }
 
     Hashing hash(String path, Deadline deadline) {
@@ -163,6 +204,12 @@ final class Datasets {
         return lengthsIn(manifest(Requests.datasetOf(find(name, deadline).getDataset()), Download.lastTurn(sites)));
     }
 
+    List<ManifestFile> listFiles(String name, Deadline deadline) {
+        show(name, deadline);
+        return manifest(Requests.datasetOf(find(name, deadline).getDataset()), Download.lastTurn(sites))
+                .getFilesList();
+    }
+
     static SortedMap<String, Long> lengthsIn(Manifest manifest) {
         SortedMap<String, Long> lengths = new TreeMap<>();
         manifest.getFilesList().forEach(file -> lengths.put(file.getPath(), file.getLengthBytes()));
@@ -183,7 +230,7 @@ final class Datasets {
         Transfer.Wanted wanted = new Transfer.Wanted(
                 DownloadRequest.newBuilder().setBlob(digest).build(),
                 digest,
-                dataset.getFiles() * ManifestAtSite.MAX_BYTES_PER_FILE);
+                dataset.getFiles() * ManifestAtSite.MAX_BYTES_PER_FILE * (dataset.getBaseRootsCount() > 0 ? 2 : 1));
         List<String> order = sites.federation().sites();
         int atOnce = dataset.getFiles() <= FILES_OF_A_SMALL_MANIFEST ? order.size() : 1;
         try {
@@ -217,15 +264,16 @@ final class Datasets {
         return binding.map(Register.Proof::value);
     }
 
-    private Holding bind(
-            String name, String root, Optional<String> jobId, Surveys.Agreement agreement, Deadline deadline) {
-        BindDataset.Builder request = BindDataset.newBuilder()
-                .setName(name)
-                .setRoot(root)
-                .setFromJob(jobId.orElse(""))
-                .setManifestDigest(agreement.manifestDigest())
+    private static BindDataset withFiles(BindDataset.Builder request, Surveys.Agreement agreement) {
+        return request.setManifestDigest(agreement.manifestDigest())
                 .setFiles(agreement.files())
-                .setTotalBytes(agreement.totalBytes());
+                .setTotalBytes(agreement.totalBytes())
+                .build();
+    }
+
+    private Holding bind(BindDataset.Builder unfinished, Surveys.Agreement agreement, Deadline deadline) {
+        BindDataset request = withFiles(unfinished, agreement);
+        String name = request.getName();
         Proposal proposal = Proposal.newBuilder()
                 .setName(Names.DATASET + name)
                 .setDataset(DatasetBinding.newBuilder()
@@ -237,7 +285,7 @@ final class Datasets {
                 Patience.after(sites.patience().answer().multipliedBy(2)).minimum(deadline);
         Dataset dataset = Dataset.of(register.offer(proposal, sites.federation().sites(), "dataset " + name, soon)
                 .value());
-        requireSame(dataset, agreement.manifestDigest(), root);
+        requireSame(dataset, agreement.manifestDigest(), request.getRoot());
         return new Holding(dataset, List.copyOf(agreement.statements().keySet()), agreement.others());
     }
 

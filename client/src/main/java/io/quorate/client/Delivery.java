@@ -84,9 +84,12 @@ final class Delivery {
         return missing;
     }
 
+    /** Those that a derived dataset has from its base are never sent. */
     private BitSet allFiles() {
         BitSet all = new BitSet();
-        all.set(0, local.manifest().getFilesCount());
+        for (int index = 0; index < local.manifest().getFilesCount(); index++) {
+            all.set(index, local.manifest().getFiles(index).getRoot().isEmpty());
+        }
         return all;
     }
 

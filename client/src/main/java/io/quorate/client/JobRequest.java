@@ -12,7 +12,9 @@ import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.OptionalLong;
 import java.util.SortedMap;
+import java.util.SortedSet;
 import java.util.TreeMap;
+import java.util.TreeSet;
 
 /** What to submit. Mutable, and not thread-safe; start with {@link #of}. */
 public final class JobRequest {
@@ -122,6 +124,15 @@ public final class JobRequest {
     @CanIgnoreReturnValue
     public JobRequest deadline(Duration time) {
         options.setDeadlineMillis(Math.max(1, time.toMillis()));
+        return this;
+    }
+
+    /** Once this job is committed, its result replaces that of the bound job with this ID. The receipt says so. */
+    @CanIgnoreReturnValue
+    public JobRequest supersedes(String jobId) {
+        SortedSet<String> ids = new TreeSet<>(options.getSupersedesList());
+        ids.add(jobId);
+        options.clearSupersedes().addAllSupersedes(ids);
         return this;
     }
 

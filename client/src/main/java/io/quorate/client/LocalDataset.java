@@ -5,6 +5,7 @@ import io.quorate.protocol.evidence.RequestRules;
 import io.quorate.protocol.model.Digests;
 import io.quorate.protocol.model.Hasher;
 import io.quorate.protocol.model.Manifests;
+import io.quorate.protocol.wire.BindDataset;
 import io.quorate.protocol.wire.Manifest;
 import io.quorate.protocol.wire.ManifestFile;
 import java.io.File;
@@ -15,11 +16,16 @@ import java.nio.file.FileVisitOption;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.MessageDigest;
+import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeSet;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
-/** The files under a folder on the client's disk, hashed. */
+/** The files under a folder on the client's disk, hashed. A derived dataset also has files that name another root. */
 record LocalDataset(Path folder, Manifest manifest, ByteString manifestDigest) {
     /** What Java makes of bytes in a name that it cannot decode. */
     private static final int REPLACEMENT_CHARACTER = 0xFFFD;
@@ -51,6 +57,39 @@ record LocalDataset(Path folder, Manifest manifest, ByteString manifestDigest) {
         // Checked after the manifest is made, so that the receipt vouches for the bytes that it describes.
         ResultFolder.requireParts(folder, outcome);
         return local;
+    }
+
+    /** The files of a base, with those under {@code put} added or in their place, and without some. */
+    static LocalDataset derive(BindDataset base, Manifest ofBase, Optional<Path> put, Collection<String> without) {
+        Map<String, ManifestFile> files = new HashMap<>();
+        ofBase.getFilesList()
+                .forEach(file -> files.put(
+                        file.getPath(),
+                        file.toBuilder()
+                                .setRoot(Manifests.rootOf(file, base.getRoot()))
+                                .build()));
+        for (String path : new TreeSet<>(without)) {
+            if (files.remove(path) == null) {
+                throw QuorateException.refused("dataset %s has no file %s; `quorate dataset files %s` lists its files"
+                        .formatted(base.getName(), Untrusted.line(path), base.getName()));
+            }
+        }
+        for (ManifestFile file :
+                put.map(folder -> read(folder).manifest().getFilesList()).orElse(List.of())) {
+            if (without.contains(file.getPath())) {
+                throw QuorateException.refused(file.getPath() + " is both put and left out; choose one");
+            }
+            files.put(file.getPath(), file);
+        }
+        Manifest manifest = Manifests.of(files.values());
+        if (files.isEmpty()) {
+            throw QuorateException.refused("that would leave no file, and a dataset needs one");
+        }
+        if (!RequestRules.fitBaseRoots(Manifests.baseRoots(manifest))) {
+            throw QuorateException.refused(
+                    "the chain of corrections is too long; derive from an earlier dataset, with all files that changed since");
+        }
+        return new LocalDataset(put.orElse(Path.of("")), manifest, Digests.sha256(manifest.toByteString()));
     }
 
     private static LocalDataset of(Path folder, List<Path> files) {

@@ -48,7 +48,7 @@ public final class QuorateException extends RuntimeException {
         return new QuorateException(Kind.REFUSED, message);
     }
 
-    static QuorateException refused(String action, IOException cause) {
+    public static QuorateException refused(String action, IOException cause) {
         QuorateException refusal = refused("cannot " + action + ": " + reasonOf(cause));
         refusal.initCause(cause);
         return refusal;

@@ -58,6 +58,7 @@ final class Surveys {
     private final Sites sites;
     private final Reading reading;
     private final String root;
+    private final List<String> baseRoots;
     private final int needed;
     private final Map<String, Deadline> forgiven = new ConcurrentHashMap<>();
     private final Set<String> hopeless = ConcurrentHashMap.newKeySet();
@@ -66,6 +67,12 @@ final class Surveys {
     private Set<String> upAtTheEnd = Set.of();
 
     Surveys(Sites sites, String root, Reading reading) {
+        this(sites, root, List.of(), reading);
+    }
+
+    /** @param baseRoots those that the manifest of a derived dataset names */
+    Surveys(Sites sites, String root, List<String> baseRoots, Reading reading) {
+        this.baseRoots = baseRoots;
         this.reading = reading;
         this.sites = sites;
         this.root = root;
@@ -93,7 +100,10 @@ final class Surveys {
     }
 
     private SurveyRequest.Builder request(Reading how) {
-        return SurveyRequest.newBuilder().setRoot(root).setOnlyNewFiles(how == Reading.NEW_FILES);
+        return SurveyRequest.newBuilder()
+                .setRoot(root)
+                .setOnlyNewFiles(how == Reading.NEW_FILES)
+                .setDerived(!baseRoots.isEmpty());
     }
 
     private Survey open(Site site, SurveyReply reply) {
@@ -101,6 +111,7 @@ final class Surveys {
                 .openFromSite(reply.getStatement(), HoldingStatement.getDefaultInstance())
                 .filter(statement -> reply.getStatement().getSigner().equals(site.name())
                         && statement.getRoot().equals(root)
+                        && statement.getBaseRootsList().equals(baseRoots)
                         && statement.getManifestDigest().size() == Digests.BYTES)
                 .map(statement -> new Survey(statement.getManifestDigest(), reply, false))
                 .orElseThrow(() -> Status.INVALID_ARGUMENT

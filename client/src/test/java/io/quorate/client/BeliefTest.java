@@ -48,6 +48,24 @@ class BeliefTest extends WithFakeSites {
     }
 
     @Test
+    void aLiarCanNeitherInventNorHideACorrection() {
+        Client client = federation.client();
+        client.submit(request("correction").supersedes("job"), AMPLE);
+        client.submit(request("unrelated"), AMPLE);
+        List.of("job", "unrelated").forEach(id -> federation.commit(id, "x", "y"));
+        liar.view = JobView.newBuilder()
+                .addAllRelatedJobs(List.of("unrelated", "unbound", "../job"))
+                .build();
+        List.of("b", "c", "d")
+                .forEach(site -> federation.site(site).view =
+                        JobView.newBuilder().addRelatedJobs("correction").build());
+        assertThat(client.standing("job").current()).containsExactly("job");
+
+        federation.commit("correction", "x", "z");
+        assertThat(client.standing("job").current()).containsExactly("correction");
+    }
+
+    @Test
     void anotherNamesDecisionIsIgnored() {
         liar.lookup = name -> liar.honestLookup("job/job");
         assertFails(REFUSED, "there is no job other", () -> federation.client().status("other"));

@@ -7,6 +7,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.grpc.Status;
 import io.quorate.protocol.model.Manifests;
+import io.quorate.protocol.model.Unpadded;
+import io.quorate.protocol.wire.HoldingStatement;
 import io.quorate.protocol.wire.ManifestFile;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -141,6 +143,22 @@ class DatasetsTest extends WithFakeSites {
                 .setStatement(reply.getStatement().toBuilder().setSigner("b"))
                 .build();
         assertThat(federation.client().adopt("third", "inbox", AMPLE).holders()).containsExactly("b", "c", "d");
+    }
+
+    @Test
+    void aLiarCannotSpoilTheEvidenceByNamingRootsOfItsOwn() {
+        deliver(8, 8, 8, 8);
+        liar.survey = reply -> reply.toBuilder()
+                .setStatement(federation
+                        .signer(reply.getStatement().getSigner())
+                        .sign(Unpadded.parse(reply.getStatement().getPayload(), HoldingStatement.getDefaultInstance())
+                                .orElseThrow()
+                                .toBuilder()
+                                .addBaseRoots("elsewhere")
+                                .build()))
+                .build();
+        assertThat(federation.client().adopt("second", "inbox", AMPLE).holders())
+                .containsExactly("b", "c", "d");
     }
 
     private void deliver(long... lengthAtEachSite) {

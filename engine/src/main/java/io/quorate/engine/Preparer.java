@@ -99,7 +99,7 @@ final class Preparer {
                         .remember(
                                 request.getRoot(),
                                 Manifests.of(known.values()),
-                                HashMemory.stampsOf(listed.files(), listed.epochMillis()));
+                                HashMemory.stampsOf(request.getRoot(), listed.files(), listed.epochMillis()));
             }
         } catch (IOException | RuntimeException e) {
             answer.setWhyMissing(describe(e));

@@ -8,6 +8,7 @@ import io.quorate.engine.model.JobHandle;
 import io.quorate.engine.task.MachineSettings;
 import io.quorate.protocol.model.Manifests;
 import io.quorate.protocol.wire.Manifest;
+import io.quorate.protocol.wire.ManifestFile;
 import io.quorate.store.Store;
 import java.io.IOException;
 import java.util.HashMap;
@@ -104,10 +105,11 @@ final class SplitLocator {
                 Manifests.Split split = splits.get(map);
                 Stretch stretch = new Stretch(split.file(), split.offsetBytes() / STRETCH_BYTES);
                 if (!known.containsKey(stretch)) {
-                    String path = manifest.getFiles(split.file()).getPath();
+                    ManifestFile file = manifest.getFiles(split.file());
+                    String root = Manifests.rootOf(file, job.datasetRoot());
                     known.put(
                             stretch,
-                            store().inputs().hosts(job.datasetRoot(), path, split.offsetBytes(), split.lengthBytes()));
+                            store().inputs().hosts(root, file.getPath(), split.offsetBytes(), split.lengthBytes()));
                 }
                 hosts.put(map, known.get(stretch));
             }

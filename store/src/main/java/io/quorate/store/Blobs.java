@@ -111,7 +111,7 @@ public final class Blobs {
             checkArgument(in.readTag() == FILE_TAG, "the manifest holds something other than files");
             checkArgument(manifest.getFilesCount() < MAX_FILES, "the manifest lists more files than a job can read");
             ManifestFile file = parser.parseFrom(in.readBytes());
-            limit.addFile(file.getPath().length());
+            limit.addFile(file.getPath().length() + file.getRoot().length());
             manifest.addFiles(file);
         }
         return manifest.build();

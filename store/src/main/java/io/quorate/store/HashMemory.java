@@ -13,7 +13,7 @@ import java.util.Map;
 import java.util.stream.Collectors;
 
 /**
- * Remembers the digests of a delivered folder's files, so that each is hashed once. A file is known by its path,
+ * Remembers the digests of a folder's files, so that each is hashed once. A file is known by its path,
  * length and stamp. Results depend on that stamp: were a corrected file bound under its old digest, the correction
  * would count as damage, and be repaired from any site that still had the old bytes.
  *
@@ -42,10 +42,13 @@ public final class HashMemory {
                 && Duration.between(changed, now).abs().toMillis() <= SETTLED_AFTER_MILLIS;
     }
 
-    /** By path, the stamps of those listed files that may be remembered. */
-    public static Map<String, String> stampsOf(List<StoredFile> listing, long listedEpochMillis) {
+    /**
+     * By path, the stamps of those listed files that may be remembered. An uploaded file gets its name only when it is
+     * whole, so it need not settle.
+     */
+    public static Map<String, String> stampsOf(String root, List<StoredFile> listing, long listedEpochMillis) {
         return listing.stream()
-                .filter(file -> isSettled(file, listedEpochMillis))
+                .filter(file -> root.startsWith(StorePaths.UPLOADS + "/") || isSettled(file, listedEpochMillis))
                 .collect(Collectors.toMap(StoredFile::path, StoredFile::stamp));
     }
 
@@ -74,9 +77,6 @@ public final class HashMemory {
      * @param stamps by path, as listed before the files were read; a file without one is not remembered
      */
     public void remember(String root, Manifest manifest, Map<String, String> stamps) throws IOException {
-        if (root.startsWith(StorePaths.UPLOADS + "/")) {
-            return;
-        }
         HashedFiles.Builder files = HashedFiles.newBuilder();
         for (ManifestFile file : manifest.getFilesList()) {
             if (stamps.containsKey(file.getPath())) {

@@ -40,7 +40,7 @@ public final class InputFile implements Closeable {
         this.readAhead = readAhead;
         this.volume = volume;
         this.key = key;
-        this.path = StorePaths.input(root, file.getPath());
+        this.path = StorePaths.input(root, file);
         this.file = file;
         this.held = new byte[(int) Math.min(CHUNK_BYTES, file.getLengthBytes())];
         this.index = chunks() > 1 ? Optional.of(new ChunkIndex(volume, key, file.getDigest())) : Optional.empty();

@@ -153,6 +153,7 @@ public final class Inputs {
     /** The only input that a site ever deletes: adopted files belong to whoever delivered them. */
     public void deleteUpload(ByteString manifestDigest) throws IOException {
         volume.delete(StorePaths.uploadRoot(manifestDigest));
+        volume.delete(StorePaths.hashed(StorePaths.uploadRoot(manifestDigest)));
     }
 
     /** For a file that no dataset has any more. */

@@ -74,7 +74,7 @@ public final class ReadAhead implements Closeable {
         plan = new ArrayList<>();
         first = 0;
         for (Range range : ranges) {
-            String path = StorePaths.input(range.root(), range.file().getPath());
+            String path = StorePaths.input(range.root(), range.file());
             long fileBytes = range.file().getLengthBytes();
             long end = Math.min(fileBytes, range.offsetBytes() + range.lengthBytes());
             // A reader of lines starts at the byte before its range.
@@ -93,7 +93,7 @@ public final class ReadAhead implements Closeable {
 
     /** Whether the start of this range is expected soon. */
     synchronized boolean expects(Range range) {
-        String path = StorePaths.input(range.root(), range.file().getPath());
+        String path = StorePaths.input(range.root(), range.file());
         return window().stream().anyMatch(block -> contains(block, path, range.offsetBytes()));
     }
 

@@ -5,7 +5,9 @@ import static com.google.common.base.Preconditions.checkArgument;
 import com.google.common.base.Splitter;
 import com.google.protobuf.ByteString;
 import io.quorate.protocol.model.Digests;
+import io.quorate.protocol.model.Manifests;
 import io.quorate.protocol.model.Names;
+import io.quorate.protocol.wire.ManifestFile;
 import java.util.List;
 
 /** The store's layout, and the rule that keeps every path inside it. A bad path is an {@link IllegalArgumentException}. */
@@ -49,6 +51,10 @@ public final class StorePaths {
 
     static String input(String root, String path) {
         return checkRoot(root) + "/" + checkRelative(path);
+    }
+
+    static String input(String datasetRoot, ManifestFile file) {
+        return input(Manifests.rootOf(file, datasetRoot), file.getPath());
     }
 
     public static String blob(ByteString digest) {

@@ -8,6 +8,7 @@ import io.quorate.protocol.core.Effects;
 import io.quorate.protocol.core.JournalKeys;
 import io.quorate.protocol.core.JournalReader;
 import io.quorate.protocol.core.Outbox;
+import io.quorate.protocol.model.Corrections;
 import io.quorate.protocol.model.Names;
 import io.quorate.protocol.wire.Decision;
 import io.quorate.protocol.wire.Incident;
@@ -48,6 +49,7 @@ public final class Chronicle {
     private final Set<String> openJobs = new ConcurrentSkipListSet<>();
     private final Map<JobSummary.State, Endings> endings = new ConcurrentHashMap<>();
     private final AtomicInteger auditEntries = new AtomicInteger();
+    private final Corrections corrections = new Corrections();
 
     /** How many jobs have ended in one state, and when the last did. */
     record Endings(int count, Optional<Instant> lastAt) {
@@ -142,6 +144,11 @@ public final class Chronicle {
                 .toList();
     }
 
+    Corrections.Standing standingOf(String jobId) {
+        return corrections.standingOf(
+                jobId, id -> find(Names.OUTCOME + id).flatMap(Bound::result).isPresent());
+    }
+
     Endings endings(JobSummary.State state) {
         return endings.getOrDefault(state, Endings.NONE);
     }
@@ -163,6 +170,7 @@ public final class Chronicle {
 
     private void count(Bound bound) {
         auditEntries.addAndGet(bound.order().isPresent() ? 1 : 0);
+        bound.order().ifPresent(order -> corrections.add(order.request().getSubmitJob()));
         if (bound.name().startsWith(Names.OUTCOME)) {
             openJobs.remove(bound.subject());
             endings.merge(JobSummary.stateOf(bound), new Endings(1, bound.at()), Endings::plus);

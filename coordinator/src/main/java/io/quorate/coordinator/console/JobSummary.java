@@ -1,5 +1,6 @@
 package io.quorate.coordinator.console;
 
+import io.quorate.protocol.model.Corrections;
 import io.quorate.protocol.model.Federation;
 import io.quorate.protocol.model.Stripes;
 import io.quorate.protocol.wire.JobChart;
@@ -30,7 +31,8 @@ record JobSummary(
         Optional<Instant> safeUntil,
         Optional<Instant> lastVoteAt,
         Optional<Instant> endedAt,
-        Optional<Double> progress) {
+        Optional<Double> progress,
+        Corrections.Standing standing) {
 
     /** A wave of the largest maps takes about this long, so a shorter quiet is ordinary. */
     private static final long LEAST_QUIET_MILLIS = 60_000;
@@ -76,7 +78,7 @@ record JobSummary(
         COMMITTED
     }
 
-    static JobSummary ended(Bound job, Bound outcome, Optional<Bound> removal) {
+    static JobSummary ended(Bound job, Bound outcome, Optional<Bound> removal, Corrections.Standing standing) {
         Optional<Instant> deadline = deadline(job, job.at());
         State state = stateOf(outcome);
         Verdict verdict = state == State.COMMITTED && isAfter(outcome.at(), deadline)
@@ -101,7 +103,8 @@ record JobSummary(
                 Optional.empty(),
                 Optional.empty(),
                 outcome.at(),
-                Optional.empty());
+                Optional.empty(),
+                standing);
     }
 
     static State stateOf(Bound outcome) {
@@ -110,7 +113,8 @@ record JobSummary(
                 : outcome.failures().isEmpty() ? State.CANCELLED : State.FAILED;
     }
 
-    static JobSummary open(Bound job, Observer.Sighting seen, Federation federation, Instant now) {
+    static JobSummary open(
+            Bound job, Observer.Sighting seen, Federation federation, Instant now, Corrections.Standing standing) {
         Stripes stripes = stripesOf(job);
         List<StripeReport> reports = seen.stripes(job, federation);
         Optional<Instant> submittedAt =
@@ -163,7 +167,8 @@ record JobSummary(
                 safeUntil,
                 seen.chart().map(chart -> now.minusMillis(chart.getQuietMillis())),
                 Optional.empty(),
-                seen.chart().map(chart -> Estimate.shareOf(chart.getAgreedList(), stripes)));
+                seen.chart().map(chart -> Estimate.shareOf(chart.getAgreedList(), stripes)),
+                standing);
     }
 
     boolean isOpen() {

@@ -70,14 +70,19 @@ record Reports(
             Observer.Sighting seen = sightings.get(reports.size());
             Optional<Bound> outcome = outcomeOf(job);
             JobSummary summary = outcome.map(end -> summaryOf(job, end))
-                    .orElseGet(() -> JobSummary.open(job, seen, federation, clock.instant()));
+                    .orElseGet(() -> JobSummary.open(
+                            job, seen, federation, clock.instant(), chronicle.standingOf(job.subject())));
             reports.add(JobReport.of(summary, job, outcome, seen, site, federation));
         }
         return reports;
     }
 
     private JobSummary summaryOf(Bound job, Bound outcome) {
-        return JobSummary.ended(job, outcome, chronicle.find(Names.OUTPUT_REMOVAL + job.subject()));
+        return JobSummary.ended(
+                job,
+                outcome,
+                chronicle.find(Names.OUTPUT_REMOVAL + job.subject()),
+                chronicle.standingOf(job.subject()));
     }
 
     private Optional<Bound> outcomeOf(Bound job) {

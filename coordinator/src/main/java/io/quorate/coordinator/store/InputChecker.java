@@ -52,7 +52,10 @@ final class InputChecker {
     private InputChecked check(CheckInput command, long maxBytes) throws IOException {
         Manifest manifest = manifests.read(command.getManifestDigest(), maxBytes);
         InputChecked.Builder found = InputChecked.newBuilder();
-        findMissing(command.getRoot(), manifest, maxBytes, found);
+        Map<ByteString, SortedSet<Long>> repairs = inputs.listRepairs();
+        for (var files : Manifests.byRoot(manifest, command.getRoot()).entrySet()) {
+            findMissing(files.getKey(), files.getValue(), repairs, maxBytes, found);
+        }
 
         SortedMap<Integer, SortedSet<Long>> suspects = new TreeMap<>();
         for (DamagedInput suspect : command.getSuspectsList()) {
@@ -70,17 +73,21 @@ final class InputChecker {
         return found.build();
     }
 
-    private void findMissing(String root, Manifest manifest, long maxBytes, InputChecked.Builder found)
+    private void findMissing(
+            String root,
+            List<ManifestFile> files,
+            Map<ByteString, SortedSet<Long>> repairs,
+            long maxBytes,
+            InputChecked.Builder found)
             throws IOException {
         Map<String, Long> lengths = new HashMap<>();
         List<StoredFile> listing = inputs.list(root, maxBytes);
         listing.forEach(file -> lengths.put(file.path(), file.lengthBytes()));
         Map<String, ManifestFile> hashed = memory.recall(root, listing);
-        Map<ByteString, SortedSet<Long>> repairs = inputs.listRepairs();
-        for (ManifestFile file : manifest.getFilesList()) {
+        for (ManifestFile file : files) {
             long present = lengths.getOrDefault(file.getPath(), 0L);
             boolean differs = present < file.getLengthBytes()
-                    || !hashed.getOrDefault(file.getPath(), file).equals(file);
+                    || !hashed.getOrDefault(file.getPath(), file).getDigest().equals(file.getDigest());
             if (differs
                     && !repairs.containsKey(file.getDigest())
                     && found.getDifferingPathsCount() < MAX_DIFFERING_PATHS) {

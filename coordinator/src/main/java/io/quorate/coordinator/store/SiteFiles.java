@@ -40,6 +40,7 @@ public final class SiteFiles extends FileServiceGrpc.FileServiceImplBase {
     private final Reserve reserve;
     private final Executor syncing = StoreWorker.pool("store-upload", UploadCall.SYNCS_AT_ONCE);
     private final Surveys surveys;
+    private final DerivedSurveys derivedSurveys;
     private final Downloads downloads;
 
     /** The rest of the coordinator. A future that fails with a gRPC status passes it on to the client. */
@@ -57,6 +58,7 @@ public final class SiteFiles extends FileServiceGrpc.FileServiceImplBase {
         this.worker = worker;
         this.host = host;
         this.surveys = new Surveys(worker, signer, host, syncing);
+        this.derivedSurveys = new DerivedSurveys(worker, signer, surveys);
         this.downloads = new Downloads(worker, host);
     }
 
@@ -126,7 +128,9 @@ public final class SiteFiles extends FileServiceGrpc.FileServiceImplBase {
     @Override
     public void survey(SurveyRequest request, StreamObserver<SurveyReply> reply) {
         try {
-            var unused = surveys.answer(request).whenComplete((answer, failure) -> {
+            CompletableFuture<SurveyReply> survey =
+                    request.getDerived() ? derivedSurveys.answer(request) : surveys.answer(request);
+            var unused = survey.whenComplete((answer, failure) -> {
                 if (failure == null) {
                     reply.onNext(answer);
                     reply.onCompleted();

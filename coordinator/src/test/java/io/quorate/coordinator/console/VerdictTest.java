@@ -6,6 +6,7 @@ import static io.quorate.coordinator.console.Fixtures.SUBMITTED;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.quorate.coordinator.console.JobSummary.Verdict;
+import io.quorate.protocol.model.Corrections;
 import io.quorate.protocol.wire.JobChart;
 import io.quorate.protocol.wire.JobView;
 import io.quorate.protocol.wire.SiteChart;
@@ -21,6 +22,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /** Will it make it? 500 maps are 35% of a run, and all 1,000 are 70%. */
 class VerdictTest {
+    private static final Corrections.Standing UNRELATED = new Corrections.Standing(List.of(), List.of(), List.of());
     private static final Bound JOB = Bound.of(Fixtures.submission("night"), Optional.of(SUBMITTED));
 
     @ParameterizedTest
@@ -97,7 +99,8 @@ class VerdictTest {
                 Bound.of(Fixtures.submission("night", 6), Optional.of(SUBMITTED)),
                 new Observer.Sighting(Optional.of(view.build()), Optional.of(chart.build())),
                 FEDERATION,
-                SUBMITTED.plusMillis(42 * MINUTE));
+                SUBMITTED.plusMillis(42 * MINUTE),
+                UNRELATED);
         assertThat(minuteOf(job.expectedAt())).isEqualTo(minute);
     }
 
@@ -126,7 +129,7 @@ class VerdictTest {
                 .addSites(running("b", 0, 1_099))
                 .build();
         var seen = new Observer.Sighting(Optional.of(JobView.getDefaultInstance()), Optional.of(chart));
-        JobSummary job = JobSummary.open(JOB, seen, FEDERATION, SUBMITTED.plusMillis(minute * MINUTE));
+        JobSummary job = JobSummary.open(JOB, seen, FEDERATION, SUBMITTED.plusMillis(minute * MINUTE), UNRELATED);
         assertThat(job.verdict()).isEqualTo(verdict);
         assertThat(job.expectedAt().isPresent()).isEqualTo(verdict == Verdict.ON_TIME);
     }
@@ -134,7 +137,11 @@ class VerdictTest {
     @Test
     void aSiteThatIsCatchingUpClaimsNothing() {
         assertThat(JobSummary.open(
-                                JOB, new Observer.Sighting(Optional.empty(), Optional.empty()), FEDERATION, SUBMITTED)
+                                JOB,
+                                new Observer.Sighting(Optional.empty(), Optional.empty()),
+                                FEDERATION,
+                                SUBMITTED,
+                                UNRELATED)
                         .verdict())
                 .isEqualTo(Verdict.UNKNOWN);
     }
@@ -156,9 +163,11 @@ class VerdictTest {
     @CsvSource({"99, COMMITTED", "101, COMMITTED_LATE"})
     void aCommitIsHeldAgainstTheDeadline(int minute, Verdict verdict) {
         Bound outcome = Bound.of(Fixtures.commitment("night"), Optional.of(SUBMITTED.plusMillis(minute * MINUTE)));
-        assertThat(JobSummary.ended(JOB, outcome, Optional.empty()).verdict()).isEqualTo(verdict);
+        assertThat(JobSummary.ended(JOB, outcome, Optional.empty(), UNRELATED).verdict())
+                .isEqualTo(verdict);
         Bound removal = Bound.of(Fixtures.outputRemoval("night"), Optional.empty());
-        assertThat(JobSummary.ended(JOB, outcome, Optional.of(removal)).verdict())
+        assertThat(JobSummary.ended(JOB, outcome, Optional.of(removal), UNRELATED)
+                        .verdict())
                 .isEqualTo(Verdict.REMOVED);
     }
 
@@ -174,7 +183,8 @@ class VerdictTest {
                 JOB,
                 new Observer.Sighting(Optional.of(view), Optional.of(chart.build())),
                 FEDERATION,
-                SUBMITTED.plusMillis(minute * MINUTE));
+                SUBMITTED.plusMillis(minute * MINUTE),
+                UNRELATED);
     }
 
     private static SiteChart.Builder running(String name, int sinceMinute, int maps) {

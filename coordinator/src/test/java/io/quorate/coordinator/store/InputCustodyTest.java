@@ -235,6 +235,67 @@ class InputCustodyTest {
         assertThat(a.files(root)).isEmpty();
     }
 
+    @Test
+    void aRemovedBaseStaysUntilWhatWasDerivedFromItIsRemovedToo() throws IOException {
+        String root = federation.put("base", "night");
+        federation.decide(federation.derive("corrected", "base"));
+        federation.remove("night");
+        federation.remove("base");
+        federation.run(2 * TestFederation.TIMING.scrubMillis());
+        assertThat(a.files(root)).hasSize(2);
+        assertThat(a.files("indexes")).hasSize(1);
+        assertThat(a.store.leftovers().beyond(a.lastTidy)).doesNotContain(root);
+        assertThat(a.custody().holds("a", "corrected")).isTrue();
+
+        federation.remove("corrected");
+        federation.run(2 * TestFederation.TIMING.scrubMillis());
+        assertThat(a.store.leftovers().beyond(a.lastTidy)).contains(root);
+    }
+
+    @Test
+    void aRemovedBaseStaysWhileADerivedDatasetIsOpenInTheRegister() throws IOException {
+        String root = federation.put("base", "night");
+        federation.undecided.add(federation.derive("corrected", "base").build());
+        federation.remove("base");
+        federation.run(60_000);
+        assertThat(a.files(root)).hasSize(2);
+    }
+
+    @Test
+    void aSiteThatIsCutOffKeepsARemovedBaseSinceItMayHaveMissedADerivedDataset() throws IOException {
+        String root = federation.put("base", "night");
+        federation.remove("base");
+        List.of("b", "c").forEach(site -> federation.site(site).up = false);
+        federation.run(60_000);
+        assertThat(a.files(root)).hasSize(2);
+
+        List.of("b", "c").forEach(site -> federation.site(site).up = true);
+        federation.run(TestFederation.TIMING.scrubMillis());
+        assertThat(a.files(root)).isEmpty();
+    }
+
+    @Test
+    void aDerivedDatasetIsRepairedAndCheckedWhereItsFilesLie() throws IOException {
+        federation.decide(federation.derive("corrected", "night"));
+        federation.submit("job", "corrected");
+        federation.accrue("job", INTERMEDIATE_BYTES, MAPS - 1);
+        damage(2);
+        a.custody().inputDamaged("job", DamagedInput.newBuilder().setChunk(2).build(), federation.nowMillis);
+        federation.run(5_000);
+        assertThat(a.repairedJobs).containsExactly("job");
+        assertThat(a.files("repairs")).hasSize(1);
+
+        Files.delete(file);
+        a.restart();
+        federation.run(2_000);
+        assertThat(a.custody().holds("a", "corrected")).isFalse();
+
+        Files.write(file, original);
+        a.survey("in");
+        federation.run(2_000);
+        assertThat(a.custody().holds("a", "corrected")).isTrue();
+    }
+
     private void startJob(long intermediateBytes, int mapsAgreed) throws IOException {
         federation.submit("job", "night");
         federation.accrue("job", intermediateBytes, mapsAgreed);

@@ -8,6 +8,7 @@ import io.quorate.protocol.core.Timing;
 import io.quorate.protocol.model.Digests;
 import io.quorate.protocol.model.Ed25519;
 import io.quorate.protocol.model.Federation;
+import io.quorate.protocol.model.Manifests;
 import io.quorate.protocol.model.Names;
 import io.quorate.protocol.model.Notary;
 import io.quorate.protocol.wire.BindDataset;
@@ -140,17 +141,42 @@ final class TestFederation {
         for (TestSite site : sites()) {
             datasets.put(name, site.survey(root));
         }
+        decide(bindingOf(name, List.of()));
+    }
+
+    /** The base without its first file. The binding is returned, not decided. */
+    Proposal.Builder derive(String name, String base) throws IOException {
+        String baseRoot = datasets.get(base).getRoot();
+        ByteString manifest = Manifests.of(
+                        List.of(file(base, 1).toBuilder().setRoot(baseRoot).build()))
+                .toByteString();
+        for (TestSite site : sites()) {
+            site.store.blobs().put(manifest);
+        }
+        datasets.put(
+                name,
+                Surveyed.newBuilder()
+                        .setRoot(StorePaths.uploadRoot(Digests.sha256(manifest)))
+                        .setManifestDigest(Digests.sha256(manifest))
+                        .setFiles(1)
+                        .setTotalBytes(FILE_BYTES)
+                        .build());
+        return bindingOf(name, List.of(baseRoot));
+    }
+
+    private Proposal.Builder bindingOf(String name, List<String> baseRoots) {
         Surveyed surveyed = datasets.get(name);
         DatasetBinding.Builder binding = DatasetBinding.newBuilder()
                 .setRequest(signed(Request.newBuilder()
                         .setBindDataset(BindDataset.newBuilder()
                                 .setName(name)
-                                .setRoot(root)
+                                .setRoot(surveyed.getRoot())
+                                .addAllBaseRoots(baseRoots)
                                 .setManifestDigest(surveyed.getManifestDigest())
                                 .setFiles(surveyed.getFiles())
                                 .setTotalBytes(surveyed.getTotalBytes()))));
         List.of("a", "b", "c").forEach(site -> binding.addStatementsBuilder().setSigner(site));
-        decide(Proposal.newBuilder().setName(Names.DATASET + name).setDataset(binding));
+        return Proposal.newBuilder().setName(Names.DATASET + name).setDataset(binding);
     }
 
     ManifestFile file(String dataset, int position) throws IOException {

@@ -87,7 +87,7 @@ public final class HashingPlan {
             finish(Surveyed.newBuilder().setError("the store has no files under " + root));
             return;
         }
-        stamps.putAll(HashMemory.stampsOf(listing.files(), listing.epochMillis()));
+        stamps.putAll(HashMemory.stampsOf(root, listing.files(), listing.epochMillis()));
         List<StoredFile> unknown = new ArrayList<>();
         for (StoredFile file : listing.files()) {
             if (listing.known().containsKey(file.path())) {

@@ -3,6 +3,7 @@ package io.quorate.protocol.custody;
 import com.google.protobuf.ByteString;
 import io.quorate.protocol.evidence.RequestRules;
 import io.quorate.protocol.evidence.Requests;
+import io.quorate.protocol.wire.Ancestor;
 import io.quorate.protocol.wire.BindDataset;
 import io.quorate.protocol.wire.DatasetBinding;
 import io.quorate.protocol.wire.InputChunk;
@@ -13,6 +14,7 @@ import java.util.SortedMap;
 import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 
 /** A bound dataset, and which sites hold it. */
 final class Dataset {
@@ -43,12 +45,25 @@ final class Dataset {
         return binding.getRoot();
     }
 
+    boolean hasFilesUnder(String root) {
+        return Requests.rootsOf(binding).contains(root);
+    }
+
     ByteString manifestDigest() {
         return binding.getManifestDigest();
     }
 
     long totalBytes() {
         return binding.getTotalBytes();
+    }
+
+    /** About the heap that the roots of its base and its ancestors take. */
+    long ancestryBytes() {
+        return Stream.concat(
+                        binding.getBaseRootsList().stream(),
+                        binding.getAncestorsList().stream().map(Ancestor::getRoot))
+                .mapToLong(root -> 128 + 2L * root.length())
+                .sum();
     }
 
     boolean isUploaded() {

@@ -2,8 +2,10 @@ package io.quorate.protocol.custody;
 
 import io.quorate.protocol.core.Backoff;
 import io.quorate.protocol.core.Recovered;
+import io.quorate.protocol.evidence.Requests;
 import io.quorate.protocol.wire.CustodyView;
 import io.quorate.protocol.wire.KnownDamage;
+import io.quorate.protocol.wire.Proposal;
 import io.quorate.protocol.wire.Purge;
 import io.quorate.protocol.wire.StoreCommand;
 import io.quorate.protocol.wire.Surveyed;
@@ -31,6 +33,7 @@ final class InputKeeper {
     private final SortedMap<String, HeldInput> unpurged = new TreeMap<>();
     private final Map<String, Removal> removals = new HashMap<>();
     private final Map<String, Long> promisedUntilMillis = new HashMap<>();
+    private long permanentBytes;
 
     InputKeeper(Services services, Recovered journal) {
         this.services = services;
@@ -40,7 +43,7 @@ final class InputKeeper {
     }
 
     long permanentBytes() {
-        return DATASET_BYTES * inputs.size();
+        return permanentBytes;
     }
 
     Optional<HeldInput> find(String name) {
@@ -55,6 +58,7 @@ final class InputKeeper {
         KnownDamage damage = recoveredDamage.getOrDefault(dataset.name() + "/", KnownDamage.getDefaultInstance());
         HeldInput input = new HeldInput(services, dataset, damage, atStart);
         inputs.put(dataset.name(), input);
+        permanentBytes += DATASET_BYTES + dataset.ancestryBytes();
         promisedUntilMillis.remove(dataset.root());
         if (purged.contains(dataset.name())) {
             dataset.remove();
@@ -86,7 +90,7 @@ final class InputKeeper {
         }
         for (HeldInput input : List.copyOf(unpurged.values())) {
             Dataset dataset = input.dataset();
-            if (!dataset.root().equals(surveyed.getRoot())) {
+            if (!dataset.hasFilesUnder(surveyed.getRoot())) {
                 continue;
             }
             // Digests from memory do not show that damage is gone.
@@ -95,7 +99,9 @@ final class InputKeeper {
             } else {
                 input.check();
             }
-            promise(dataset);
+            if (dataset.root().equals(surveyed.getRoot())) {
+                promise(dataset);
+            }
         }
     }
 
@@ -118,7 +124,7 @@ final class InputKeeper {
         }
     }
 
-    /** A site that signs for an upload again may be signing for a new name, which takes a while to be bound. */
+    /** A site that hashes an upload again may be signing for a new or a derived name, which takes a while to be bound. */
     private void promise(Dataset dataset) {
         if (dataset.isUploaded()) {
             promisedUntilMillis.put(
@@ -141,8 +147,22 @@ final class InputKeeper {
         private final Backoff retries =
                 new Backoff(site.allowances(2), site.timing().scrubMillis());
 
+        private boolean wasInTouch = site.isInTouch();
+
         Removal(HeldInput input) {
             this.input = input;
+        }
+
+        /** A site that is cut off may have learned of the removal, and not of a dataset that was derived before it. */
+        private boolean mayBeWanted(Dataset dataset) {
+            boolean informed = wasInTouch && site.isInTouch();
+            wasInTouch = site.isInTouch();
+            return !informed
+                    || site.nowMillis() < promisedUntilMillis.getOrDefault(dataset.root(), Long.MIN_VALUE)
+                    || site.host().undecidedValues().stream()
+                            .filter(Proposal::hasDataset)
+                            .anyMatch(value -> Requests.rootsOf(Requests.datasetOf(value.getDataset()))
+                                    .contains(dataset.root()));
         }
 
         private void purge() {
@@ -150,7 +170,7 @@ final class InputKeeper {
             if (dataset.isNeeded()) {
                 return;
             }
-            if (site.nowMillis() < promisedUntilMillis.getOrDefault(dataset.root(), Long.MIN_VALUE)) {
+            if (dataset.isUploaded() && mayBeWanted(dataset)) {
                 timer.after(retries.nextMillis());
                 return;
             }
@@ -160,7 +180,7 @@ final class InputKeeper {
             Purge purge = Purge.newBuilder()
                     .setManifestDigest(dataset.manifestDigest())
                     .setDeleteUpload(dataset.isUploaded()
-                            && kept.stream().noneMatch(other -> other.root().equals(dataset.root())))
+                            && kept.stream().noneMatch(other -> other.hasFilesUnder(dataset.root())))
                     .addAllKeptManifests(kept.stream()
                             .map(Dataset::manifestDigest)
                             .distinct()

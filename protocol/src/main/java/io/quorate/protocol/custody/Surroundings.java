@@ -87,6 +87,12 @@ final class Surroundings {
         return count * timing().allowanceMillis();
     }
 
+    /** Whether this site hears a quorum, and so soon learns what the register binds. */
+    boolean isInTouch() {
+        return federation().size() - peers().stream().filter(host()::isSilent).count()
+                >= federation().quorum();
+    }
+
     /** For asking again after a failure that will probably pass. */
     Backoff retries() {
         return new Backoff(2 * timing().heartbeatMillis(), allowances(4));

@@ -46,9 +46,7 @@ final class Tidier {
             return;
         }
         // A site that is cut off may have signed for an upload and missed its binding. A period in touch mends that.
-        boolean inTouch = site.federation().size()
-                        - site.peers().stream().filter(site.host()::isSilent).count()
-                >= site.federation().quorum();
+        boolean inTouch = site.isInTouch();
         boolean informed = inTouch && wasInTouch;
         wasInTouch = inTouch;
         if (!informed) {
@@ -57,7 +55,7 @@ final class Tidier {
         }
         Tidy.Builder tidy = Tidy.newBuilder()
                 .setUnusedMillis(SCRUB_PERIODS_UNUSED * site.timing().scrubMillis());
-        inputs.kept().forEach(dataset -> tidy.addKeptRoots(dataset.root()).addKeptManifests(dataset.manifestDigest()));
+        inputs.kept().forEach(dataset -> keepFilesOf(dataset.binding(), tidy));
         Stream.concat(openJobs.stream().flatMap(job -> job.blobs().stream()), outputs.blobsToRecomputeWith())
                 .distinct()
                 .forEach(tidy::addKeptBlobs);
@@ -70,8 +68,13 @@ final class Tidier {
         if (value.hasJob()) {
             tidy.addAllKeptBlobs(Job.blobsOf(Requests.submitOf(value.getJob()).getSpecification()));
         } else if (value.hasDataset()) {
-            BindDataset dataset = Requests.datasetOf(value.getDataset());
-            tidy.addKeptRoots(dataset.getRoot()).addKeptManifests(dataset.getManifestDigest());
+            keepFilesOf(Requests.datasetOf(value.getDataset()), tidy);
         }
+    }
+
+    /** A client that derives the dataset again, to refill a site, needs the manifest of its base. */
+    private static void keepFilesOf(BindDataset dataset, Tidy.Builder tidy) {
+        tidy.addAllKeptRoots(Requests.rootsOf(dataset)).addKeptManifests(dataset.getManifestDigest());
+        dataset.getAncestorsList().stream().limit(1).forEach(base -> tidy.addKeptBlobs(base.getManifestDigest()));
     }
 }

@@ -10,6 +10,10 @@ public final class DatasetAdvice {
     /** A site cannot tell a correction of delivered files from damage, so it names the way out of each. */
     public static String toRestore(BindDataset dataset) {
         String name = dataset.getName();
+        if (!dataset.getBase().isEmpty()) {
+            return "refill its base %s if the site lacks that too, then run the same `quorate dataset derive %s` again"
+                    .formatted(dataset.getBase(), name);
+        }
         if (!dataset.getFromJob().isEmpty()) {
             return "run `quorate dataset from-job %s %s` again to refill it".formatted(name, dataset.getFromJob());
         }

@@ -74,6 +74,7 @@ public final class Evidence {
                     "a statement is not a site's word on a dataset");
             require(
                     statement.getRoot().equals(dataset.getRoot())
+                            && statement.getBaseRootsList().equals(dataset.getBaseRootsList())
                             && statement.getManifestDigest().equals(dataset.getManifestDigest()),
                     "site %s vouches for other files",
                     signed.getSigner());
@@ -108,13 +109,19 @@ public final class Evidence {
     }
 
     private Verdict checkJob(Proposal proposal, Function<String, Optional<Proposal>> decided) throws Flaw {
-        Specification specification = openJob(notary, proposal).getSpecification();
+        SubmitJob job = openJob(notary, proposal);
+        Specification specification = job.getSpecification();
         String datasetName = Names.DATASET + specification.getDataset();
         Optional<Proposal> dataset = decided.apply(datasetName);
         if (dataset.isEmpty()) {
             return new Verdict.Needs(datasetName);
         }
         RequestRules.checkInput(specification, Requests.datasetOf(dataset.get().getDataset()));
+        for (String superseded : job.getSupersedesList()) {
+            if (decided.apply(Names.JOB + superseded).isEmpty()) {
+                return new Verdict.Needs(Names.JOB + superseded);
+            }
+        }
         return VALID;
     }
 

@@ -34,6 +34,12 @@ public final class Limits {
     /** A year, so that adding a deadline to a time cannot overflow. */
     public static final long MAX_DEADLINE_MILLIS = 365L * 24 * 3_600_000;
 
+    /** Of all the roots that a derived dataset shares with its ancestors: a chain of over 100 corrections. */
+    public static final int MAX_BASE_ROOTS_BYTES = 8 << 10;
+
+    /** One, unless a job puts an end to rival corrections. Every site remembers each link for ever. */
+    public static final int MAX_SUPERSEDED = 4;
+
     private Limits() {}
 
     /** As much of the text as a failure statement may carry. */

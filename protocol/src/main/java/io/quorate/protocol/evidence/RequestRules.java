@@ -48,6 +48,11 @@ public final class RequestRules {
                         .noneMatch(name -> name.isEmpty() || name.equals(".") || name.equals(".."));
     }
 
+    public static boolean fitBaseRoots(List<String> roots) {
+        return BindDataset.newBuilder().addAllBaseRoots(roots).build().getSerializedSize()
+                <= Limits.MAX_BASE_ROOTS_BYTES;
+    }
+
     static void check(BindDataset dataset) throws Flaw {
         require(Names.isValid(dataset.getName()), "a dataset's name is %s", Names.RULE);
         require(isSaneRoot(dataset.getRoot()), "a dataset's root must be a plain path inside the store");
@@ -62,12 +67,26 @@ public final class RequestRules {
                 "a dataset has 1 to %s files",
                 Limits.MAX_TASKS - 1);
         require(dataset.getTotalBytes() >= 0, "the dataset's size is malformed");
+        require(dataset.getBase().isEmpty() || Names.isValid(dataset.getBase()), "a dataset's name is %s", Names.RULE);
+        require(
+                dataset.getBaseRootsList().stream().allMatch(RequestRules::isSaneRoot)
+                        && ascend(dataset.getBaseRootsList())
+                        && fitBaseRoots(dataset.getBaseRootsList()),
+                "the roots of a dataset's base must be plain paths, in order, of at most %s bytes in all",
+                Limits.MAX_BASE_ROOTS_BYTES);
         require(dataset.getFromJob().isEmpty() || Names.isValid(dataset.getFromJob()), "a job's ID is %s", Names.RULE);
     }
 
     static void check(SubmitJob job, Federation federation) throws Flaw {
         require(Names.isValid(job.getId()), "a job's ID is %s", Names.RULE);
         check(job.getSpecification());
+        List<String> superseded = job.getSupersedesList();
+        require(
+                superseded.size() <= Limits.MAX_SUPERSEDED
+                        && ascend(superseded)
+                        && superseded.stream().allMatch(id -> Names.isValid(id) && !id.equals(job.getId())),
+                "a job supersedes at most %s other jobs, each named by its ID",
+                Limits.MAX_SUPERSEDED);
         List<String> preferred = job.getPreferredSitesList();
         require(
                 federation.sites().containsAll(preferred),

@@ -11,6 +11,8 @@ import io.quorate.protocol.wire.Request;
 import io.quorate.protocol.wire.Signed;
 import io.quorate.protocol.wire.Specification;
 import io.quorate.protocol.wire.SubmitJob;
+import java.util.List;
+import java.util.stream.Stream;
 
 /** Reads the client's request out of a value that was already checked, or decided. */
 public final class Requests {
@@ -22,6 +24,12 @@ public final class Requests {
 
     public static BindDataset datasetOf(DatasetBinding binding) {
         return read(binding.getRequest()).getBindDataset();
+    }
+
+    /** Every folder that holds files of the dataset. */
+    public static List<String> rootsOf(BindDataset dataset) {
+        return Stream.concat(Stream.of(dataset.getRoot()), dataset.getBaseRootsList().stream())
+                .toList();
     }
 
     /** About the heap that a site takes to hold the parsed specification, and to keep track of its shipped files. */

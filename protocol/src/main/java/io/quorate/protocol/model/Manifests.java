@@ -7,6 +7,9 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
 
 /** What follows from a dataset's files alone, and so is the same at every site. */
 public final class Manifests {
@@ -26,6 +29,26 @@ public final class Manifests {
         List<ManifestFile> sorted = new ArrayList<>(files);
         sorted.sort(Comparator.comparing(ManifestFile::getPathBytes, ByteString.unsignedLexicographicalComparator()));
         return Manifest.newBuilder().addAllFiles(sorted).build();
+    }
+
+    /** The folder under which the file lies, in a dataset with this root. */
+    public static String rootOf(ManifestFile file, String datasetRoot) {
+        return file.getRoot().isEmpty() ? datasetRoot : file.getRoot();
+    }
+
+    public static SortedMap<String, List<ManifestFile>> byRoot(Manifest manifest, String datasetRoot) {
+        return manifest.getFilesList().stream()
+                .collect(Collectors.groupingBy(file -> rootOf(file, datasetRoot), TreeMap::new, Collectors.toList()));
+    }
+
+    /** The roots of the files that a derived dataset shares with its ancestors, in order. */
+    public static List<String> baseRoots(Manifest manifest) {
+        return manifest.getFilesList().stream()
+                .map(ManifestFile::getRoot)
+                .filter(root -> !root.isEmpty())
+                .distinct()
+                .sorted()
+                .toList();
     }
 
     /** An empty file has none. */

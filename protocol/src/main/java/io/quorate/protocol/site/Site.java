@@ -1,5 +1,6 @@
 package io.quorate.protocol.site;
 
+import com.google.common.collect.Sets;
 import com.google.protobuf.ByteString;
 import io.quorate.protocol.core.Context;
 import io.quorate.protocol.core.Effects;
@@ -8,6 +9,7 @@ import io.quorate.protocol.core.SteadyClock;
 import io.quorate.protocol.custody.Custody;
 import io.quorate.protocol.evidence.Requests;
 import io.quorate.protocol.evidence.Verdict;
+import io.quorate.protocol.model.Corrections;
 import io.quorate.protocol.model.Names;
 import io.quorate.protocol.register.Register;
 import io.quorate.protocol.voting.Heartbeats;
@@ -52,6 +54,7 @@ public final class Site implements SiteCore {
     private final Jobs jobs;
     private final Admission admission;
     private final DecisionQueue decisions;
+    private final Corrections corrections = new Corrections();
     private Optional<String> engineAbsence = Optional.of("it is starting");
     private boolean started;
 
@@ -173,6 +176,9 @@ public final class Site implements SiteCore {
 
     private void tellJobs(String name) {
         String id = Names.subjectOf(name);
+        if (name.startsWith(Names.JOB)) {
+            corrections.add(Requests.submitOf(valueOf(name).getJob()));
+        }
         if (name.startsWith(Names.OUTCOME) && !jobs.hasEnded(id)) {
             jobs.end(basisOf(name).getJob(), valueOf(name));
         } else if (name.startsWith(Names.JOB) && !register.isDecided(Names.OUTCOME + id)) {
@@ -251,6 +257,7 @@ public final class Site implements SiteCore {
         return jobs.view(jobId, withIncidents)
                 .map(view -> view.toBuilder()
                         .addAllWarnings(removal.or(() -> doubt).stream().toList())
+                        .addAllRelatedJobs(Sets.difference(corrections.relatedTo(jobId), Set.of(jobId)))
                         .build());
     }
 

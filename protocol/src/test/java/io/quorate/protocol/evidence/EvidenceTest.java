@@ -63,6 +63,26 @@ class EvidenceTest {
     }
 
     @Test
+    void theHoldersOfADerivedDatasetVouchForTheRootsThatMustBeKept() {
+        Proposal.Builder hiding = dataset.toBuilder();
+        HoldingStatement statement = HoldingStatement.newBuilder()
+                .setRoot("inbox/night")
+                .setManifestDigest(Requests.datasetOf(dataset.getDataset()).getManifestDigest())
+                .addBaseRoots("inbox/base")
+                .build();
+        hiding.getDatasetBuilder().setStatements(2, papers.sign("c", statement));
+        assertInvalid(hiding.build(), "other files");
+    }
+
+    @Test
+    void aJobSupersedesOnlyOtherJobsThatAreBound() {
+        assertValid(papers.job(submit("next").addSupersedes("job")));
+        assertThat(check(papers.job(submit("next").addSupersedes("none")))).isEqualTo(new Verdict.Needs("job/none"));
+        assertInvalid(papers.job(submit("job").addSupersedes("job")), "other jobs");
+        assertInvalid(papers.job(submit("next").addAllSupersedes(List.of("a", "b", "c", "d", "e"))), "at most 4");
+    }
+
+    @Test
     void aValueFitsOnlyItsOwnName() {
         assertInvalid(dataset.toBuilder().setName("dataset/other").build(), "belongs to");
         assertInvalid(job.toBuilder().setName("outcome/job").build(), "belongs to");

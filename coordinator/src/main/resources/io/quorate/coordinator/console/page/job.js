@@ -36,6 +36,17 @@ export const isOpen = (job) => job.state === 'running' || job.state === 'stalled
 
 export const jobLink = (id, text = id) => h('a', { href: `#/jobs/${encodeURIComponent(id)}` }, text);
 
+const jobLinks = (ids) => ids.map((id, index) => [index > 0 && ', ', jobLink(id)]);
+
+/** Nothing for a job that has nothing to do with a correction. */
+export function standingOf({ id, standing: { supersedes, supersededBy, current } }) {
+  if (current.length > 1) return ['No single result is current: ', jobLinks(current), ' are rivals until one job supersedes them all.'];
+  if (supersededBy.length > 0) return ['Superseded by ', jobLinks(current), '.'];
+  if (supersedes.length === 0) return false;
+  if (current[0] === id) return ['The current result. It supersedes ', jobLinks(supersedes), '.'];
+  return ['A correction of ', jobLinks(supersedes), '.', current.length > 0 && [' The current result is ', jobLinks(current), '.']];
+}
+
 const percent = (share) => `${Math.floor(100 * share + 1e-6)}%`;
 
 /** Seconds would only be noise in the times of a night's job. */
@@ -91,6 +102,7 @@ export function verdictCard({ job, advice }, now, linked) {
     h('p.subject', h('strong', linked ? jobLink(job.id) : job.id), ` on dataset ${job.input}, submitted ${time(job.submittedAt)} by ${job.submittedBy}`),
     h('h1', { 'aria-live': 'polite' }, icon(tone), headline),
     h('p.explanation', explanation(job, now)),
+    standingOf(job) && h('p.explanation', { id: 'standing' }, h('strong', standingOf(job))),
     isOpen(job) && meters(job, now),
     h('div.todo', h('h2', 'What to do'), adviceList(advice.length > 0 ? advice : [reassurance(job, now)])));
 }

@@ -2,7 +2,7 @@
 
 import { adviceList, badge, card, h, icon, note, table } from './dom.js';
 import { between, bytes, count, duration, number, sentence, time } from './format.js';
-import { isOpen, jobLink, verdictBadge, verdictCard } from './job.js';
+import { isOpen, jobLink, standingOf, verdictBadge, verdictCard } from './job.js';
 import { votesCard } from './votes.js';
 
 const ACTIONS = {
@@ -39,7 +39,7 @@ export function jobsCard({ jobs, total }, now, morePage) {
   const took = (job) => (job.submittedAt && (job.endedAt || isOpen(job)) ? duration(Math.max(0, between(job.submittedAt, job.endedAt ?? now))) : '');
   return card('jobs', 'Jobs',
     table(['Job', 'State', 'Submitted', 'Time taken', 'Deadline', 'Input', 'By'], jobs.map((job) => [
-      jobLink(job.id), verdictBadge(job), time(job.submittedAt), [took(job), isOpen(job) && ' so far'],
+      jobLink(job.id), [verdictBadge(job), standingOf(job) && note(standingOf(job))], time(job.submittedAt), [took(job), isOpen(job) && ' so far'],
       job.deadline ? time(job.deadline) : 'none', job.input, job.submittedBy,
     ])),
     more(jobs.length, total, morePage));

@@ -1,0 +1,142 @@
+package io.quorate.acceptance;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.gson.JsonElement;
+import com.google.gson.JsonObject;
+import io.quorate.acceptance.harness.Lab;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Order;
+import org.junit.jupiter.api.Test;
+
+/** A night is checked for its banks, corrected by a few files, and superseded. */
+@Order(11)
+class CorrectionsIT {
+    private static final String COUNT = " --job wordcount --partitions 1";
+    private static final Map<String, Path> STORES = new HashMap<>();
+    private static Lab lab;
+
+    @BeforeAll
+    static void start() {
+        lab = Lab.shared(Labs.EMBEDDED);
+        for (JsonElement each : lab.describe().getAsJsonArray("sites")) {
+            JsonObject site = each.getAsJsonObject();
+            STORES.put(
+                    site.get("name").getAsString(), Path.of(site.get("storeDir").getAsString()));
+        }
+    }
+
+    @Test
+    void aCorrectionStoresOnlyItsFilesAndOutlivesItsBase() throws IOException {
+        lab.put("base", Map.of("kept", "kept\n", "bank/replaced", "wrong\n", "dropped", "dropped\n"));
+        Path first = lab.write("first-fix", Map.of("bank/replaced", "right\n"));
+        String derive = "dataset derive fixed --from base --put %s --without dropped --json";
+        lab.run("lab kill d:coordinator").expect(0);
+        try {
+            assertThat(strings(lab.run(derive, first).expect(0).json(), "holders"))
+                    .containsExactly("a", "b", "c");
+            lab.commit("audit", "--input base" + COUNT);
+            lab.run("dataset rm base").expect(0);
+        } finally {
+            lab.run("lab restart d --wait").expect(0);
+        }
+        JsonObject fixed = lab.run(derive, first).expect(0).json();
+        assertThat(strings(fixed, "holders")).containsExactly("a", "b", "c", "d");
+        try (Stream<Path> stored =
+                Files.walk(STORES.get("d").resolve(fixed.get("root").getAsString()))) {
+            assertThat(stored.filter(Files::isRegularFile))
+                    .singleElement()
+                    .matches(file -> file.endsWith("bank/replaced"));
+        }
+        lab.run("dataset derive fixed --from base --put %s", first).expect(3);
+        assertThat(lab.run("dataset derive other --from base --without kept")
+                        .expect(2)
+                        .err())
+                .contains("was removed");
+
+        lab.run("dataset derive fixed-again --from fixed --put %s", lab.write("second-fix", Map.of("new", "new\n")))
+                .expect(0);
+        lab.commit("fixed-again", "--input fixed-again --prefer d,a" + COUNT);
+        assertThat(lab.result("fixed-again")).isEqualTo("kept\t1\nnew\t1\nright\t1\n");
+        assertThat(lab.result("audit")).isEqualTo("dropped\t1\nkept\t1\nwrong\t1\n");
+        assertThat(lab.run("dataset files fixed-again").expect(0).out())
+                .matches("NAME.*\nbank/replaced +6 +[0-9a-f]{64}\nkept +5 .*\nnew +4 .*\n");
+    }
+
+    @Test
+    void aSiteSignsForACorrectionOnlyIfItHasTheFilesOfTheBase() throws IOException {
+        lab.run("lab deliver %s changing", lab.write("changing", Map.of("one", "one\n", "two", "two\n")))
+                .expect(0);
+        lab.run("dataset adopt changing changing").expect(0);
+        for (String site : List.of("a", "b")) {
+            Path file = STORES.get(site).resolve("changing/one");
+            Files.delete(file);
+            Files.writeString(file, "eno\n");
+        }
+
+        assertThat(lab.run("dataset derive has-one --from changing --without two")
+                        .expect(2)
+                        .err())
+                .contains("missing or changed in one");
+        lab.run("dataset show has-one").expect(2);
+        assertThat(lab.run("dataset derive has-two --from changing --without one")
+                        .expect(0)
+                        .out())
+                .contains("held by a, b, c, d");
+        lab.run("dataset rm changing").expect(0);
+    }
+
+    @Test
+    void aNightThatLacksABankIsNotBound() {
+        Map<String, String> files = Map.of("07/a.csv", "a\n", "21/a.csv", "", "33/.a.csv", "a\n");
+        lab.run("lab deliver %s short", lab.write("short", files)).expect(0);
+        Path lists = lab.write("lists", Map.of("all", "07/*\n21/*\n33/*\n40/*\n", "one", "07/*\n", "none", "# x\n"));
+
+        assertThat(lab.run("dataset adopt short short --expect %s", lists.resolve("all"))
+                        .expect(2)
+                        .err())
+                .contains("lacks 21/*, 33/*, 40/* ");
+        lab.run("dataset adopt short short --expect %s", lists.resolve("none")).expect(2);
+        lab.run("dataset show short").expect(2);
+        lab.run("dataset adopt short short --expect %s", lists.resolve("one")).expect(0);
+        assertThat(lab.run("dataset adopt short short --expect %s", lists.resolve("all"))
+                        .expect(2)
+                        .err())
+                .contains("is bound already");
+    }
+
+    @Test
+    void statusAndTheReceiptSayWhichResultIsCurrent() {
+        lab.put("linked", Map.of("words", "word\n"));
+        String job = "--input linked" + COUNT;
+        lab.run("submit second --supersedes first " + job).expect(2);
+        lab.commit("first", job);
+        lab.commit("second", "--supersedes first " + job);
+
+        assertThat(lab.run("verify %s", lab.get("second")).expect(0).out()).contains("supersedes job first");
+        assertThat(lab.run("status first").expect(0).out()).contains("superseded by second");
+        lab.run("submit second " + job).expect(0);
+        lab.run("submit first --supersedes second " + job).expect(3);
+
+        lab.commit("rival", "--supersedes first " + job);
+        assertThat(strings(lab.run("status second --json").expect(0).json(), "current"))
+                .containsExactly("rival", "second");
+        lab.commit("last", "--supersedes second --supersedes rival " + job);
+        assertThat(lab.run("jobs").expect(0).out())
+                .containsPattern("first .* superseded by last\n")
+                .containsPattern("\nlast .* current\n");
+    }
+
+    private static List<String> strings(JsonObject document, String field) {
+        return document.getAsJsonArray(field).asList().stream()
+                .map(JsonElement::getAsString)
+                .toList();
+    }
+}
