@@ -80,6 +80,9 @@ final class Sweep {
                 Victim victim = new Victim(sites, name, faultFree);
                 Sweep sweep = new Sweep(new Strikes(bench, workload), victim, assignment, prefix + "/%s/" + label);
                 sweep.dark();
+                if (assignment == Assignment.ONE_STRIPE) {
+                    sweep.darkWithThreeReplicas();
+                }
                 sweep.garbage();
                 sweep.lies();
             }
@@ -100,6 +103,15 @@ final class Sweep {
         if (statements > 1) {
             strike("dark/last-statement", () -> victim.darkAtStatement(statements));
         }
+    }
+
+    /** A third replica is the other way to buy time. The moment hardly matters, since nothing is redone. */
+    private void darkWithThreeReplicas() throws Exception {
+        strikes.strike(
+                seriesFormat.formatted("three-replicas-one-lost"),
+                victim,
+                request -> assignment.applyTo(request).replicas(3),
+                () -> victim.at(70, "cut %s"));
     }
 
     private void garbage() throws Exception {
