@@ -32,6 +32,11 @@ final class RealRun {
         return read("/counters.jsonl.gz");
     }
 
+    /** From {@code lab check --seed 1}: a job in six stripes, which lost a site between two of them. */
+    static List<String> oneStripedJob() {
+        return read("/stripes.jsonl.gz");
+    }
+
     private static List<String> read(String resource) {
         try (InputStream in = new GZIPInputStream(RealRun.class.getResourceAsStream(resource))) {
             return new String(in.readAllBytes(), UTF_8).lines().toList();

@@ -21,11 +21,15 @@ import org.junit.jupiter.api.Test;
 /** A real receipt is signed afresh with keys of the test's own, so that only the counting of signers can reject it. */
 class ReceiptTest {
     private final Map<String, KeyPair> keys = new TreeMap<>();
-    private final Federation federation;
-    private final Wire real;
+    private Federation federation;
+    private Wire real;
 
     ReceiptTest() throws GeneralSecurityException {
-        History history = new History(Recorder.parse(RealRun.lines()));
+        takeReceiptFrom(RealRun.lines());
+    }
+
+    private void takeReceiptFrom(List<String> record) throws GeneralSecurityException {
+        History history = new History(Recorder.parse(record));
         real = history.calls.stream()
                 .filter(call -> call.download() != null)
                 .map(call -> Wire.parse(ByteString.copyFrom(
@@ -84,6 +88,27 @@ class ReceiptTest {
     @Test
     void twoSitesAreNoQuorum() {
         assertRejected(forge(all -> all, 2), "lacks a quorum");
+    }
+
+    @Test
+    void everyStripeNeedsItsOwnTwoSites() throws GeneralSecurityException {
+        takeReceiptFrom(RealRun.oneStripedJob());
+        assertThat(Receipt.verify(forge(all -> all, 3), federation).stripes()).isEqualTo(6);
+
+        assertRejected(forge(all -> withoutStripe(all, 4), 3), "only 0 sites computed reduce 0");
+        assertRejected(
+                forge(
+                        all -> all.stream()
+                                .map(one -> with(one, 2, with(one.message(2), 6)))
+                                .toList(),
+                        3),
+                "signs twice");
+    }
+
+    private static List<Wire> withoutStripe(List<Wire> statements, int stripe) {
+        return statements.stream()
+                .filter(one -> one.message(2).number(6) != stripe)
+                .toList();
     }
 
     private void assertRejected(ByteString receipt, String why) {
