@@ -9,6 +9,9 @@ import io.quorate.protocol.wire.Specification;
  * versions meet the same faults.
  */
 final class NewerApi {
+    /** The maps that sites would keep of every night do not fit on one host's disk. No run reuses any. */
+    static final String LAB_OPTIONS = " --set engine.keep_size=0";
+
     private NewerApi() {}
 
     static JobRequest assign(JobRequest request, Assignment assignment) {
