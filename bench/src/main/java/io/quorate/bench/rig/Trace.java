@@ -4,8 +4,8 @@ import io.quorate.client.Client;
 import io.quorate.client.JobStatus;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
@@ -20,7 +20,7 @@ final class Trace implements AutoCloseable {
 
     private final long startNanos = System.nanoTime();
     private final Map<String, Double> events = new ConcurrentHashMap<>();
-    private final Map<String, StringBuffer> busyCores = new TreeMap<>();
+    private final Map<String, String> busyCores = new ConcurrentSkipListMap<>();
 
     /** A request for the status waits for a dark site, so several may be under way. */
     private final ScheduledExecutorService timer = Executors.newScheduledThreadPool(16);
@@ -32,12 +32,11 @@ final class Trace implements AutoCloseable {
     /** Asking for the status costs the coordinators a little, so runs are watched only on request. */
     void watch(Map<String, List<Long>> pidsBySite, Client client, String job) {
         pidsBySite.forEach((site, pids) -> {
-            StringBuffer digits = new StringBuffer();
-            busyCores.put(site, digits);
             Cpu[] last = {Cpu.of(pids)};
             repeat(() -> {
                 Cpu now = Cpu.of(pids);
-                digits.append(Math.min(9, Math.round(now.secondsSince(last[0]) * 1000 / STEP_MILLIS)));
+                long cores = Math.min(9, Math.round(now.secondsSince(last[0]) * 1000 / STEP_MILLIS));
+                busyCores.merge(site, Long.toString(cores), String::concat);
                 last[0] = now;
             });
         });

@@ -72,7 +72,9 @@ public final class Workbench {
     public Sites sites(String options) throws IOException, InterruptedException {
         if (!labs.containsKey(options)) {
             Path home = folder.resolve("lab-" + ++serial);
-            labs.put(options, new Sites(setting, home, (setting.labOptions() + NewerApi.LAB_OPTIONS + " " + options).strip()));
+            labs.put(
+                    options,
+                    new Sites(setting, home, (setting.labOptions() + NewerApi.LAB_OPTIONS + " " + options).strip()));
         }
         Sites sites = labs.get(options);
         if (holders.add(sites)) {

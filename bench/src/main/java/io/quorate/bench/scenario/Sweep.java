@@ -66,7 +66,8 @@ final class Sweep {
         Sample faultFree = sites.run(workload, assignment::applyTo, Mishap.NONE);
         bench.noteInFull(prefix + "/none", faultFree);
         if (assignment == Assignment.ONE_STRIPE && !bench.setting().skips(prefix + "/all-busy")) {
-            // Sites that share a host slow each other down. This shows how much, since each does the same work as before.
+            // Sites that share a host slow each other down. This shows how much, since each does the same work as
+            // before.
             bench.noteInFull(
                     prefix + "/all-busy",
                     sites.run(workload, request -> assignment.applyTo(request).replicas(4), Mishap.NONE));
