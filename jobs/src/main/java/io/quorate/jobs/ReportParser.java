@@ -3,7 +3,6 @@ package io.quorate.jobs;
 import static io.quorate.jobs.Words.ALL;
 
 import io.quorate.api.Bytes;
-import io.quorate.api.BytesBuilder;
 import java.time.Month;
 import java.time.Year;
 
@@ -19,15 +18,17 @@ import java.time.Year;
  */
 final class ReportParser {
     private static final int REPORTER = 37;
-    private static final int DEBTOR = 46;
-    private static final int CREDITOR = 55;
-    private static final int CURRENCY = 64;
-    private static final int AMOUNT = 68;
+    static final int DEBTOR = 46;
+    static final int CREDITOR = 55;
+    static final int CURRENCY = 64;
+    static final int AMOUNT = 68;
     private static final int MAX_AMOUNT_DIGITS = 18;
     /** ",YYYY-MM-DD,NEW," */
-    private static final int DATE_AND_STATUS_BYTES = 16;
+    static final int DATE_AND_STATUS_BYTES = 16;
     /** The commas between the three unused fields. */
     private static final int LAST_COMMAS = 2;
+
+    static final int SHORTEST_LINE_BYTES = AMOUNT + 1 + DATE_AND_STATUS_BYTES + LAST_COMMAS;
 
     // Compile-time constants, so that a machine may keep this class for the next job.
     private static final long NEW = (long) ',' << 32 | 'N' << 24 | 'E' << 16 | 'W' << 8 | ',';
@@ -44,33 +45,9 @@ final class ReportParser {
     private long report;
     private long amount;
 
-    /** The {@link NettingSet} of a valid line, and anything for another. It checks only that it stays within the line. */
-    static Bytes setOf(Bytes line, BytesBuilder set) {
-        if (line.length() < AMOUNT + 1 + DATE_AND_STATUS_BYTES + LAST_COMMAS) {
-            return set;
-        }
-        int firstDigits = Words.countBeforeComma(line.longAt(AMOUNT));
-        int digits = firstDigits + (Words.countBeforeComma(line.longAt(AMOUNT + Long.BYTES)) & -(firstDigits >> 3));
-        if (digits == 2 * Long.BYTES) {
-            digits = line.find((byte) ',', AMOUNT + digits) - AMOUNT;
-        }
-        int amountEnd = Math.min(AMOUNT + digits, line.length() - DATE_AND_STATUS_BYTES);
-        long pairs = Words.parseDecimalPairs(dateDigits(line.longAt(amountEnd), line.longAt(amountEnd + Long.BYTES)));
-        int date = NettingSet.date(
-                (int) (pairs >>> 48) * 100 + (short) (pairs >>> 32), (short) (pairs >>> 16), (short) pairs);
-        long debtor = Words.parseBase36(line.longAt(DEBTOR));
-        long creditor = Words.parseBase36(line.longAt(CREDITOR));
-        long bankA = creditor ^ ((debtor ^ creditor) & ((debtor - creditor) >> 63));
-        int currency = NettingSet.currency((int) (line.longAt(CURRENCY) >>> 40));
-        return set.appendLong(NettingSet.high(date, currency, bankA))
-                .appendLong(NettingSet.low(bankA, debtor ^ creditor ^ bankA));
-    }
-
     /** False if the line is to be rejected. Otherwise the accessors describe it. */
     boolean parse(Bytes line) {
-        if (line.length() < AMOUNT + 1 + DATE_AND_STATUS_BYTES + LAST_COMMAS
-                || !hasSeparators(line)
-                || !parseUetr(line)) {
+        if (line.length() < SHORTEST_LINE_BYTES || !hasSeparators(line) || !parseUetr(line)) {
             return false;
         }
         int amountEnd = parseAmount(line);

@@ -44,7 +44,7 @@ public final class Settlement implements Job {
     public Plan plan(Parameters parameters) {
         return Plan.map(Parse::new)
                 .longestLine(LONGEST_LINE_BYTES)
-                .stripedBy(ReportParser::setOf)
+                .stripedBy(new SetOfLine())
                 .reduce(Round.of(Match::new)
                         .stripedBy(Settlement::setOfPayment)
                         .partitionedBy(Settlement::partition)

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.quorate.api.Bytes;
+import io.quorate.api.BytesBuilder;
 import io.quorate.api.Context;
 import io.quorate.api.Format;
 import io.quorate.api.InvalidJobException;
@@ -24,7 +25,9 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Supplier;
+import java.util.function.ToIntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.zip.GZIPOutputStream;
@@ -106,6 +109,22 @@ class StripesTest {
             }
         };
         assertFails(plan(() -> swallowing, () -> COPY_KEY, () -> COPY_KEY), "declared wrongly: stripe 2 emitted");
+    }
+
+    @Test
+    void failsIfTheJobsOwnSearchNamesAnotherStripe() {
+        StripeKey wrong = new StripeKey() {
+            @Override
+            public Bytes of(Bytes line, BytesBuilder scratch) {
+                return line;
+            }
+
+            @Override
+            public Optional<ToIntFunction<Bytes>> searchAmong(List<Bytes> starts) {
+                return Optional.of(line -> starts.size());
+            }
+        };
+        assertFails(plan(() -> COPY_LINE, () -> COPY_KEY, () -> COPY_KEY).stripedBy(wrong), "stripe 2 emitted");
     }
 
     /** Emits a total at the end of a task. */

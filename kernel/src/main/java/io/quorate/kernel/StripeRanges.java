@@ -48,6 +48,11 @@ final class StripeRanges {
         return count;
     }
 
+    /** Copies, since they are for the job's code. */
+    List<Bytes> starts() {
+        return Arrays.stream(bounds, 1, count).map(bound -> bound.key().copy()).toList();
+    }
+
     int stripeOf(Bytes key) {
         long high = high(key);
         long low = low(key);

@@ -12,6 +12,7 @@ import io.quorate.api.StripeKey;
 import io.quorate.api.ValidatingMapper;
 import java.util.Arrays;
 import java.util.Map;
+import java.util.function.ToIntFunction;
 
 /**
  * Deals the lines of one scan out to the stripes that share it, and skips the others. Each stripe has a mapper and a
@@ -22,9 +23,7 @@ final class StripedMapper implements Mapper {
     private static final int BATCH_LINES = 64;
 
     private final Plan plan;
-    private final StripeKey stripeKey;
-    private final StripeRanges ranges;
-    private final BytesBuilder scratch = new BytesBuilder();
+    private final ToIntFunction<Bytes> search;
     private final int last;
     // By stripe, and null for those that are skipped.
     private final Context[] contexts;
@@ -39,8 +38,11 @@ final class StripedMapper implements Mapper {
 
     StripedMapper(Plan plan, StripeRanges ranges, Map<Integer, ? extends Context> byStripe) {
         this.plan = plan;
-        this.stripeKey = plan.stripeKey().orElseThrow();
-        this.ranges = ranges;
+        StripeKey stripeKey = plan.stripeKey().orElseThrow();
+        BytesBuilder scratch = new BytesBuilder();
+        this.search = stripeKey
+                .searchAmong(ranges.starts())
+                .orElse(line -> ranges.stripeOf(stripeKey.of(line, scratch.clear())));
         this.last = ranges.count() - 1;
         this.contexts = new Context[ranges.count()];
         this.mappers = new Mapper[ranges.count()];
@@ -71,7 +73,7 @@ final class StripedMapper implements Mapper {
 
     @Override
     public void map(Bytes line, Context unused) throws Exception {
-        deal(line, stripeOf(line));
+        deal(line, search.applyAsInt(line));
     }
 
     /**
@@ -91,7 +93,7 @@ final class StripedMapper implements Mapper {
 
     private int pick(LineReader lines, int count) {
         for (int index = 0; index < count; index++) {
-            stripes[index] = stripeOf(lines.lineAt(starts, index));
+            stripes[index] = search.applyAsInt(lines.lineAt(starts, index));
         }
         // In a loop of its own, or each line's loads would wait to learn where the line before it was stored.
         int kept = 0;
@@ -100,10 +102,6 @@ final class StripedMapper implements Mapper {
             kept += oneIfNeeded[stripes[index]];
         }
         return kept;
-    }
-
-    private int stripeOf(Bytes line) {
-        return ranges.stripeOf(stripeKey.of(line, scratch.clear()));
     }
 
     private void deal(Bytes line, int stripe) throws Exception {
