@@ -10,7 +10,7 @@ import io.quorate.protocol.wire.Specification;
  */
 final class NewerApi {
     /** The maps that sites would keep of every night do not fit on one host's disk. No run reuses any. */
-    static final String LAB_OPTIONS = " --set engine.keep_size=0";
+    static final String LAB_OPTIONS = " --set engine.keep_size=1K";
 
     private NewerApi() {}
 
