@@ -40,10 +40,19 @@ final class ReportParser {
 
     private long uetrHigh;
     private long uetrLow;
-    private long setHigh;
-    private long setLow;
-    private long report;
-    private long amount;
+    private int date;
+    private boolean cancelled;
+
+    // These are still text. The last stripe validates every line, and converts only its own.
+    private long reporter;
+    private long debtor;
+    private long textOfA;
+    private long textOfB;
+    private long currency;
+    private long firstOfAmount;
+    private long secondOfAmount;
+    private long thirdOfAmount;
+    private int amountDigits;
 
     /** False if the line is to be rejected. Otherwise the accessors describe it. */
     boolean parse(Bytes line) {
@@ -56,8 +65,9 @@ final class ReportParser {
         }
         long dayAndStatus = line.longAt(amountEnd + Long.BYTES);
         long status = dayAndStatus & 0xFF_FFFF_FFFFL;
-        int date = parseDate(line.longAt(amountEnd), dayAndStatus);
-        return date != INVALID && (status == NEW || status == CXL) && parseParties(line, date, status == CXL);
+        date = parseDate(line.longAt(amountEnd), dayAndStatus);
+        cancelled = status == CXL;
+        return date != INVALID && (status == NEW || cancelled) && parseParties(line);
     }
 
     /** Sixteen digits, the first eight alternating with the next eight: they need only tell payments apart. */
@@ -71,16 +81,22 @@ final class ReportParser {
 
     /** See {@link NettingSet}. */
     long setHigh() {
-        return setHigh;
+        return NettingSet.high(date, NettingSet.currency((int) currency), Words.parseBase36(textOfA));
     }
 
     long setLow() {
-        return setLow;
+        return NettingSet.low(Words.parseBase36(textOfA), Words.parseBase36(textOfB));
     }
 
     /** See {@link Reports}. */
     long report() {
-        return report;
+        int firstDigits = Math.min(Long.BYTES, amountDigits);
+        int secondDigits = Math.min(Long.BYTES, amountDigits - firstDigits);
+        long amount = appendDigits(appendDigits(0, firstOfAmount, firstDigits), secondOfAmount, secondDigits);
+        if (amountDigits > 2 * Long.BYTES) {
+            amount = appendDigits(amount, thirdOfAmount, amountDigits - 2 * Long.BYTES);
+        }
+        return cancelled ? Reports.CANCELLED : Reports.of(reporter == textOfA, debtor == textOfA, amount);
     }
 
     private static boolean hasSeparators(Bytes line) {
@@ -115,19 +131,16 @@ final class ReportParser {
     private int parseAmount(Bytes line) {
         int latestEnd = Math.min(AMOUNT + MAX_AMOUNT_DIGITS, line.length() - DATE_AND_STATUS_BYTES - LAST_COMMAS);
         // Amounts have more than eight digits about as often as not, so both words are always taken.
-        long first = line.longAt(AMOUNT);
-        long second = line.longAt(AMOUNT + Long.BYTES);
-        int firstDigits = Words.countLeadingDigits(first);
-        int secondDigits = Words.countLeadingDigits(second) & -(firstDigits >> 3);
-        long value = appendDigits(appendDigits(0, first, firstDigits), second, secondDigits);
+        firstOfAmount = line.longAt(AMOUNT);
+        secondOfAmount = line.longAt(AMOUNT + Long.BYTES);
+        int firstDigits = Words.countLeadingDigits(firstOfAmount);
+        int secondDigits = Words.countLeadingDigits(secondOfAmount) & -(firstDigits >> 3);
         int end = AMOUNT + firstDigits + secondDigits;
         if (secondDigits == Long.BYTES && end <= latestEnd) {
-            long third = line.longAt(end);
-            int thirdDigits = Words.countLeadingDigits(third);
-            value = appendDigits(value, third, thirdDigits);
-            end += thirdDigits;
+            thirdOfAmount = line.longAt(end);
+            end += Words.countLeadingDigits(thirdOfAmount);
         }
-        amount = value;
+        amountDigits = end - AMOUNT;
         return end > AMOUNT && end <= latestEnd && line.byteAt(AMOUNT) != '0' ? end : INVALID;
     }
 
@@ -175,25 +188,16 @@ final class ReportParser {
         return NettingSet.date(year, month, day);
     }
 
-    private boolean parseParties(Bytes line, int date, boolean cancelled) {
-        long reporter = line.longAt(REPORTER);
-        long debtor = line.longAt(DEBTOR);
+    private boolean parseParties(Bytes line) {
         long creditor = line.longAt(CREDITOR);
-        long currency = line.longAt(CURRENCY) >>> 40;
+        reporter = line.longAt(REPORTER);
+        debtor = line.longAt(DEBTOR);
+        currency = line.longAt(CURRENCY) >>> 40;
         // Who reports and who pays are coin tosses, so these are computed without branches to mispredict.
-        long aPays = (debtor - creditor) >> 63;
-        long textOfA = creditor ^ ((debtor ^ creditor) & aPays);
-        long textOfB = debtor ^ creditor ^ textOfA;
-        if (Words.oneIfNotZero(reporter ^ debtor) == Words.oneIfNotZero(reporter ^ creditor)
-                || (Words.base36Faults(textOfA) | Words.base36Faults(textOfB)) != 0
-                || Words.markBetween(currency, 'A', 'Z') != 0x808080) {
-            return false;
-        }
-        long bankA = Words.parseBase36(textOfA);
-        long bankB = Words.parseBase36(textOfB);
-        setHigh = NettingSet.high(date, NettingSet.currency((int) currency), bankA);
-        setLow = NettingSet.low(bankA, bankB);
-        report = cancelled ? Reports.CANCELLED : Reports.of(reporter == textOfA, aPays != 0, amount);
-        return true;
+        textOfA = creditor ^ ((debtor ^ creditor) & ((debtor - creditor) >> 63));
+        textOfB = debtor ^ creditor ^ textOfA;
+        return Words.oneIfNotZero(reporter ^ debtor) != Words.oneIfNotZero(reporter ^ creditor)
+                && (Words.base36Faults(textOfA) | Words.base36Faults(textOfB)) == 0
+                && Words.markBetween(currency, 'A', 'Z') == 0x808080;
     }
 }

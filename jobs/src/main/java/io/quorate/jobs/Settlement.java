@@ -99,10 +99,12 @@ public final class Settlement implements Job {
         public void mapValid(Bytes line, Context context) {
             // Sorting is quickest when keys differ early, and UUIDs that hold a time do not. Given the other
             // words the first can be undone, so distinct payments stay distinct.
-            long others = stir(parser.uetrLow()) + stir(stir(parser.setHigh()) + parser.setLow());
+            long setHigh = parser.setHigh();
+            long setLow = parser.setLow();
+            long others = stir(parser.uetrLow()) + stir(stir(setHigh) + setLow);
             long scrambled = stir(parser.uetrHigh() ^ others);
             key.clear().appendLong(scrambled).appendLong(parser.uetrLow());
-            key.appendLong(parser.setHigh()).appendLong(parser.setLow());
+            key.appendLong(setHigh).appendLong(setLow);
             context.emit(key, value.clear().appendLong(parser.report()));
         }
 

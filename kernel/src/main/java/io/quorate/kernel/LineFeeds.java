@@ -13,8 +13,8 @@ import java.util.Arrays;
 final class LineFeeds {
     private static final VarHandle WORDS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
-    /** With its marks and positions, this fits the first-level cache. */
-    private static final int STRETCH_BYTES = 8 * 1024;
+    /** The marks fit the first-level cache, and the ends of a loop that run without vectors are a small part of it. */
+    private static final int STRETCH_BYTES = 16 * 1024;
 
     private final byte[] marks = new byte[STRETCH_BYTES];
     private final int[] positions = new int[STRETCH_BYTES + 1];
@@ -56,9 +56,10 @@ final class LineFeeds {
 
     private void addStretch(byte[] buffer, int length) {
         mark(buffer, length);
+        byte[] bytes = marks;
         int found = 0;
         for (int block = 0; block < length; block += Long.SIZE) {
-            long bits = gather(block);
+            long bits = gather(bytes, block);
             if ((bits & (bits - 1)) == 0) {
                 int bit = Long.numberOfTrailingZeros(bits);
                 positions[found] = end + block + ((bit & 7) << 3 | bit >> 3);
@@ -86,10 +87,10 @@ final class LineFeeds {
     }
 
     /** The mark of byte 8w + b of the block becomes bit 8b + w. */
-    private long gather(int block) {
+    private static long gather(byte[] bytes, int block) {
         long bits = 0;
         for (int word = 0; word < Long.BYTES; word++) {
-            bits |= (long) WORDS.get(marks, block + Long.BYTES * word) >>> (7 - word);
+            bits = bits >>> 1 | (long) WORDS.get(bytes, block + Long.BYTES * word);
         }
         return bits;
     }

@@ -33,14 +33,19 @@ final class StripeRanges {
     private final int count;
     /** By stripe, and filled up to a power of two for the search. Equal ones leave a stripe empty. */
     private final Bound[] bounds;
+    /** The first eight bytes of each bound, with the sign bit flipped so that they compare as signed numbers. */
+    private final long[] heads;
 
     /** @param starts the smallest key of each stripe but the first */
     StripeRanges(List<byte[]> starts) {
         count = starts.size() + 1;
         bounds = new Bound[2 * Integer.highestOneBit(count)];
         Arrays.fill(bounds, Bound.ABOVE_ALL);
+        heads = new long[count + 1];
+        heads[count] = Long.MAX_VALUE;
         for (int stripe = 0; stripe < count; stripe++) {
             bounds[stripe] = Bound.of(stripe == 0 ? new Bytes() : Bytes.of(starts.get(stripe - 1)));
+            heads[stripe] = high(bounds[stripe].key()) + Long.MIN_VALUE;
         }
     }
 
@@ -65,8 +70,14 @@ final class StripeRanges {
         return stripe;
     }
 
+    /** Asked for every emitted pair. Most keys are told from both bounds by their first eight bytes. */
     boolean holds(int stripe, Bytes key) {
         long high = high(key);
+        return (high + Long.MIN_VALUE > heads[stripe] && high + Long.MIN_VALUE < heads[stripe + 1])
+                || isBetweenBounds(stripe, key, high);
+    }
+
+    private boolean isBetweenBounds(int stripe, Bytes key, long high) {
         long low = low(key);
         long middle = middleOf(high, low);
         long end = endOf(low, key);
