@@ -65,6 +65,19 @@ class HashMemoryTest {
     }
 
     @Test
+    void anUploadIsRememberedAtOnceSoThatACorrectionDoesNotReadItAgain() throws IOException {
+        String root = StorePaths.uploadRoot(recall().get("bank").getDigest());
+        Files.copy(file, Files.createDirectories(folder.resolve(root)).resolve("bank"));
+        List<StoredFile> listing = store.inputs().list(root);
+        long justWritten = listing.get(0).modifiedEpochMillis();
+        assertThat(HashMemory.stampsOf("inbox", listing, justWritten)).isEmpty();
+
+        store.hashMemory()
+                .remember(root, Manifests.of(recall().values()), HashMemory.stampsOf(root, listing, justWritten));
+        assertThat(store.hashMemory().recall(root, listing)).isEqualTo(recall());
+    }
+
+    @Test
     void aDamagedMemoryIsNone() throws IOException {
         Path memory = folder.resolve(StorePaths.hashed("inbox"));
         byte[] bytes = Files.readAllBytes(memory);
