@@ -192,8 +192,14 @@ class ConsoleIT {
         Path nothing = Files.createDirectory(lab.file("nothing"));
         assertThat(settleNight(0, "correct", lab.file("first"), "2027-01-05", 2, nothing, "21"))
                 .contains("1 file", "supersedes job settle-2027-01-05-c1");
-        assertThat(new String(get("/api/v1/jobs/settle-2027-01-05"), UTF_8))
-                .contains("\"supersededBy\":[\"settle-2027-01-05-c2\"]");
+        try (Browser browser = new Browser()) {
+            browser.open(console + "/#/jobs/settle-2027-01-05");
+            browser.awaitText("#standing", "Superseded by settle-2027-01-05-c2.");
+            browser.open(console + "/#/jobs");
+            browser.awaitText("#jobs", "The current result. It supersedes settle-2027-01-05-c1.");
+            assertThat(browser.complaints()).isEmpty();
+            browser.photograph("superseded");
+        }
     }
 
     private String settleNight(String results) throws IOException, InterruptedException {

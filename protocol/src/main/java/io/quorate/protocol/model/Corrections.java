@@ -7,6 +7,7 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
 import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
@@ -23,6 +24,8 @@ import java.util.stream.Stream;
  */
 public final class Corrections {
     /**
+     * Where one job stands among its corrections.
+     *
      * @param supersededBy the current results that lead back to the job
      * @param current the committed jobs that share an origin with this one, and that nothing has superseded
      */
@@ -68,7 +71,7 @@ public final class Corrections {
     }
 
     private static SortedSet<String> reach(Collection<String> starts, Function<String, Stream<String>> next) {
-        SortedSet<String> reached = new TreeSet<>();
+        NavigableSet<String> reached = new TreeSet<>();
         Traverser.<String>forGraph(id -> next.apply(id).toList())
                 .breadthFirst(starts)
                 .forEach(reached::add);
