@@ -30,7 +30,7 @@ final class LocalRun {
     private Map<Integer, List<Piece>> shuffle = new HashMap<>();
     private int tasks;
 
-    private record MemoryDataset(List<byte[]> contents) implements Dataset {
+    record MemoryDataset(List<byte[]> contents) implements Dataset {
         @Override
         public int files() {
             return contents.size();
