@@ -121,6 +121,28 @@ class KeptMapsEngineTest {
         assertThat(answer.getWhyMissing()).contains("changed while it was read");
     }
 
+    /** Renaming a folder leaves its files' stamps alone, as renaming a file does on HDFS. */
+    @Test
+    void aCorrectionThatWasReadInPlaceOfAListedFileIsNotBoundOnceItIsTakenBack() throws Exception {
+        Night night = new Night(rig, "undone");
+        Files.createDirectory(night.file("first"));
+        Files.createDirectory(night.file("second"));
+        night.deliver("first/b", lines("b", 100)).deliver("second/b", lines("B", 100));
+        Path corrected = Files.move(night.file("second"), night.file("../corrected"));
+        Files.createFile(night.faultOfPreparation(0, "HOLD"));
+
+        night.startPreparing();
+        Rig.eventually(() -> Files.exists(night.faultOfPreparation(0, "HELD")));
+        Path original = Files.move(night.file("first"), night.file("../original"));
+        Files.move(corrected, night.file("first"));
+        Files.delete(night.faultOfPreparation(0, "HOLD"));
+        rig.await(EngineEvent::hasPrepared);
+        Files.move(night.file("first"), corrected);
+        Files.move(original, night.file("first"));
+
+        assertThat(night.run().reused()).isEmpty();
+    }
+
     @Test
     void mapsAFileAgainThatGrewWhileItWasRead() throws Exception {
         Night night = night("growing");

@@ -140,7 +140,7 @@ final class Night {
 
     private String expected() throws IOException {
         Map<String, Integer> counts = new TreeMap<>();
-        try (Stream<Path> files = Files.list(file("any").getParent())) {
+        try (Stream<Path> files = Files.walk(file("any").getParent()).filter(Files::isRegularFile)) {
             for (Path file : files.filter(each -> !each.getFileName().toString().startsWith("_"))
                     .toList()) {
                 Files.readAllLines(file).forEach(line -> counts.merge(line, 1, Integer::sum));

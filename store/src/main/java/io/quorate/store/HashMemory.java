@@ -10,6 +10,7 @@ import java.time.Instant;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Collectors;
 
 /**
@@ -72,14 +73,20 @@ public final class HashMemory {
     }
 
     /**
-     * Replaces what is remembered of the root.
+     * Replaces what is remembered of the root. It lists the root again, since another file may have been read in place of
+     * a listed one. That could later be moved back with its stamp, for example when a correction is withdrawn.
      *
      * @param stamps by path, as listed before the files were read; a file without one is not remembered
      */
     public void remember(String root, Manifest manifest, Map<String, String> stamps) throws IOException {
+        Set<String> unchanged = new Inputs(volume, key)
+                .list(root).stream()
+                        .filter(file -> file.stamp().equals(stamps.get(file.path())))
+                        .map(StoredFile::path)
+                        .collect(Collectors.toSet());
         HashedFiles.Builder files = HashedFiles.newBuilder();
         for (ManifestFile file : manifest.getFilesList()) {
-            if (stamps.containsKey(file.getPath())) {
+            if (unchanged.contains(file.getPath())) {
                 files.addFilesBuilder().setFile(file).setStamp(stamps.get(file.getPath()));
             }
         }
