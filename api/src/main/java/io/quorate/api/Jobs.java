@@ -44,7 +44,12 @@ public final class Jobs {
                     && (!isLast || round.fixedPartitions().getAsInt() > 1)) {
                 throw new InvalidJobException(place + " cannot fix its partitions, since each stripe has its own");
             }
-            if (isLast && !round.sorted() && !round.partitioner().equals(Partitioner.HASH)) {
+            boolean places = !round.sorted() && !round.partitioner().equals(Partitioner.HASH);
+            if (places && !isLast && !(round.partitioner() instanceof Partitioner.Spreading)) {
+                throw new InvalidJobException(place + " cannot keep keys together, since stripes may part them."
+                        + " If its partitioner only spreads them, make it a Partitioner.Spreading");
+            }
+            if (places && isLast) {
                 throw new InvalidJobException(place + " cannot place keys in parts, since each stripe has its own");
             }
         }

@@ -7,4 +7,11 @@ public interface Partitioner {
 
     /** Returns a number from 0 to {@code partitions - 1}. */
     int partition(Bytes key, int partitions);
+
+    /**
+     * One that only spreads the keys evenly, so that no reducer relies on which of them it puts together. Stripes part
+     * such keys, so a {@link Plan#stripedBy striped} job can have no other.
+     */
+    @FunctionalInterface
+    interface Spreading extends Partitioner {}
 }

@@ -6,6 +6,7 @@ import io.quorate.api.Context;
 import io.quorate.api.Format;
 import io.quorate.api.Job;
 import io.quorate.api.Parameters;
+import io.quorate.api.Partitioner;
 import io.quorate.api.Plan;
 import io.quorate.api.Reducer;
 import io.quorate.api.Round;
@@ -47,7 +48,7 @@ public final class Settlement implements Job {
                 .stripedBy(new SetOfLine())
                 .reduce(Round.of(Match::new)
                         .stripedBy(Settlement::setOfPayment)
-                        .partitionedBy(Settlement::partition)
+                        .partitionedBy((Partitioner.Spreading) Settlement::partition)
                         .combinedBy(() -> Settlement::mergeReports))
                 .reduce(Round.of(Subtotal::new).gathering(PARTITIONS_PER_SUBTOTAL))
                 .reduce(Round.of(Net::new).inPartitions(1))

@@ -18,6 +18,7 @@ import io.quorate.api.Reducer;
 import io.quorate.api.Round;
 import io.quorate.api.SplitMapper;
 import io.quorate.api.StripeKey;
+import io.quorate.api.ValidatingMapper;
 import io.quorate.api.Values;
 import io.quorate.kernel.JobFailure;
 import java.io.ByteArrayOutputStream;
@@ -170,6 +171,32 @@ class StripesTest {
         assertAsInOneStripe(unused -> plan(() -> COPY_LINE, () -> COPY_KEY, numbering), LINES);
     }
 
+    /** It remembers why a line is invalid, as it would remember what it had parsed. */
+    private static final class CountsFlaws implements ValidatingMapper {
+        private String flaw = "";
+
+        @Override
+        public boolean isValid(Bytes line) {
+            flaw = line.toString().endsWith("3") ? "three" : line.toString().endsWith("7") ? "seven" : "";
+            return flaw.isEmpty();
+        }
+
+        @Override
+        public void mapValid(Bytes line, Context context) {
+            context.emit(line, line);
+        }
+
+        @Override
+        public void mapInvalid(Bytes line, Context context) {
+            context.emit(Bytes.of("rejected for " + flaw), line);
+        }
+    }
+
+    @Test
+    void theMapperThatGetsAnInvalidLineHasJustValidatedIt() throws Exception {
+        assertAsInOneStripe(unused -> plan(CountsFlaws::new, () -> COPY_KEY, () -> COPY_KEY), LINES);
+    }
+
     public static final class Shaped implements Job {
         @Override
         public Plan plan(Parameters parameters) {
@@ -177,6 +204,8 @@ class StripesTest {
             Plan plan = Plan.map(() -> COPY_LINE).stripedBy(StripeKey.ITSELF);
             return switch (parameters.require("shape")) {
                 case "one in the middle" -> plan.reduce(round.inPartitions(1)).reduce(round);
+                case "grouped" ->
+                    plan.reduce(round.partitionedBy((key, partitions) -> 0)).reduce(round);
                 case "two parts" -> plan.reduce(round.inPartitions(2));
                 case "placed" -> plan.reduce(round.partitionedBy((key, partitions) -> 0));
                 default -> plan.reduce(round.stripedBy((key, scratch) -> scratch));
@@ -187,6 +216,7 @@ class StripesTest {
     @ParameterizedTest
     @CsvSource({
         "one in the middle, cannot fix its partitions",
+        "grouped, cannot keep keys together",
         "two parts, cannot fix its partitions",
         "placed, cannot place keys in parts",
         "other order, is cut by its own keys"

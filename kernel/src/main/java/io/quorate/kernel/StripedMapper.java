@@ -115,6 +115,10 @@ final class StripedMapper implements Mapper {
                 validator.mapValid(line, contexts[stripe]);
             }
         } else if (validators[last] != null) {
+            if (mappers[stripe] != null && stripe != last) {
+                // Another stripe's mapper has judged the line, and this one may need what it keeps from doing so.
+                validators[last].isValid(line);
+            }
             validators[last].mapInvalid(line, contexts[last]);
         }
     }

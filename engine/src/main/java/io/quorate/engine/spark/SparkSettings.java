@@ -109,7 +109,8 @@ final class SparkSettings {
 
         conf.set("spark.reducer.maxSizeInFlight", "16m");
         // A machine reads the index of every block before it answers a request. For thousands of small blocks on a busy
-        // disk, that takes longer than a connection may be silent, and Spark then makes all the machine's outputs again.
+        // disk, that takes longer than a connection may be silent, and Spark then makes all the machine's outputs
+        // again.
         conf.set("spark.reducer.maxBlocksInFlightPerAddress", "256");
         conf.set("spark.shuffle.accurateBlockThreshold", "4m");
         conf.set("spark.shuffle.io.maxRetries", "0");

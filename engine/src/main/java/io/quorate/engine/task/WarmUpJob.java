@@ -6,6 +6,7 @@ import io.quorate.api.Context;
 import io.quorate.api.Job;
 import io.quorate.api.Mapper;
 import io.quorate.api.Parameters;
+import io.quorate.api.Partitioner;
 import io.quorate.api.Plan;
 import io.quorate.api.Reducer;
 import io.quorate.api.Round;
@@ -37,7 +38,8 @@ public final class WarmUpJob implements Job, ValidatingMapper {
                         .reduce(Round.of(() -> sumsBySet(key -> key.longAt(2 * Long.BYTES)))
                                 .combinedBy(() -> WarmUpJob::combine)
                                 .stripedBy((key, set) -> set.appendLong(0).appendLong(key.longAt(2 * Long.BYTES)))
-                                .partitionedBy((key, count) -> Math.floorMod(key.longAt(0), count)));
+                                .partitionedBy(
+                                        (Partitioner.Spreading) (key, count) -> Math.floorMod(key.longAt(0), count)));
             case 1 -> Plan.map(WarmUpJob::words).reduce(sums.combinedBy(() -> WarmUpJob::combine));
             default -> Plan.map(WarmUpJob::lines).reduce(sums.partitionedByRange());
         };
