@@ -23,7 +23,8 @@ manifest, so a client cannot leave a root out. A removed base's folder stays who
 
 Trusting the site's earlier statement on the base would have cost nothing, but a delivered file may have been overwritten since. That is likely on the night of a correction.
 So each root gets the survey that `adopt` uses, which reads what has changed by its stamp. Uploads were not remembered before, and now are. Like `adopt`, and
-unlike `put`, this does not see a disk that has rotted under an unchanged stamp. The first job that reads the chunk does.
+unlike `put`, this does not see a disk that has rotted under an unchanged stamp. The first job that reads the chunk does, and the site then forgets the file's digest,
+so it does not sign for a file that it knows to be damaged.
 
 The survey also tells the core that the root is wanted, which already protected an upload for an hour against a racing `dataset rm`. That left a site that is cut
 off, and learns of the removal but not of the derived dataset. It now deletes no upload until it has heard a quorum twice in a row.

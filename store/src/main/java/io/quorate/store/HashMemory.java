@@ -93,6 +93,21 @@ public final class HashMemory {
         Memo.write(volume, key, StorePaths.hashed(root), files.build().toByteString());
     }
 
+    /** For a file that was found damaged. A disk can rot under an unchanged stamp, so the next survey must read it. */
+    public void forget(String root, String path) throws IOException {
+        List<HashedFile> files = read(StorePaths.hashed(root)).getFilesList();
+        List<HashedFile> others = files.stream()
+                .filter(each -> !each.getFile().getPath().equals(path))
+                .toList();
+        if (others.size() < files.size()) {
+            Memo.write(
+                    volume,
+                    key,
+                    StorePaths.hashed(root),
+                    HashedFiles.newBuilder().addAllFiles(others).build().toByteString());
+        }
+    }
+
     /** Empty if it is missing or damaged. */
     HashedFiles read(String path) throws IOException {
         return HashedFiles.parseFrom(Memo.read(volume, key, path));

@@ -68,6 +68,8 @@ final class InputChecker {
             DamagedFile damage = inspect(command.getRoot(), manifest, entry.getKey(), entry.getValue());
             if (damage.getDigestsLost() || damage.getChunksCount() > 0) {
                 found.addDamaged(damage);
+                ManifestFile file = manifest.getFiles(entry.getKey());
+                memory.forget(Manifests.rootOf(file, command.getRoot()), file.getPath());
             }
         }
         return found.build();

@@ -7,10 +7,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import io.quorate.protocol.model.Digests;
+import io.quorate.protocol.model.Manifests;
 import io.quorate.protocol.wire.CustodyMessage;
 import io.quorate.protocol.wire.DamagedInput;
 import io.quorate.protocol.wire.Fetch;
+import io.quorate.protocol.wire.Manifest;
+import io.quorate.store.HashMemory;
 import io.quorate.store.InputFile;
+import io.quorate.store.StoredFile;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -272,6 +276,20 @@ class InputCustodyTest {
         List.of("b", "c").forEach(site -> federation.site(site).up = true);
         federation.run(TestFederation.TIMING.scrubMillis());
         assertThat(a.files(root)).isEmpty();
+    }
+
+    @Test
+    void aFileThatRottedUnderItsStampIsReadAgainBeforeTheSiteSignsForItAgain() throws IOException {
+        startJob(INTERMEDIATE_BYTES, MAPS - 1);
+        damage(2);
+        List<StoredFile> listing = a.store.inputs().list("in");
+        Manifest sound = Manifests.of(List.of(federation.file("night", 0), federation.file("night", 1)));
+        a.store.hashMemory().remember("in", sound, HashMemory.stampsOf("in", listing, 0));
+        assertThat(a.store.hashMemory().recall("in", listing)).hasSize(2);
+
+        report(2);
+        federation.run(5_000);
+        assertThat(a.store.hashMemory().recall("in", listing)).containsOnlyKeys("f0");
     }
 
     @Test
