@@ -23,9 +23,14 @@ final class HashCommand extends Subcommand {
 
     @Override
     int run(Client client, Terminal terminal) {
-        Hashing hashing = client.hash(root, timeout);
+        report(terminal, root, client.hash(root, timeout), new JsonObject(), false);
+        return DONE;
+    }
+
+    /** Prints what each site has done, and adds it to the document. */
+    static void report(Terminal terminal, String root, Hashing hashing, JsonObject result, boolean withMaps) {
         hashing.others().forEach((site, why) -> terminal.warn("site " + site + " has not hashed " + root + ": " + why));
-        Table table = new Table().row("SITE", "FILES", "SIZE", "NEW", "UNLIKE THE OTHERS");
+        Table table = new Table().row("SITE", "FILES", "SIZE", "NEW", withMaps ? "MAPS" : "", "UNLIKE THE OTHERS");
         JsonObject sites = new JsonObject();
         hashing.copies().forEach((site, copy) -> {
             table.row(
@@ -33,13 +38,36 @@ final class HashCommand extends Subcommand {
                     copy.files(),
                     Units.describeBytes(copy.totalBytes()),
                     Units.describeBytes(copy.readBytes()),
+                    withMaps ? describe(copy.maps()) : "",
                     copy.difference().orElse(""));
             JsonObject document =
                     Json.object("files", copy.files(), "bytes", copy.totalBytes(), "readBytes", copy.readBytes());
             document.addProperty("difference", copy.difference().orElse(null));
+            if (withMaps) {
+                Hashing.Maps maps = copy.maps();
+                maps.whyMissing().ifPresent(why -> terminal.warn("site " + site + " has not mapped all files: " + why));
+                document.add(
+                        "maps",
+                        Json.object(
+                                "new",
+                                maps.added(),
+                                "earlier",
+                                maps.earlier(),
+                                "missing",
+                                maps.missing(),
+                                "whyMissing",
+                                maps.whyMissing()));
+            }
             sites.add(site, document);
         });
-        terminal.result(Json.object("root", root, "sites", sites, "others", Json.of(hashing.others())), table.lines());
-        return DONE;
+        Json.object("root", root, "sites", sites, "others", hashing.others())
+                .asMap()
+                .forEach(result::add);
+        terminal.result(result, table.lines());
+    }
+
+    private static String describe(Hashing.Maps maps) {
+        return maps.added() + " new, " + maps.earlier() + " earlier"
+                + (maps.missing() == 0 ? "" : ", " + maps.missing() + " missing");
     }
 }

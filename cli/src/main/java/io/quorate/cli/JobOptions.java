@@ -1,6 +1,7 @@
 package io.quorate.cli;
 
 import io.quorate.client.JobCode;
+import io.quorate.client.JobRequest;
 import io.quorate.client.QuorateException;
 import io.quorate.hadoop.streaming.StreamingJob;
 import java.nio.file.Path;
@@ -17,7 +18,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import picocli.CommandLine.Option;
 
-/** What a job computes, as {@code submit} and {@code try} are told it. */
+/** What a job computes, as {@code submit}, {@code prepare} and {@code try} are told it. */
 final class JobOptions {
     @Option(names = "--job", paramLabel = "NAME", description = "A built-in job: settlement, wordcount or sort.")
     Optional<String> builtIn = Optional.empty();
@@ -98,6 +99,14 @@ final class JobOptions {
                             .collect(Collectors.joining(",")));
         }
         return parameters;
+    }
+
+    void applyTo(JobRequest request) {
+        partitions.ifPresent(request::partitions);
+        stripes.ifPresent(request::stripes);
+        splitBytes.ifPresent(request::splitBytes);
+        parameters().forEach(request::parameter);
+        files.forEach(request::file);
     }
 
     /** Refuses a streaming job that names a file which it does not ship. */

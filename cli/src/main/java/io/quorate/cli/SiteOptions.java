@@ -11,7 +11,10 @@ final class SiteOptions {
     @Option(names = "--prefer", split = ",", paramLabel = "SITE", description = "The sites to make active.")
     List<String> preferred = new ArrayList<>();
 
-    @Option(names = "--replicas", paramLabel = "N", description = "Sites that run it from the start. Default: f+1.")
+    @Option(
+            names = "--replicas",
+            paramLabel = "N",
+            description = "Sites that run it from the start, or that prepare each map. Default: f+1.")
     Optional<Integer> replicas = Optional.empty();
 
     @Option(

@@ -8,11 +8,14 @@ import io.quorate.client.QuorateException;
 import io.quorate.client.SitesReport;
 import io.quorate.client.Untrusted;
 import io.quorate.protocol.wire.DatasetCustody;
+import io.quorate.protocol.wire.Kept;
+import io.quorate.protocol.wire.KeptOutputs;
 import io.quorate.protocol.wire.MachineView;
 import io.quorate.protocol.wire.OutputCustody;
 import io.quorate.protocol.wire.PeerView;
 import io.quorate.protocol.wire.SiteView;
 import io.quorate.transport.Units;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -32,7 +35,7 @@ final class SitesCommand extends Subcommand {
     @Override
     int run(Client client, Terminal terminal) {
         SitesReport report = client.sites();
-        Table table = new Table().row("SITE", "STATE", "MACHINES", "JAVA");
+        Table table = new Table().row("SITE", "STATE", "MACHINES", "JAVA", "KEPT MAP OUTPUT");
         List<String> notes = new ArrayList<>();
         JsonArray documents = new JsonArray();
         for (String site : report.federation().sites()) {
@@ -49,7 +52,13 @@ final class SitesCommand extends Subcommand {
                     site,
                     state,
                     answered ? working + "/" + view.getMachinesCount() : "",
-                    Untrusted.line(view.getJavaVersion()));
+                    Untrusted.line(view.getJavaVersion()),
+                    ageOf(view.getKept())
+                            .map(age -> Units.describeBytes(bytesOf(view.getKept())) + " of "
+                                    + Units.describeBytes(
+                                            Math.max(0, view.getKept().getLimitBytes())) + ", for "
+                                    + "%d h %d min".formatted(age.toHours(), age.toMinutesPart()))
+                            .orElse(""));
             remarks.forEach(remark -> notes.add(site + ": " + remark));
             documents.add(document(site, state, view, remarks));
         }
@@ -60,6 +69,21 @@ final class SitesCommand extends Subcommand {
         terminal.result(
                 Json.object("faults", report.federation().faults(), "sites", documents, "warnings", warnings), lines);
         return report.views().isEmpty() ? QuorateException.Kind.NO_ANSWER.exitCode() : DONE;
+    }
+
+    private static long bytesOf(Kept kept) {
+        return Math.max(
+                0,
+                kept.getLayoutsList().stream().mapToLong(KeptOutputs::getBytes).sum());
+    }
+
+    /** Of the oldest output, if any is kept. */
+    private static Optional<Duration> ageOf(Kept kept) {
+        return kept.getLayoutsList().stream()
+                .filter(layout -> layout.getOutputs() > 0)
+                .map(layout -> Math.max(0, layout.getSinceEpochMillis()))
+                .min(Long::compare)
+                .map(since -> Duration.ofSeconds(Math.max(0, System.currentTimeMillis() - since) / 1_000));
     }
 
     private static String stateOf(SiteView view) {
@@ -165,6 +189,11 @@ final class SitesCommand extends Subcommand {
                                 "name", Untrusted.line(peer.getName()),
                                 "silent", peer.getSilent(),
                                 "demerits", peer.getDemerits())),
+                "kept",
+                Json.object(
+                        "bytes", bytesOf(view.getKept()),
+                        "limitBytes", view.getKept().getLimitBytes(),
+                        "ageSeconds", ageOf(view.getKept()).map(Duration::toSeconds)),
                 "doubts",
                 Json.object(
                         "count",

@@ -31,6 +31,7 @@ final class StatusReport {
                 "reduces", document(status.reduces()),
                 "stripes", status.stripes().stream().map(StatusReport::document).toList(),
                 "attempts", status.attempts(),
+                "reusedMaps", status.reusedMaps(),
                 "disputes", status.disputes(),
                 "intermediateBytes", status.intermediateBytes(),
                 "crossSiteBytes", status.crossSiteBytes(),
@@ -49,8 +50,11 @@ final class StatusReport {
         status.resultDigest().ifPresent(digest -> table.row("result", digest));
         table.row("agreed", fraction(status.maps()) + " maps, " + fraction(status.reduces()) + " reduces")
                 .row("active", String.join(", ", status.activeSites()))
-                .row("attempts", pairs(status.attempts()))
-                .row("disputes", status.disputes())
+                .row("attempts", pairs(status.attempts()));
+        if (status.reusedMaps().values().stream().anyMatch(maps -> maps > 0)) {
+            table.row("reused maps", pairs(status.reusedMaps()));
+        }
+        table.row("disputes", status.disputes())
                 .row(
                         "traffic",
                         Units.describeBytes(status.crossSiteBytes()) + " between sites, for "

@@ -61,6 +61,9 @@ final class SubmitCommand extends Subcommand {
     @Option(names = "--via", paramLabel = "SITE", description = "Sends the signed request through this site only.")
     Optional<String> via = Optional.empty();
 
+    @Option(names = "--no-reuse", description = "Computes every map, also those that were prepared or kept.")
+    boolean noReuse;
+
     @Option(names = "--detach", description = "Returns once the ID is bound.")
     boolean detach;
 
@@ -103,11 +106,10 @@ final class SubmitCommand extends Subcommand {
 
     private JobRequest request() {
         JobRequest request = JobRequest.of(id, dataset, job.code());
-        job.partitions.ifPresent(request::partitions);
-        job.stripes.ifPresent(request::stripes);
-        job.splitBytes.ifPresent(request::splitBytes);
-        job.parameters().forEach(request::parameter);
-        job.files.forEach(request::file);
+        job.applyTo(request);
+        if (noReuse) {
+            request.noReuse();
+        }
         sites.applyTo(request);
         deadline.ifPresent(request::deadline);
         via.ifPresent(request::via);

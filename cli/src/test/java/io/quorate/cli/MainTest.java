@@ -73,6 +73,7 @@ class MainTest {
                 new JobStatus.Progress(1, 0),
                 List.of(),
                 new TreeMap<>(),
+                new TreeMap<>(),
                 0,
                 0,
                 0,

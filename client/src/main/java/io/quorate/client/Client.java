@@ -144,6 +144,16 @@ public final class Client implements AutoCloseable {
     }
 
     /**
+     * Does what {@link #hash} does, and in the same read runs the job's maps on the new files. A job that is submitted
+     * later on those files reuses them. The request's ID, dataset and deadline play no part, and its replicas are the sites
+     * that keep each map.
+     */
+    @CanIgnoreReturnValue
+    public PreparedInput prepare(String root, JobRequest request, Duration timeout) {
+        return new Preparation(sites, Datasets.rootAt(root), request, Patience.after(timeout)).run();
+    }
+
+    /**
      * Binds a committed job's parts as a dataset. They pass through a temporary folder on this machine to the sites
      * that do not hold them, so nothing crosses between sites. The dataset is a copy, and outlives the output.
      */

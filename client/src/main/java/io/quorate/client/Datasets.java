@@ -144,7 +144,7 @@ final class Datasets {
         return new Surveys(sites, rootAt(path), Surveys.Reading.NEW_FILES).hashEverywhere(deadline);
     }
 
-    private static String rootAt(String path) {
+    static String rootAt(String path) {
         String root = path.replaceFirst("/+$", "");
         if (!RequestRules.isSaneRoot(root)) {
             throw QuorateException.refused(

@@ -8,8 +8,8 @@ import java.math.RoundingMode;
 import java.util.function.IntPredicate;
 
 /**
- * Sizes that the submitter left open. They are part of a job's identity, so they follow from the dataset's
- * size, the plan and the federation's n and f alone, and changing them makes old submissions conflict with their own repeats.
+ * Sizes that the submitter left open. They follow from the dataset's size, the plan and the federation's n and f
+ * alone, so two jobs with equal options on one unprepared dataset have equal parts.
  */
 final class Defaults {
     private static final long MIB = 1 << 20;

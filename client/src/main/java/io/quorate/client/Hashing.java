@@ -1,5 +1,6 @@
 package io.quorate.client;
 
+import io.quorate.protocol.wire.Prepared;
 import java.util.Optional;
 import java.util.SortedMap;
 
@@ -16,5 +17,21 @@ public record Hashing(SortedMap<String, Copy> copies, SortedMap<String, String> 
      * @param readBytes those that it had not hashed before
      * @param difference how it differs from the most common copy; empty if it does not
      */
-    public record Copy(long files, long totalBytes, long readBytes, Optional<String> difference) {}
+    public record Copy(long files, long totalBytes, long readBytes, Optional<String> difference, Maps maps) {}
+
+    /**
+     * The maps that a site keeps for a prepared job, counted once for each of its stripes. All are zero if it only hashed.
+     *
+     * @param added those that this call ran
+     * @param missing those that the job will have to run
+     */
+    public record Maps(long added, long earlier, long missing, Optional<String> whyMissing) {
+        static Maps of(Prepared prepared) {
+            return new Maps(
+                    prepared.getNewMaps(),
+                    prepared.getEarlierMaps(),
+                    prepared.getMissingMaps(),
+                    Optional.of(Untrusted.line(prepared.getWhyMissing())).filter(why -> !why.isEmpty()));
+        }
+    }
 }

@@ -28,6 +28,7 @@ public final class JobRequest {
     OptionalInt partitions = OptionalInt.empty();
     OptionalInt stripes = OptionalInt.empty();
     OptionalLong splitBytes = OptionalLong.empty();
+    OptionalLong expectedBytes = OptionalLong.empty();
     Optional<String> via = Optional.empty();
 
     private JobRequest(String id, String dataset, JobCode code) {
@@ -38,6 +39,18 @@ public final class JobRequest {
 
     public static JobRequest of(String id, String dataset, JobCode code) {
         return new JobRequest(id, dataset, code);
+    }
+
+    /** For {@link Client#prepare} only, which needs no ID and no dataset. */
+    public static JobRequest of(JobCode code) {
+        return new JobRequest("", "", code);
+    }
+
+    /** For the first {@link Client#prepare}: the size that the input will reach, from which the other sizes follow. */
+    @CanIgnoreReturnValue
+    public JobRequest expectedBytes(long bytes) {
+        expectedBytes = OptionalLong.of(bytes);
+        return this;
     }
 
     /** Sizes the first reduce round. By default it follows from the dataset's size. */
@@ -133,6 +146,13 @@ public final class JobRequest {
         SortedSet<String> ids = new TreeSet<>(options.getSupersedesList());
         ids.add(jobId);
         options.clearSupersedes().addAllSupersedes(ids);
+        return this;
+    }
+
+    /** Has every map computed, whatever outputs the sites keep. */
+    @CanIgnoreReturnValue
+    public JobRequest noReuse() {
+        options.setNoReuse(true);
         return this;
     }
 

@@ -10,6 +10,7 @@ import java.util.SortedMap;
  *
  * @param reason why the job is stalled, failed or cancelled
  * @param stripes in order; a job has at least one. The other figures are of all stripes together
+ * @param reusedMaps the maps that each site did not have to run, since it had kept their outputs; they are no attempts
  * @param counters the totals that the receipt covers; empty until the job is committed
  */
 public record JobStatus(
@@ -22,6 +23,7 @@ public record JobStatus(
         Progress reduces,
         List<Stripe> stripes,
         SortedMap<String, Long> attempts,
+        SortedMap<String, Long> reusedMaps,
         long disputes,
         long intermediateBytes,
         long crossSiteBytes,

@@ -1,16 +1,15 @@
 package io.quorate.client;
 
-import com.google.common.collect.Iterables;
-import com.google.common.math.IntMath;
 import com.google.common.math.LongMath;
 import com.google.common.primitives.Ints;
 import com.google.protobuf.ByteString;
 import io.grpc.Deadline;
 import io.quorate.api.HiddenFiles;
-import io.quorate.api.Plan;
+import io.quorate.protocol.evidence.Limits;
 import io.quorate.protocol.evidence.RequestRules;
 import io.quorate.protocol.evidence.Requests;
 import io.quorate.protocol.model.Digests;
+import io.quorate.protocol.model.Layouts;
 import io.quorate.protocol.model.Manifests;
 import io.quorate.protocol.model.Names;
 import io.quorate.protocol.model.Signer;
@@ -23,14 +22,10 @@ import io.quorate.protocol.wire.Signed;
 import io.quorate.protocol.wire.SiteView;
 import io.quorate.protocol.wire.Specification;
 import io.quorate.protocol.wire.SubmitJob;
-import io.quorate.transport.wire.BlobDigests;
 import io.quorate.transport.wire.Nothing;
-import io.quorate.transport.wire.UploadPiece;
 import java.math.RoundingMode;
-import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Collection;
-import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -39,18 +34,18 @@ import java.util.SortedMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Function;
-import java.util.function.IntPredicate;
-import java.util.stream.Stream;
 
 /** One attempt to bind a job's ID. All that can be wrong with the job is found before anything is sent. */
 final class Submission {
+    /** With more, a job might have too many tasks. */
+    private static final int MOST_REUSED_MAPS = Limits.MAX_TASKS - Limits.MAX_ROUNDS * Limits.MAX_PARTITIONS;
+
     private final Sites sites;
     private final Register register;
     private final Datasets datasets;
     private final JobRequest request;
     private final Deadline deadline;
-    private final Map<ByteString, Path> blobs = new LinkedHashMap<>();
+    private final List<String> warnings = new ArrayList<>();
     private final Set<String> uploading = ConcurrentHashMap.newKeySet();
 
     Submission(Sites sites, Register register, Datasets datasets, JobRequest request, Deadline deadline) {
@@ -73,46 +68,84 @@ final class Submission {
         Future<Optional<Register.Proof>> removal =
                 sites.meanwhile(() -> register.peek(Names.REMOVAL + request.dataset, soon));
         Future<Proposal> datasetBinding = sites.meanwhile(() -> datasets.find(request.dataset, deadline));
-        Specification.Builder specification = describeCode();
+        Program program = new Program(request, sites.federation());
         try (Canvass<SiteView> views = sites.canvass(site -> site.ask().describeSite(Nothing.getDefaultInstance()));
-                Canvass<Set<ByteString>> missing = sites.canvass(this::missingBlobs)) {
-            Plan plan = request.code.plan(request.parameters, request.files);
+                Canvass<Set<ByteString>> missing = sites.canvass(program::missingAt)) {
+            program.check();
             Optional<SubmitJob> bound = Sites.join(earlier).map(Submission::jobIn);
             if (bound.isPresent()
                     && !bound.get().getSpecification().getDataset().equals(request.dataset)) {
                 throw conflict(bound.get(), List.of("input"));
             }
             BindDataset dataset = Requests.datasetOf(Sites.join(datasetBinding).getDataset());
-            describeInput(specification, plan, dataset);
             if (bound.isEmpty() && Sites.join(removal).isPresent()) {
                 bound = Optional.of(register.lookup(Names.JOB + request.id, deadline)
                         .map(Submission::jobIn)
                         .orElseThrow(() -> Datasets.removed(request.dataset)));
             }
             if (bound.isPresent()) {
-                // The number of maps follows from the other fields, so a repeat needs no manifest, which may be gone.
-                Specification theirs = bound.get().getSpecification();
-                requireSame(
-                        bound.get(),
-                        checked(specification.setMaps(theirs.getMaps()).setSplitsPerMap(theirs.getSplitsPerMap())));
+                // A repeat needs no manifest, which may be gone.
+                requireSame(bound.get(), program);
                 return new Accepted(bound.get(), true, List.of());
             }
             Manifest manifest = datasets.manifestOf(dataset, deadline);
-            Optional<String> hiddenFiles = describeHiddenFiles(manifest);
-            SubmitJob job = checked(describeMaps(specification, manifest));
+            describeHiddenFiles(manifest).ifPresent(warnings::add);
+            SubmitJob job = reusing(program, views, soon, dataset, manifest)
+                    .orElseGet(() -> describe(program.layoutFor(dataset.getTotalBytes(), manifest), dataset, manifest))
+                    .build();
+            RequestRules.objectionTo(job, sites.federation()).ifPresent(reason -> {
+                throw QuorateException.refused(reason);
+            });
             SubmitJob winner =
-                    offer(signer.sign(Request.newBuilder().setSubmitJob(job).build()), through, missing);
-            requireSame(winner, job);
-            return new Accepted(
-                    winner,
-                    false,
-                    Stream.of(
-                                    hiddenFiles,
-                                    SitesReport.of(sites.federation(), views.replies())
-                                            .javaWarning())
-                            .flatMap(Optional::stream)
-                            .toList());
+                    offer(signer.sign(Request.newBuilder().setSubmitJob(job).build()), program, through, missing);
+            requireSame(winner, program);
+            SitesReport.of(sites.federation(), views.replies()).javaWarning().ifPresent(warnings::add);
+            return new Accepted(winner, false, List.copyOf(warnings));
         }
+    }
+
+    /** The job with the layout that map outputs are kept for, and at the sites that keep them, if the options allow it. */
+    private Optional<SubmitJob.Builder> reusing(
+            Program program, Canvass<SiteView> views, Deadline soon, BindDataset dataset, Manifest manifest) {
+        if (request.options.getNoReuse()) {
+            return Optional.empty();
+        }
+        Optional<KeptLayouts.Layout> found = KeptLayouts.await(
+                        views, sites.federation(), KeptLayouts.isFor(dataset), soon)
+                .choose(program, KeptLayouts.Layout::hasOutputs, warnings::add);
+        if (found.isEmpty()) {
+            return Optional.empty();
+        }
+        Specification layout = program.with(found.get().brief());
+        SubmitJob.Builder job = describe(layout, dataset, manifest);
+        if (program.hasOutgrown(layout, dataset.getTotalBytes())
+                || (long) job.getSpecification().getMaps() * Math.max(1, layout.getStripes()) > MOST_REUSED_MAPS) {
+            warnings.add("the kept maps are not used, because they were laid out for far less input; next time, give"
+                    + " `quorate prepare` the option --expect-size");
+            return Optional.empty();
+        }
+        found.get().assignment().ifPresent(kept -> {
+            if (Assignments.agrees(kept, request.options)) {
+                job.setAssignment(kept);
+            } else {
+                warnings.add("some kept maps will not be used, because the options choose other sites than "
+                        + String.join(", ", kept.getOrderList().subList(0, kept.getSharingSites()))
+                        + ", in that order");
+            }
+        });
+        return Optional.of(job);
+    }
+
+    private SubmitJob.Builder describe(Specification layout, BindDataset dataset, Manifest manifest) {
+        long splits = Manifests.countSplits(manifest, layout.getSplitBytes());
+        long maps = LongMath.divide(splits, Math.max(1, layout.getSplitsPerMap()), RoundingMode.CEILING);
+        return request.options
+                .clone()
+                .setId(request.id)
+                .setSpecification(layout.toBuilder()
+                        .setDataset(dataset.getName())
+                        .setManifestDigest(dataset.getManifestDigest())
+                        .setMaps(Ints.saturatedCast(maps)));
     }
 
     /** A job on nothing but hidden files would commit an empty result, so it is refused. */
@@ -126,85 +159,14 @@ final class Submission {
         return description;
     }
 
-    private Specification.Builder describeCode() {
-        Specification.Builder specification = Specification.newBuilder()
-                .setCodeDigest(addBlob(request.code.jar()))
-                .setClassName(request.code.className());
-        request.parameters.forEach((name, value) ->
-                specification.addParametersBuilder().setName(name).setValue(value));
-        request.files.forEach(
-                (name, file) -> specification.addFilesBuilder().setName(name).setDigest(addBlob(file)));
-        return specification;
-    }
-
-    private void describeInput(Specification.Builder specification, Plan plan, BindDataset dataset) {
-        int stripes = chooseStripes(plan, dataset.getTotalBytes());
-        int partitions = request.partitions.isPresent()
-                ? IntMath.divide(request.partitions.getAsInt(), stripes, RoundingMode.CEILING)
-                : Defaults.partitionsInEachStripe(dataset.getTotalBytes(), stripes);
-        specification
-                .setDataset(dataset.getName())
-                .setManifestDigest(dataset.getManifestDigest())
-                .setSplitBytes(request.splitBytes.orElse(Defaults.splitBytes(dataset.getTotalBytes())))
-                .setStripes(stripes == 1 ? 0 : stripes)
-                .addAllPartitions(plan.partitions(partitions));
-    }
-
-    private int chooseStripes(Plan plan, long totalBytes) {
-        if (plan.stripeKey().isEmpty()) {
-            if (request.stripes.orElse(1) > 1) {
-                throw QuorateException.refused(
-                        request.code.className() + " declares no stripe key, so it has one stripe: see Plan.stripedBy");
-            }
-            return 1;
-        }
-        // Whoever names the number of parts gets exactly so many.
-        boolean namesParts = request.partitions.isPresent()
-                && Iterables.getLast(plan.rounds()).fixedPartitions().isEmpty();
-        IntPredicate allowed = count -> !namesParts || request.partitions.getAsInt() % count == 0;
-        int stripes = request.stripes.orElseGet(() -> Defaults.stripes(totalBytes, sites.federation(), allowed));
-        if (!allowed.test(stripes)) {
-            throw QuorateException.refused(
-                    "the number of stripes must divide the number of partitions, since each partition of this job is a part");
-        }
-        return stripes;
-    }
-
-    private static Specification.Builder describeMaps(Specification.Builder specification, Manifest manifest) {
-        long splits = Manifests.countSplits(manifest, specification.getSplitBytes());
-        int splitsPerMap =
-                Defaults.splitsPerMap(splits, specification.getSplitBytes(), Math.max(1, specification.getStripes()));
-        return specification
-                .setSplitsPerMap(splitsPerMap == 1 ? 0 : splitsPerMap)
-                .setMaps(Ints.saturatedCast(LongMath.divide(splits, splitsPerMap, RoundingMode.CEILING)));
-    }
-
-    private ByteString addBlob(Path file) {
-        ByteString digest = Optional.ofNullable(request.hashed.get(file)).orElseGet(() -> HashedFile.read(file)).sha256;
-        blobs.put(digest, file);
-        return digest;
-    }
-
-    private SubmitJob checked(Specification.Builder specification) {
-        SubmitJob job = request.options
-                .clone()
-                .setId(request.id)
-                .setSpecification(specification)
-                .build();
-        RequestRules.objectionTo(job, sites.federation()).ifPresent(reason -> {
-            throw QuorateException.refused(reason);
-        });
-        return job;
-    }
-
     /** The uploads go on beside the offer: a site that still lacks the code would have to fetch it from a peer. */
-    private SubmitJob offer(Signed signed, List<String> through, Canvass<Set<ByteString>> missing) {
+    private SubmitJob offer(Signed signed, Program program, List<String> through, Canvass<Set<ByteString>> missing) {
         Proposal proposal = Proposal.newBuilder()
                 .setName(Names.JOB + request.id)
                 .setJob(JobBinding.newBuilder().setRequest(signed))
                 .build();
         int quorum = sites.federation().quorum();
-        try (Canvass<Boolean> uploads = sites.canvass(site -> uploadMissingBlobs(site, missing));
+        try (Canvass<Boolean> uploads = sites.canvass(site -> uploadMissingBlobs(site, program, missing));
                 WaitReporter unused =
                         WaitReporter.start(sites, "the code of job " + request.id, uploads, "still receiving it")) {
             Replies<Boolean> uploaded = uploads.await(so -> so.answers().size() >= quorum, deadline);
@@ -218,54 +180,30 @@ final class Submission {
         }
     }
 
-    private Set<ByteString> missingBlobs(Site site) {
-        Set<ByteString> missing = new LinkedHashSet<>(blobs.keySet());
-        missing.retainAll(site.files()
-                .withDeadline(Patience.after(sites.patience().answer()))
-                .missingBlobs(
-                        BlobDigests.newBuilder().addAllDigests(blobs.keySet()).build())
-                .getDigestsList());
-        return missing;
-    }
-
     /** Whether there were any. A site is asked again what it lacks only after an upload has broken. */
-    private boolean uploadMissingBlobs(Site site, Canvass<Set<ByteString>> asked) {
+    private boolean uploadMissingBlobs(Site site, Program program, Canvass<Set<ByteString>> asked) {
         Map<String, Set<ByteString>> known =
                 asked.await(so -> so.isHeard(site.name()), deadline).answers();
         Set<ByteString> missing = uploading.add(site.name()) && known.containsKey(site.name())
                 ? known.get(site.name())
-                : missingBlobs(site);
-        if (missing.isEmpty()) {
-            return false;
-        }
-        try (Upload upload = new Upload(site)) {
-            missing.forEach(digest -> upload.send(UploadPiece.newBuilder().setBlob(digest), blobs.get(digest)));
-            upload.finish();
-        }
-        return true;
+                : program.missingAt(site);
+        program.upload(site, missing);
+        return !missing.isEmpty();
     }
 
     private static SubmitJob jobIn(Register.Proof proof) {
         return Requests.submitOf(proof.value().getJob());
     }
 
-    private static void requireSame(SubmitJob bound, SubmitJob submitted) {
-        Specification theirs = bound.getSpecification();
-        Specification ours = submitted.getSpecification();
-        if (theirs.equals(ours)) {
-            return;
+    /** What the options leave open may be anything, so a repeat is the same job whatever the sites keep by then. */
+    private void requireSame(SubmitJob bound, Program program) {
+        List<String> differences = new ArrayList<>(program.differencesFrom(Layouts.brief(bound.getSpecification())));
+        if (!bound.getSpecification().getDataset().equals(request.dataset)) {
+            differences.add(0, "input");
         }
-        Map<String, Function<Specification, Object>> aspects = new LinkedHashMap<>();
-        aspects.put("input", Specification::getDataset);
-        aspects.put("jar", Specification::getCodeDigest);
-        aspects.put("class", Specification::getClassName);
-        aspects.put("parameters", Specification::getParametersList);
-        aspects.put("shipped files", Specification::getFilesList);
-        aspects.put("split size", Specification::getSplitBytes);
-        aspects.put("stripes", Specification::getStripes);
-        aspects.put("partitions", Specification::getPartitionsList);
-        aspects.values().removeIf(aspect -> aspect.apply(theirs).equals(aspect.apply(ours)));
-        throw conflict(bound, aspects.keySet());
+        if (!differences.isEmpty()) {
+            throw conflict(bound, differences);
+        }
     }
 
     /** Two compilers make different jars of one source, and nothing shows a client that they compute alike. */

@@ -121,9 +121,14 @@ final class Surveys {
 
     /** Has every site that is alive hash its files. They need not agree. */
     Hashing hashEverywhere(Deadline deadline) {
+        return hashEverywhere(site -> site.files().survey(request(reading).build()), HASHING, 1, deadline);
+    }
+
+    /** The same through a call that does more. It fails if fewer than so many sites answer. */
+    Hashing hashEverywhere(Function<Site, SurveyReply> call, String busy, int leastAnswers, Deadline deadline) {
         Replies<Survey> replies;
-        try (Canvass<Survey> canvass = sites.canvass(site -> noteFailures(site, this::ask));
-                WaitReporter unused = WaitReporter.start(sites, "the hashing of " + root, canvass, HASHING)) {
+        try (Canvass<Survey> canvass = sites.canvass(site -> noteFailures(site, each -> open(each, call.apply(each))));
+                WaitReporter unused = WaitReporter.start(sites, "the hashing of " + root, canvass, busy)) {
             Predicate<Replies<Survey>> enough =
                     so -> so.asked().stream().filter(so::isSettled).count() >= needed;
             boolean over = false;
@@ -132,8 +137,8 @@ final class Surveys {
             }
             replies = canvass.replies();
         }
-        if (replies.answers().isEmpty()) {
-            throw replies.shortfall("the folder " + root, 1, sites.federation());
+        if (replies.answers().size() < leastAnswers) {
+            throw replies.shortfall("the folder " + root, leastAnswers, sites.federation());
         }
         SortedMap<String, String> differences = differencesAmong(replies);
         SortedMap<String, Hashing.Copy> copies = new TreeMap<>();
@@ -144,8 +149,9 @@ final class Surveys {
                                 survey.reply().getFiles(),
                                 survey.reply().getTotalBytes(),
                                 survey.reply().getReadBytes(),
-                                Optional.ofNullable(differences.get(site)))));
-        return new Hashing(copies, WaitReporter.reasons(replies, upAtTheEnd, HASHING));
+                                Optional.ofNullable(differences.get(site)),
+                                Hashing.Maps.of(survey.reply().getPrepared()))));
+        return new Hashing(copies, WaitReporter.reasons(replies, upAtTheEnd, busy));
     }
 
     /**

@@ -20,6 +20,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.function.ToLongBiFunction;
 import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 
@@ -73,7 +74,8 @@ final class ViewMerger {
                 progress(stripes.count() * stripes.layout().maps(), committed, JobView::getMapsAgreed),
                 progress(stripes.count() * stripes.layout().reduces(), committed, JobView::getReducesAgreed),
                 each,
-                attempts(),
+                ownWord((view, site) -> view.getAttemptsOrDefault(site, 0)),
+                ownWord((view, site) -> view.getReusedMapsOrDefault(site, 0)),
                 backed(JobView::getDisputes),
                 committed ? outcome.get().intermediateBytes() : backed(JobView::getIntermediateBytes),
                 views.values().stream()
@@ -150,14 +152,15 @@ final class ViewMerger {
         return new JobStatus.Progress(total, done ? total : (int) Math.min(total, backed(agreed)));
     }
 
-    private SortedMap<String, Long> attempts() {
-        SortedMap<String, Long> attempts = new TreeMap<>();
+    /** Each site's figure for itself, or else what f+1 others last heard from it. */
+    private SortedMap<String, Long> ownWord(ToLongBiFunction<JobView, String> figure) {
+        SortedMap<String, Long> figures = new TreeMap<>();
         for (String site : federation.sites()) {
-            ToLongFunction<JobView> claim = view -> view.getAttemptsOrDefault(site, 0);
-            attempts.put(
+            ToLongFunction<JobView> claim = view -> figure.applyAsLong(view, site);
+            figures.put(
                     site, views.containsKey(site) ? Math.max(0, claim.applyAsLong(views.get(site))) : backed(claim));
         }
-        return attempts;
+        return figures;
     }
 
     private static SortedMap<String, Long> withPrintableNames(SortedMap<String, Long> totals) {

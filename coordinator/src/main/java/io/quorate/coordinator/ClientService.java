@@ -10,6 +10,7 @@ import io.quorate.protocol.evidence.Authority;
 import io.quorate.protocol.site.SiteCore;
 import io.quorate.protocol.wire.Decision;
 import io.quorate.protocol.wire.JobView;
+import io.quorate.protocol.wire.Kept;
 import io.quorate.protocol.wire.SiteView;
 import io.quorate.transport.Caller;
 import io.quorate.transport.wire.ClientServiceGrpc;
@@ -25,6 +26,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
+import java.util.function.Supplier;
 
 /** Turns clients' calls into calls on the core thread, and the core's answers into gRPC's. */
 final class ClientService extends ClientServiceGrpc.ClientServiceImplBase {
@@ -35,11 +37,13 @@ final class ClientService extends ClientServiceGrpc.ClientServiceImplBase {
     private static final int PAGE_BYTES = 128 << 10;
 
     private final CoreLoop loop;
+    private final Supplier<Kept> kept;
     private final BiConsumer<String, String> recordRelease;
 
     /** @param recordRelease takes the client and the machine, on the core thread, so that it shares the release's sync */
-    ClientService(CoreLoop loop, BiConsumer<String, String> recordRelease) {
+    ClientService(CoreLoop loop, Supplier<Kept> kept, BiConsumer<String, String> recordRelease) {
         this.loop = loop;
+        this.kept = kept;
         this.recordRelease = recordRelease;
     }
 
@@ -99,6 +103,7 @@ final class ClientService extends ClientServiceGrpc.ClientServiceImplBase {
                 loop.call(client(), SiteCore::view)
                         .thenApply(view -> view.toBuilder()
                                 .setJavaVersion(System.getProperty("java.version"))
+                                .setKept(kept.get())
                                 .build()));
     }
 

@@ -99,7 +99,9 @@ final class Coordinator implements Shell {
                 .addService(peers.service())
                 .addService(Servers.forClients(new DoctorService(site, new StoreProbe(files, handlers))))
                 .addService(Servers.forClients(new ClientService(
-                        loop, (client, machine) -> chronicle.recordRelease(client, machine, context.outbox()))))
+                        loop,
+                        fileHost::kept,
+                        (client, machine) -> chronicle.recordRelease(client, machine, context.outbox()))))
                 .addService(Servers.forClients(new SiteFiles(store, signer, fileHost, site.reserveBytes())))
                 .build();
     }

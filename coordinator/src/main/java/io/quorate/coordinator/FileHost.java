@@ -4,9 +4,13 @@ import com.google.protobuf.ByteString;
 import io.grpc.Status;
 import io.quorate.coordinator.core.CoreLoop;
 import io.quorate.coordinator.store.SiteFiles;
+import io.quorate.protocol.model.Layouts;
 import io.quorate.protocol.site.Event;
 import io.quorate.protocol.wire.Decision;
 import io.quorate.protocol.wire.EngineCommand;
+import io.quorate.protocol.wire.EngineEvent;
+import io.quorate.protocol.wire.Kept;
+import io.quorate.protocol.wire.Prepared;
 import io.quorate.protocol.wire.SurveyFiles;
 import io.quorate.protocol.wire.Surveyed;
 import java.util.List;
@@ -18,9 +22,13 @@ import java.util.function.Predicate;
 
 /** What the clients' file service needs of the core and the engine. */
 final class FileHost implements SiteFiles.Host {
+    private static final String NO_ENGINE = "the site's engine is not running";
+
     private final Map<SurveyFiles, CompletableFuture<Surveyed>> surveys = new ConcurrentHashMap<>();
+    private final Map<Long, CompletableFuture<EngineEvent>> preparations = new ConcurrentHashMap<>();
     private final CoreLoop loop;
     private final Predicate<EngineCommand> engine;
+    private volatile Kept kept = Kept.getDefaultInstance();
 
     /** @param engine sends a command, and says whether the engine was attached */
     FileHost(CoreLoop loop, Predicate<EngineCommand> engine) {
@@ -46,12 +54,27 @@ final class FileHost implements SiteFiles.Host {
         CompletableFuture<Surveyed> survey = surveys.computeIfAbsent(request, unused -> new CompletableFuture<>());
         EngineCommand command = EngineCommand.newBuilder().setSurvey(request).build();
         if (!engine.test(command)) {
-            fail(request, "the site's engine is not running");
+            fail(surveys, request, NO_ENGINE);
         }
         return survey;
     }
 
-    /** Passes an event of the engine's to the core, and then ends the surveys that it concerns. */
+    @Override
+    public CompletableFuture<EngineEvent> ask(long request, EngineCommand command) {
+        CompletableFuture<EngineEvent> answer = new CompletableFuture<>();
+        preparations.put(request, answer);
+        if (!engine.test(command)) {
+            fail(preparations, request, NO_ENGINE);
+        }
+        return answer;
+    }
+
+    /** What the engine last said that it keeps. */
+    Kept kept() {
+        return kept;
+    }
+
+    /** Passes an event of the engine's to the core, and then ends the calls that it concerns. */
     CompletableFuture<Void> relay(Event event) {
         if (event instanceof Event.FromEngine from && from.event().hasSurveyed()) {
             Surveyed surveyed = from.event().getSurveyed();
@@ -60,21 +83,38 @@ final class FileHost implements SiteFiles.Host {
                     .setOnlyNewFiles(surveyed.getOnlyNewFiles())
                     .build();
             return loop.postAndPerform(event)
-                    .thenRun(() -> take(request).ifPresent(survey -> survey.complete(surveyed)));
+                    .thenRun(() -> take(surveys, request).ifPresent(survey -> survey.complete(surveyed)));
+        }
+        if (event instanceof Event.FromEngine from && from.event().hasPrepared()) {
+            Prepared prepared = from.event().getPrepared();
+            EngineEvent surveyed =
+                    EngineEvent.newBuilder().setSurveyed(prepared.getSurveyed()).build();
+            return loop.postAndPerform(new Event.FromEngine(surveyed))
+                    .thenRun(() ->
+                            take(preparations, prepared.getRequest()).ifPresent(call -> call.complete(from.event())));
+        }
+        if (event instanceof Event.FromEngine from && from.event().hasStripesCut()) {
+            take(preparations, from.event().getStripesCut().getRequest())
+                    .ifPresent(call -> call.complete(from.event()));
+        }
+        if (event instanceof Event.FromEngine from && from.event().hasKept()) {
+            kept = Layouts.brief(from.event().getKept());
         }
         if (event instanceof Event.EngineDetached detached) {
-            List.copyOf(surveys.keySet()).forEach(request -> fail(request, detached.reason()));
+            List.copyOf(surveys.keySet()).forEach(request -> fail(surveys, request, detached.reason()));
+            List.copyOf(preparations.keySet()).forEach(request -> fail(preparations, request, detached.reason()));
+            kept = Kept.getDefaultInstance();
         }
         return loop.post(event);
     }
 
-    private void fail(SurveyFiles request, String reason) {
-        take(request)
+    private static <K, T> void fail(Map<K, CompletableFuture<T>> calls, K request, String reason) {
+        take(calls, request)
                 .ifPresent(survey -> survey.completeExceptionally(
                         Status.UNAVAILABLE.withDescription(reason).asRuntimeException()));
     }
 
-    private Optional<CompletableFuture<Surveyed>> take(SurveyFiles request) {
-        return Optional.ofNullable(surveys.remove(request));
+    private static <K, T> Optional<T> take(Map<K, T> calls, K request) {
+        return Optional.ofNullable(calls.remove(request));
     }
 }

@@ -37,6 +37,7 @@ public record Finished(List<String> words, int exitCode, String out, String err)
             Progress maps,
             Progress reduces,
             Map<String, Integer> attempts,
+            Map<String, Integer> reusedMaps,
             int disputes,
             long intermediateBytes,
             long crossSiteBytes,

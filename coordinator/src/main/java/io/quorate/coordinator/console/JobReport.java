@@ -48,6 +48,7 @@ record JobReport(
             Role role,
             Optional<String> absence,
             int attempts,
+            int reusedMaps,
             List<Integer> voted,
             List<Integer> outvoted,
             List<Integer> rerun) {}
@@ -118,6 +119,7 @@ record JobReport(
                     owns ? Role.ACTIVE : ran ? Role.TAKEOVER : Role.STANDBY,
                     Texts.unlessEmpty(site.getAbsence()),
                     view.getAttemptsOrDefault(site.getName(), 0),
+                    view.getReusedMapsOrDefault(site.getName(), 0),
                     site.getVotedList(),
                     site.getOutvotedList(),
                     site.getRerunList()));

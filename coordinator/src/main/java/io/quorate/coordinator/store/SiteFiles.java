@@ -7,7 +7,12 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.StreamObserver;
 import io.quorate.protocol.model.Signer;
+import io.quorate.protocol.wire.CutStripes;
 import io.quorate.protocol.wire.Decision;
+import io.quorate.protocol.wire.EngineCommand;
+import io.quorate.protocol.wire.EngineEvent;
+import io.quorate.protocol.wire.PrepareFiles;
+import io.quorate.protocol.wire.StripesCut;
 import io.quorate.protocol.wire.SurveyFiles;
 import io.quorate.protocol.wire.Surveyed;
 import io.quorate.store.Blobs;
@@ -16,6 +21,7 @@ import io.quorate.store.WrongBytesException;
 import io.quorate.transport.wire.BlobDigests;
 import io.quorate.transport.wire.DownloadPiece;
 import io.quorate.transport.wire.DownloadRequest;
+import io.quorate.transport.wire.FileSample;
 import io.quorate.transport.wire.FileServiceGrpc;
 import io.quorate.transport.wire.MissingFilesReply;
 import io.quorate.transport.wire.MissingFilesRequest;
@@ -41,6 +47,7 @@ public final class SiteFiles extends FileServiceGrpc.FileServiceImplBase {
     private final Executor syncing = StoreWorker.pool("store-upload", UploadCall.SYNCS_AT_ONCE);
     private final Surveys surveys;
     private final DerivedSurveys derivedSurveys;
+    private final Preparations preparations;
     private final Downloads downloads;
 
     /** The rest of the coordinator. A future that fails with a gRPC status passes it on to the client. */
@@ -51,6 +58,9 @@ public final class SiteFiles extends FileServiceGrpc.FileServiceImplBase {
 
         /** Has the engine hash the root. Completes after the core, too, was given the answer. */
         CompletableFuture<Surveyed> survey(SurveyFiles request);
+
+        /** Sends the engine a command that carries this number, and completes with the event that echoes it. */
+        CompletableFuture<EngineEvent> ask(long request, EngineCommand command);
     }
 
     public SiteFiles(StoreWorker worker, Signer signer, Host host, long reserveBytes) {
@@ -59,6 +69,7 @@ public final class SiteFiles extends FileServiceGrpc.FileServiceImplBase {
         this.host = host;
         this.surveys = new Surveys(worker, signer, host, syncing);
         this.derivedSurveys = new DerivedSurveys(worker, signer, surveys);
+        this.preparations = new Preparations(worker, host, surveys, syncing);
         this.downloads = new Downloads(worker, host);
     }
 
@@ -127,10 +138,31 @@ public final class SiteFiles extends FileServiceGrpc.FileServiceImplBase {
 
     @Override
     public void survey(SurveyRequest request, StreamObserver<SurveyReply> reply) {
+        answer(reply, () -> request.getDerived() ? derivedSurveys.answer(request) : surveys.answer(request));
+    }
+
+    @Override
+    public void sampleFiles(SurveyRequest request, StreamObserver<FileSample> reply) {
+        answer(reply, () -> CompletableFuture.completedFuture(preparations.sample(request.getRoot())));
+    }
+
+    @Override
+    public void cut(CutStripes request, StreamObserver<StripesCut> reply) {
+        answer(reply, () -> preparations.cut(request));
+    }
+
+    @Override
+    public void prepare(PrepareFiles request, StreamObserver<SurveyReply> reply) {
+        answer(reply, () -> preparations.prepare(request));
+    }
+
+    private interface Work<T> {
+        CompletableFuture<T> start() throws IOException;
+    }
+
+    private static <T> void answer(StreamObserver<T> reply, Work<T> work) {
         try {
-            CompletableFuture<SurveyReply> survey =
-                    request.getDerived() ? derivedSurveys.answer(request) : surveys.answer(request);
-            var unused = survey.whenComplete((answer, failure) -> {
+            var unused = work.start().whenComplete((answer, failure) -> {
                 if (failure == null) {
                     reply.onNext(answer);
                     reply.onCompleted();

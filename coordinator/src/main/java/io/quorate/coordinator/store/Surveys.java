@@ -43,11 +43,7 @@ final class Surveys {
     }
 
     CompletableFuture<SurveyReply> answer(SurveyRequest request) throws IOException {
-        checkArgument(
-                RequestRules.isSaneRoot(request.getRoot()),
-                "'%s' is not a path inside the store; give one relative to it, such as incoming/night-1",
-                request.getRoot());
-        String root = StorePaths.checkRoot(request.getRoot());
+        String root = checkRoot(request.getRoot());
         Listing listing = worker.manifests().withRoom(maxBytes -> list(root, maxBytes));
         ByteString listingDigest = listing.digestWithAges();
         if (listingDigest.equals(request.getKnownListingDigest())) {
@@ -61,13 +57,26 @@ final class Surveys {
         return surveyOf(files, listing.digest()).thenApply(surveyed -> replyTo(surveyed, listingDigest));
     }
 
-    /** A file that was just written may change again and keep its stamp, so the digest changes once more as it ages. */
-    private Listing list(String root, long maxBytes) throws IOException {
-        long listedMillis = System.currentTimeMillis();
+    static String checkRoot(String root) {
+        checkArgument(
+                RequestRules.isSaneRoot(root),
+                "'%s' is not a path inside the store; give one relative to it, such as incoming/night-1",
+                root);
+        return StorePaths.checkRoot(root);
+    }
+
+    List<StoredFile> filesUnder(String root, long maxBytes) throws IOException {
         List<StoredFile> files = worker.store().inputs().listDelivered(root, maxBytes);
         if (files.isEmpty()) {
             throw Statuses.notFound("this site's store has no files under " + root);
         }
+        return files;
+    }
+
+    /** A file that was just written may change again and keep its stamp, so the digest changes once more as it ages. */
+    private Listing list(String root, long maxBytes) throws IOException {
+        long listedMillis = System.currentTimeMillis();
+        List<StoredFile> files = filesUnder(root, maxBytes);
         Hasher plain = new Hasher("quorate listing");
         Hasher withAges = new Hasher("quorate listing");
         for (StoredFile file : files) {
@@ -114,7 +123,7 @@ final class Surveys {
                         syncing);
     }
 
-    private SurveyReply replyTo(Surveyed surveyed, ByteString listingDigest) {
+    SurveyReply replyTo(Surveyed surveyed, ByteString listingDigest) {
         if (!surveyed.getError().isEmpty()) {
             throw Status.DATA_LOSS
                     .withDescription("could not hash " + surveyed.getRoot() + ": " + surveyed.getError())

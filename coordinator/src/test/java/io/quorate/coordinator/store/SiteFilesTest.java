@@ -20,6 +20,8 @@ import io.quorate.protocol.model.Manifests;
 import io.quorate.protocol.model.Names;
 import io.quorate.protocol.model.Notary;
 import io.quorate.protocol.wire.Decision;
+import io.quorate.protocol.wire.EngineCommand;
+import io.quorate.protocol.wire.EngineEvent;
 import io.quorate.protocol.wire.HoldingStatement;
 import io.quorate.protocol.wire.ManifestFile;
 import io.quorate.protocol.wire.Part;
@@ -58,6 +60,7 @@ import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Future;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
@@ -69,6 +72,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class SiteFilesTest implements SiteFiles.Host {
+    private final List<CompletableFuture<EngineEvent>> preparations = new CopyOnWriteArrayList<>();
     private static final ByteString KEY = ByteString.copyFrom(new byte[32]);
     private static final Notary NOTARY = new Notary(
             new Federation(KEY, 0, ImmutableSortedMap.of("a", Ed25519.publicKeyOf(KEY)), ImmutableSortedMap.of()),
@@ -336,6 +340,13 @@ class SiteFilesTest implements SiteFiles.Host {
     public CompletableFuture<Surveyed> survey(SurveyFiles request) {
         CompletableFuture<Surveyed> answer = new CompletableFuture<>();
         surveys.add(answer);
+        return answer;
+    }
+
+    @Override
+    public CompletableFuture<EngineEvent> ask(long request, EngineCommand command) {
+        CompletableFuture<EngineEvent> answer = new CompletableFuture<>();
+        preparations.add(answer);
         return answer;
     }
 

@@ -19,6 +19,9 @@ public final class Limits {
     /** For so many roots or datasets, programs and layouts an engine keeps map outputs. The least recent give way. */
     public static final int MAX_KEPT_LAYOUTS = 16;
 
+    /** So many files are sampled for the starts of a prepared job's stripes. */
+    public static final int MAX_SAMPLED_FILES = 256;
+
     /** For one round of all stripes together. A result lists each part in at most 47 bytes, so this many take 1.5 MiB. */
     public static final int MAX_PARTITIONS = 32_768;
 

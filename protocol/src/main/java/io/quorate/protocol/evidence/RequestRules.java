@@ -10,6 +10,7 @@ import io.quorate.protocol.model.Names;
 import io.quorate.protocol.wire.BindDataset;
 import io.quorate.protocol.wire.Parameter;
 import io.quorate.protocol.wire.ShippedFile;
+import io.quorate.protocol.wire.SiteAssignment;
 import io.quorate.protocol.wire.Specification;
 import io.quorate.protocol.wire.SubmitJob;
 import java.util.Arrays;
@@ -32,12 +33,44 @@ public final class RequestRules {
 
     /** Why no site would bind this job, whatever its dataset holds. */
     public static Optional<String> objectionTo(SubmitJob job, Federation federation) {
+        return objection(() -> check(job, federation));
+    }
+
+    private interface Check {
+        void run() throws Flaw;
+    }
+
+    private static Optional<String> objection(Check check) {
         try {
-            check(job, federation);
+            check.run();
             return Optional.empty();
         } catch (Flaw flaw) {
             return Optional.of(flaw.getMessage());
         }
+    }
+
+    /** Why no site would prepare this program and layout. The dataset and the number of maps are left open. */
+    public static Optional<String> objectionToLayout(Specification layout) {
+        return objection(() -> check(layout.toBuilder()
+                .setDataset("any")
+                .setManifestDigest(layout.getCodeDigest())
+                .setMaps(1)
+                .build()));
+    }
+
+    public static boolean isValid(SiteAssignment assignment, Federation federation) {
+        return assignment.getOrderCount() == federation.size()
+                && assignment.getOrderList().containsAll(federation.sites())
+                && Comparators.isInOrder(
+                        List.of(
+                                federation.witnesses(),
+                                assignment.getOwners(),
+                                assignment.getSharingSites(),
+                                assignment.getReadySites(),
+                                federation.size()),
+                        Comparator.naturalOrder())
+                && assignment.getKeepers() >= assignment.getOwners()
+                && assignment.getKeepers() <= federation.size();
     }
 
     /** Whether the path is relative, spelled in one way only, and stays under the folder that it starts from. */
@@ -66,6 +99,12 @@ public final class RequestRules {
                 dataset.getFiles() >= 1 && dataset.getFiles() < Limits.MAX_TASKS,
                 "a dataset has 1 to %s files",
                 Limits.MAX_TASKS - 1);
+        require(
+                dataset.getAncestorsCount() <= Limits.MAX_KEPT_LAYOUTS
+                        && dataset.getAncestorsList().stream()
+                                .allMatch(each -> isSaneRoot(each.getRoot())
+                                        && each.getManifestDigest().size() == Digests.BYTES),
+                "the dataset's ancestors are malformed, or too many");
         require(dataset.getTotalBytes() >= 0, "the dataset's size is malformed");
         require(dataset.getBase().isEmpty() || Names.isValid(dataset.getBase()), "a dataset's name is %s", Names.RULE);
         require(
@@ -87,6 +126,21 @@ public final class RequestRules {
                         && superseded.stream().allMatch(id -> Names.isValid(id) && !id.equals(job.getId())),
                 "a job supersedes at most %s other jobs, each named by its ID",
                 Limits.MAX_SUPERSEDED);
+        require(
+                !job.hasAssignment() || isValid(job.getAssignment(), federation),
+                "the assignment of sites is malformed");
+        checkSites(job, federation);
+        require(
+                job.getDeadlineMillis() >= 0 && job.getDeadlineMillis() <= Limits.MAX_DEADLINE_MILLIS,
+                "a deadline is at most a year away");
+    }
+
+    /** Why the options that choose sites cannot be met. */
+    public static Optional<String> objectionToSites(SubmitJob options, Federation federation) {
+        return objection(() -> checkSites(options, federation));
+    }
+
+    private static void checkSites(SubmitJob job, Federation federation) throws Flaw {
         List<String> preferred = job.getPreferredSitesList();
         require(
                 federation.sites().containsAll(preferred),
@@ -106,9 +160,6 @@ public final class RequestRules {
                 "the sharing sites must be from %s (f+1) to %s (all sites)",
                 federation.witnesses(),
                 federation.size());
-        require(
-                job.getDeadlineMillis() >= 0 && job.getDeadlineMillis() <= Limits.MAX_DEADLINE_MILLIS,
-                "a deadline is at most a year away");
     }
 
     /** The exact number of maps takes the manifest, which the engine has. Its totals give bounds. */

@@ -9,6 +9,7 @@ import io.quorate.protocol.wire.DatasetBinding;
 import io.quorate.protocol.wire.JobBinding;
 import io.quorate.protocol.wire.Request;
 import io.quorate.protocol.wire.Signed;
+import io.quorate.protocol.wire.SiteAssignment;
 import io.quorate.protocol.wire.Specification;
 import io.quorate.protocol.wire.SubmitJob;
 import java.util.List;
@@ -46,7 +47,21 @@ public final class Requests {
 
     public static StripeOrders ordersOf(JobBinding binding, Federation federation) {
         SubmitJob job = submitOf(binding);
-        return new StripeOrders(binding, replicasOf(job, federation), new Stripes(job.getSpecification()).count());
+        return new StripeOrders(
+                assignmentOf(binding, federation),
+                replicasOf(job, federation),
+                new Stripes(job.getSpecification()).count());
+    }
+
+    /** The order of sites is always the binding's. A correct site proposes the one that the job's assignment has. */
+    public static SiteAssignment assignmentOf(JobBinding binding, Federation federation) {
+        SubmitJob job = submitOf(binding);
+        return job.hasAssignment()
+                ? job.getAssignment().toBuilder()
+                        .clearOrder()
+                        .addAllOrder(binding.getOrderList())
+                        .build()
+                : StripeOrders.assignmentOf(binding, replicasOf(job, federation));
     }
 
     private static Request read(Signed request) {

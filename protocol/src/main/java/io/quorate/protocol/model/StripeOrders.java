@@ -4,6 +4,7 @@ import com.google.common.collect.HashMultiset;
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Multiset;
 import io.quorate.protocol.wire.JobBinding;
+import io.quorate.protocol.wire.SiteAssignment;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -30,18 +31,39 @@ public final class StripeOrders {
     private final Multiset<String> stripesOwned = HashMultiset.create();
     private final List<ImmutableList<String>> orders = new ArrayList<>();
 
+    private final int replicas;
+    private final boolean areStandbysFixed;
+
     public StripeOrders(JobBinding binding, int replicas, int stripes) {
-        sites = binding.getOrderList();
-        int sharing = Math.max(replicas, binding.getSharingSites());
-        ready = binding.getReadySites() == 0 ? sites : sites.subList(0, binding.getReadySites());
+        this(assignmentOf(binding, replicas), replicas, stripes);
+    }
+
+    /** @param replicas so many of the first sites in each stripe's order are active, whatever the assignment was made for */
+    public StripeOrders(SiteAssignment assignment, int replicas, int stripes) {
+        this.replicas = replicas;
+        sites = assignment.getOrderList();
+        ready = sites.subList(0, assignment.getReadySites());
+        areStandbysFixed = replicas != assignment.getOwners()
+                || (assignment.getKeepers() > replicas && assignment.getKeepers() < ready.size());
         Multiset<List<String>> partners = HashMultiset.create();
         for (int stripe = 0; stripe < stripes; stripe++) {
-            active.add(chooseActive(sites.subList(0, sharing), replicas, partners));
+            active.add(chooseActive(sites.subList(0, assignment.getSharingSites()), assignment.getOwners(), partners));
         }
         Multiset<List<String>> replacements = HashMultiset.create();
         for (List<String> owners : active) {
             orders.add(arrange(owners, owners, replacements));
         }
+    }
+
+    /** That of a job which computes its own maps. */
+    public static SiteAssignment assignmentOf(JobBinding binding, int replicas) {
+        return SiteAssignment.newBuilder()
+                .addAllOrder(binding.getOrderList())
+                .setSharingSites(Math.max(replicas, binding.getSharingSites()))
+                .setReadySites(binding.getReadySites() == 0 ? binding.getOrderCount() : binding.getReadySites())
+                .setOwners(replicas)
+                .setKeepers(replicas)
+                .build();
     }
 
     /** The number of stripes, of those that are allowed, that finishes soonest when all sites share them and one is lost. */
@@ -65,17 +87,18 @@ public final class StripeOrders {
     }
 
     public ImmutableList<String> active(int stripe) {
-        return active.get(stripe);
+        return order(stripe).subList(0, replicas);
     }
 
     /**
      * The stripe's order once it is known which site is lost. Only the standbys move. No fixed order could do this:
-     * with four sites, some survivor would get two of the lost site's three stripes.
+     * with four sites, some survivor would get two of the lost site's three stripes. But if only some standbys keep the
+     * stripe's maps, those stay first, since a second stripe's reduces cost less than a scan.
      */
     public ImmutableList<String> orderReplacing(int stripe, String lost) {
         Multiset<List<String>> replacements = HashMultiset.create();
         ImmutableList<String> order = order(stripe);
-        for (int each = 0; each <= stripe && active(stripe).contains(lost); each++) {
+        for (int each = 0; each <= stripe && active(stripe).contains(lost) && !areStandbysFixed; each++) {
             if (active(each).contains(lost)) {
                 order = arrange(active(each), List.of(lost), replacements);
             }

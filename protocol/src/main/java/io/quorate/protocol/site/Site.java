@@ -182,10 +182,7 @@ public final class Site implements SiteCore {
         if (name.startsWith(Names.OUTCOME) && !jobs.hasEnded(id)) {
             jobs.end(basisOf(name).getJob(), valueOf(name));
         } else if (name.startsWith(Names.JOB) && !register.isDecided(Names.OUTCOME + id)) {
-            jobs.begin(
-                    valueOf(name).getJob(),
-                    Requests.datasetOf(basisOf(name).getDataset()).getRoot(),
-                    clock.millis());
+            jobs.begin(valueOf(name).getJob(), Requests.datasetOf(basisOf(name).getDataset()), clock.millis());
         }
     }
 

@@ -1,5 +1,6 @@
 package io.quorate.protocol.voting;
 
+import io.quorate.protocol.wire.Attempt;
 import io.quorate.protocol.wire.JobProgress;
 import io.quorate.protocol.wire.JobRecord;
 import java.util.List;
@@ -18,6 +19,7 @@ final class Claims {
     private JobProgress announced = JobProgress.getDefaultInstance();
     private boolean hasRunLastRound;
     private int attempts;
+    private int reusedMaps;
 
     /** @param allStripes this site's claims on every stripe of the job, since one that cannot go on says so in all */
     Claims(
@@ -37,10 +39,15 @@ final class Claims {
         this.allStripes = allStripes;
         this.standby = standby;
         attempts = recovered.getAttempts();
+        reusedMaps = recovered.getReusedMaps();
     }
 
-    void countAttempt() {
-        attempts++;
+    void count(Attempt attempt) {
+        if (attempt.getReused()) {
+            reusedMaps++;
+        } else {
+            attempts++;
+        }
     }
 
     void roundAnswered() {
@@ -53,6 +60,7 @@ final class Claims {
                 ? announcer.announced().toBuilder()
                 : JobProgress.newBuilder().setJobId(job.id()).setStripe(job.stripe());
         JobProgress progress = base.setAttempts(attempts)
+                .setReusedMaps(reusedMaps)
                 .setRunning(standby.isRunning())
                 .setSteppedAside(Texts.fromPeer(reasonToStepAside().orElse("")))
                 .setRedoing(recovery.isRedoing())
@@ -79,7 +87,10 @@ final class Claims {
     }
 
     JobRecord.Builder record() {
-        return JobRecord.newBuilder().setRunning(standby.isRunning()).setAttempts(attempts);
+        return JobRecord.newBuilder()
+                .setRunning(standby.isRunning())
+                .setAttempts(attempts)
+                .setReusedMaps(reusedMaps);
     }
 
     /** Sites run their stripes in different orders, so only the ends of their whole shares can be compared. */

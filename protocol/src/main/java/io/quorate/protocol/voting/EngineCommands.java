@@ -1,9 +1,11 @@
 package io.quorate.protocol.voting;
 
 import io.quorate.protocol.core.Outbox;
+import io.quorate.protocol.wire.BindDataset;
 import io.quorate.protocol.wire.EngineCommand;
 import io.quorate.protocol.wire.OpenJob;
 import io.quorate.protocol.wire.RunTasks;
+import io.quorate.protocol.wire.SubmitJob;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -20,13 +22,22 @@ final class EngineCommands {
     private final Map<Manner, RunTasks.Builder> unsent = new LinkedHashMap<>();
     private boolean opened;
 
-    EngineCommands(BoundJob job, String datasetRoot, Outbox outbox) {
+    EngineCommands(OpenJob open, Outbox outbox) {
         this.outbox = outbox;
-        open = OpenJob.newBuilder()
-                .setJobId(job.id())
-                .setSpecification(job.specification())
-                .setDatasetRoot(datasetRoot)
-                .build();
+        this.open = open;
+    }
+
+    /** A job reuses prepared maps, and those of jobs on its dataset's ancestors. A second job on one dataset computes its own. */
+    static OpenJob toOpen(SubmitJob job, BindDataset dataset) {
+        OpenJob.Builder open = OpenJob.newBuilder()
+                .setJobId(job.getId())
+                .setSpecification(job.getSpecification())
+                .setDatasetRoot(dataset.getRoot());
+        if (!job.getNoReuse()) {
+            open.setReusePrepared(true);
+            dataset.getAncestorsList().forEach(ancestor -> open.addReuseManifests(ancestor.getManifestDigest()));
+        }
+        return open.build();
     }
 
     void ask(int jobTask, boolean again, List<String> avoidMachines) {

@@ -5,15 +5,20 @@ import com.google.common.collect.ListMultimap;
 import com.google.protobuf.ByteString;
 import io.quorate.protocol.core.Context;
 import io.quorate.protocol.core.Recovered;
+import io.quorate.protocol.evidence.Requests;
 import io.quorate.protocol.model.Names;
 import io.quorate.protocol.model.Stripes;
 import io.quorate.protocol.wire.Attempt;
 import io.quorate.protocol.wire.Committed;
+import io.quorate.protocol.wire.EngineCommand;
+import io.quorate.protocol.wire.JobBinding;
 import io.quorate.protocol.wire.JobChart;
 import io.quorate.protocol.wire.JobProgress;
 import io.quorate.protocol.wire.JobRecord;
 import io.quorate.protocol.wire.JobView;
+import io.quorate.protocol.wire.KeepOutputs;
 import io.quorate.protocol.wire.Mended;
+import io.quorate.protocol.wire.OpenJob;
 import io.quorate.protocol.wire.Proposal;
 import io.quorate.protocol.wire.Signed;
 import io.quorate.protocol.wire.VotingMessage;
@@ -31,6 +36,8 @@ import java.util.function.ToLongFunction;
 final class Job {
     /** What all stripes of a job have in common. */
     record Shared(JobClock clock, VoteLog log, Announcer announcer, EngineCommands engine, List<Claims> claims) {}
+
+    private static final long LEAST_BYTES_TO_LEAVE_OUTPUTS = 256 << 20;
 
     private final Surroundings site;
     private final BoundJob job;
@@ -52,7 +59,7 @@ final class Job {
     Job(
             Surroundings site,
             List<BoundJob> bound,
-            String datasetRoot,
+            OpenJob open,
             Recovered journal,
             ToLongFunction<String> pendingElsewhere,
             ToIntFunction<String> otherJobsAt,
@@ -72,7 +79,7 @@ final class Job {
         announcer = new Announcer(context, job, clock, tallies, log);
         intake = new VoteIntake(context, job, tallies, log, pendingElsewhere);
         exchange = new Exchange(context, job, clock, tallies, announcer);
-        engine = new EngineCommands(job, datasetRoot, context.outbox());
+        engine = new EngineCommands(open, context.outbox());
         Shared shared = new Shared(clock, log, announcer, engine, claims);
         for (BoundJob each : bound) {
             stripes.add(new Stripe(
@@ -244,6 +251,21 @@ final class Job {
 
     void blameTheSilent() {
         stripes.forEach(Stripe::blameTheSilent);
+    }
+
+    /** Tells the engine which map outputs may outlive the job. A small job is quicker to repeat than it is worth keeping. */
+    void keepOutputs(boolean isCommitted, JobBinding binding) {
+        KeepOutputs.Builder keep = KeepOutputs.newBuilder()
+                .setJobId(job.id())
+                .setLeave(isCommitted && site.host().inputBytes(job.id()) >= LEAST_BYTES_TO_LEAVE_OUTPUTS)
+                .setNote(Requests.assignmentOf(binding, site.context().federation())
+                        .toByteString());
+        stripes.forEach(stripe -> stripe.doubtfulMaps().forEach(keep::addDoubtfulTasks));
+        if (keep.getLeave() || keep.getDoubtfulTasksCount() > 0) {
+            site.context()
+                    .outbox()
+                    .command(EngineCommand.newBuilder().setKeepOutputs(keep).build());
+        }
     }
 
     long sentBytes() {

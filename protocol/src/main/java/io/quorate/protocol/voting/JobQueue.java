@@ -5,6 +5,7 @@ import com.google.common.collect.Multiset;
 import com.google.common.collect.SortedSetMultimap;
 import com.google.common.collect.TreeMultimap;
 import io.quorate.protocol.wire.JobView;
+import io.quorate.protocol.wire.OpenJob;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -30,7 +31,7 @@ final class JobQueue {
 
     private record Charge(String peer, int tasks) {}
 
-    record Waiting(List<BoundJob> stripes, String datasetRoot) {
+    record Waiting(List<BoundJob> stripes, OpenJob open) {
         BoundJob job() {
             return stripes.get(0);
         }

@@ -58,6 +58,8 @@ final class JobViews {
                     .setIntermediateBytes(job.getIntermediateBytes() + view.getIntermediateBytes());
             view.getAttemptsMap()
                     .forEach((site, attempts) -> job.putAttempts(site, job.getAttemptsOrDefault(site, 0) + attempts));
+            view.getReusedMapsMap()
+                    .forEach((site, maps) -> job.putReusedMaps(site, job.getReusedMapsOrDefault(site, 0) + maps));
             active.addAll(stripe.getActiveSitesList());
             warnings.addAll(view.getWarningsList());
             if (stripes.size() == 1) {

@@ -7,6 +7,7 @@ import io.quorate.protocol.evidence.JobOutput;
 import io.quorate.protocol.evidence.Requests;
 import io.quorate.protocol.model.Federation;
 import io.quorate.protocol.wire.Attempt;
+import io.quorate.protocol.wire.BindDataset;
 import io.quorate.protocol.wire.DamagedInput;
 import io.quorate.protocol.wire.EngineCommand;
 import io.quorate.protocol.wire.Heartbeat;
@@ -16,6 +17,7 @@ import io.quorate.protocol.wire.JobIds;
 import io.quorate.protocol.wire.JobProgress;
 import io.quorate.protocol.wire.JobView;
 import io.quorate.protocol.wire.Mended;
+import io.quorate.protocol.wire.OpenJob;
 import io.quorate.protocol.wire.Proposal;
 import io.quorate.protocol.wire.Scrub;
 import io.quorate.protocol.wire.Specification;
@@ -95,26 +97,27 @@ public final class Jobs {
     }
 
     /** Queues the job. One that had begun before a restart does not wait, nor does one with a deadline if its tasks fit. */
-    public void begin(JobBinding binding, String datasetRoot, long nowMillis) {
+    public void begin(JobBinding binding, BindDataset dataset, long nowMillis) {
         List<BoundJob> stripes = BoundJob.stripesOf(binding, context.federation());
+        OpenJob command = EngineCommands.toOpen(Requests.submitOf(binding), dataset);
         BoundJob bound = stripes.get(0);
         specificationBytes.put(bound.id(), Requests.heapBytesOf(bound.specification()));
         if (!recoveredVotes(bound.id()).isEmpty()
                 || (bound.deadlineMillis() > 0
                         && limits.weightOf(bound.stripes()) <= roomForTasks(List.copyOf(open.values())))) {
-            start(stripes, datasetRoot, nowMillis);
+            start(stripes, command, nowMillis);
         } else {
-            queue.add(new JobQueue.Waiting(stripes, datasetRoot));
+            queue.add(new JobQueue.Waiting(stripes, command));
             early.sendersOn(bound.id()).forEach(peer -> queue.heardOf(bound.id(), peer));
         }
     }
 
-    private void start(List<BoundJob> stripes, String datasetRoot, long nowMillis) {
+    private void start(List<BoundJob> stripes, OpenJob command, long nowMillis) {
         BoundJob bound = stripes.get(0);
         Job job = new Job(
                 site,
                 stripes,
-                datasetRoot,
+                command,
                 votes,
                 peer -> pendingBytesBeside(bound.id(), peer),
                 name -> jobsBeside(bound.id(), name),
@@ -164,6 +167,7 @@ public final class Jobs {
         recoveredVotes(bound.id()).clear();
         queue.remove(bound.id());
         specificationBytes.remove(bound.id());
+        job.ifPresent(ended -> ended.keepOutputs(outcome.hasCommitted(), binding));
         context.outbox().erase(VoteLog.prefixOf(bound.id()));
         context.outbox()
                 .command(EngineCommand.newBuilder().setCloseJob(bound.id()).build());
@@ -241,7 +245,7 @@ public final class Jobs {
         if (!queue.ids().isEmpty()) {
             List<Job> placed = jobsWithAPlace();
             queue.takeDue(limits.running() - placed.size(), roomForTasks(placed))
-                    .forEach(due -> start(due.stripes(), due.datasetRoot(), nowMillis));
+                    .forEach(due -> start(due.stripes(), due.open(), nowMillis));
         }
         open.values().forEach(job -> job.advance(nowMillis, engineAttached));
     }

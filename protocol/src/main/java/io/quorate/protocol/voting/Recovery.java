@@ -80,6 +80,10 @@ final class Recovery {
         toReview.or(added);
     }
 
+    boolean isWanted(int task) {
+        return wanted.get(task);
+    }
+
     boolean wantsAnything() {
         return !wanted.isEmpty();
     }

@@ -17,13 +17,14 @@ public record SiteOrder(Federation federation, Presence presence, Trust trust) {
 
     /**
      * Fills in the binding. A job's stripes are shared by all holders of the input that are present and as trusted as
-     * the first ones, unless the client prefers some sites or says how many should share.
+     * the first ones, unless the client prefers some sites or says how many should share. A job whose maps are kept
+     * stays where they are even if a site is absent: one takeover costs less than moving every stripe.
      */
     public void fill(JobBinding.Builder binding, SubmitJob job, Predicate<String> holdsInput) {
-        List<String> order = choose(job, holdsInput);
+        List<String> order = job.hasAssignment() ? job.getAssignment().getOrderList() : choose(job, holdsInput);
         binding.clearOrder().clearSharingSites().clearReadySites().addAllOrder(order);
         int replicas = Requests.replicasOf(job, federation);
-        if (job.getSpecification().getStripes() < 2 || replicas > order.size()) {
+        if (job.hasAssignment() || job.getSpecification().getStripes() < 2 || replicas > order.size()) {
             return;
         }
         int ready = order.size();

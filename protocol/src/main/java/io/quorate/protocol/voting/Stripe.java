@@ -18,6 +18,7 @@ import io.quorate.protocol.wire.VotingMessage;
 import java.util.List;
 import java.util.Optional;
 import java.util.SortedSet;
+import java.util.stream.IntStream;
 
 /**
  * One stripe of a running job at one site. It holds no rule of its own, but passes each event to the parts that
@@ -132,7 +133,7 @@ final class Stripe {
                 && (state.latest().isPresent()
                         || !tally.ballot(task).votesOf(self).isEmpty());
         if (!counted) {
-            claims.countAttempt();
+            claims.count(attempt);
         }
         if (!attempt.getRepeated() && state.latest().isPresent()) {
             chart.ranAgainHere(task);
@@ -388,6 +389,13 @@ final class Stripe {
         }
     }
 
+    /** The maps, by their numbers in the job, for which this site's engine may hold another output than the agreed one. */
+    IntStream doubtfulMaps() {
+        return IntStream.range(0, layout.maps())
+                .filter(task -> !results.matches(task) && recovery.isWanted(task))
+                .map(job::jobTask);
+    }
+
     JobChart chart() {
         return chart.draw();
     }
@@ -405,6 +413,9 @@ final class Stripe {
                         .setCertified(isCertified())
                         .addAllCounters(results.counterTotals()));
         job.order().forEach(each -> view.putAttempts(each, lineup.claimOf(each).getAttempts()));
+        job.order().stream()
+                .filter(each -> lineup.claimOf(each).getReusedMaps() != 0)
+                .forEach(each -> view.putReusedMaps(each, lineup.claimOf(each).getReusedMaps()));
         standby.forecast().warning().ifPresent(view::addWarnings);
         return view.build();
     }

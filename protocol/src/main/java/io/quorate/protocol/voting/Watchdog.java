@@ -82,7 +82,8 @@ final class Watchdog {
         boolean isInATask = false;
         for (Standby stripe : stripes) {
             Progress progress = stripe.progress();
-            attempts += stripe.lineup().claimOf(site).getAttempts();
+            JobProgress claim = stripe.lineup().claimOf(site);
+            attempts += (long) claim.getAttempts() + claim.getReusedMaps();
             if (stripe.job().active().contains(site)
                     && !progress.hasEnded()
                     && progress.votesOf(site) < stripe.job().layout().tasks()) {

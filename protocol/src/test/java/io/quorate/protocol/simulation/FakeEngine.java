@@ -86,6 +86,7 @@ final class FakeEngine {
             case CLOSE_JOB -> jobs.remove(command.getCloseJob());
             case KEEP_JOBS -> jobs.keySet().retainAll(command.getKeepJobs().getIdsList());
             case QUARANTINE -> quarantined = Set.copyOf(command.getQuarantine().getNamesList());
+            case KEEP_OUTPUTS -> {}
             default -> throw new Violation(ENGINE_CONTRACT, node + " sent its engine " + command);
         }
         startTasks();

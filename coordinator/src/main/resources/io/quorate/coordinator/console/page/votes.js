@@ -178,7 +178,8 @@ function siteRow(site, index, ended, self) {
   const counts = tally(shown.states[index], 0, shown.states[index].length);
   const idle = site.role === 'standby' && site.voted.length === 0;
   const label = h('div.site',
-    h('strong', `Site ${site.name}`), ' ', h('span', ROLES[site.role], site.name === self && ', this site'),
+    h('strong', `Site ${site.name}`), ' ', h('span', ROLES[site.role], site.name === self && ', this site',
+      site.reusedMaps > 0 && `, reused ${site.reusedMaps} kept maps`),
     site.absence && h('span.absent', icon('bad'), ended ? 'was out at the end' : site.absence));
   if (idle) {
     const why = ended ? 'Was not needed.' : 'Runs nothing unless the active sites disagree or one fails.';

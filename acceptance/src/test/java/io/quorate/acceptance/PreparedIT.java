@@ -1,0 +1,206 @@
+package io.quorate.acceptance;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.gson.JsonElement;
+import com.google.gson.JsonObject;
+import io.quorate.acceptance.harness.Finished;
+import io.quorate.acceptance.harness.Lab;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Order;
+import org.junit.jupiter.api.Test;
+
+/** Nights whose maps run before the close. Each file is one map, and each site owns three of the six stripes. */
+@Order(14)
+class PreparedIT {
+    private static final String JOB = " --job settlement";
+    private static final String LAYOUT = JOB + " --partitions 12";
+    private static final SortedMap<String, Path> STORES = new TreeMap<>();
+
+    /** A file that was written a moment ago might change again unnoticed, so it would be read and mapped anew. */
+    private static final FileTime LONG_AGO = FileTime.fromMillis(1_700_000_000_000L);
+
+    private static Lab lab;
+    private static String expected;
+    private static List<Path> files;
+
+    @BeforeAll
+    static void generateANight() throws IOException {
+        lab = Lab.shared(Labs.EMBEDDED);
+        expected = lab.generate("to-prepare", "--size 8M --night dirty --seed 19");
+        for (JsonElement each : lab.describe().getAsJsonArray("sites")) {
+            JsonObject site = each.getAsJsonObject();
+            STORES.put(
+                    site.get("name").getAsString(), Path.of(site.get("storeDir").getAsString()));
+        }
+        String root = lab.run("dataset show to-prepare --json")
+                .expect(0)
+                .json()
+                .get("root")
+                .getAsString();
+        try (Stream<Path> all = Files.walk(STORES.get("a").resolve(root))) {
+            files = all.filter(Files::isRegularFile).sorted().toList();
+        }
+    }
+
+    @AfterEach
+    void restore() {
+        Drill.restore(lab);
+    }
+
+    @Test
+    void theJobAtTheCloseMapsOnlyTheLateFile() throws IOException {
+        int early = files.size() - 1;
+        deliver("evening", files.subList(0, 1));
+        assertThat(maps(prepare("evening", LAYOUT), "new").values()).containsOnly(3);
+        deliver("evening", files.subList(1, early));
+        JsonObject second = prepare("evening", JOB);
+        assertThat(maps(second, "earlier").values()).containsOnly(3);
+        assertThat(maps(second, "new").values()).containsOnly(3 * (early - 1));
+        assertThat(lab.run("sites").expect(0).out()).containsPattern("B of .*B, for 0 h \\d+ min");
+        deliver("evening", files.subList(early, files.size()));
+        lab.run("dataset adopt evening evening").expect(0);
+
+        Finished.Status status = lab.commit("evening", "--input evening" + JOB);
+
+        assertThat(lab.result("evening")).isEqualTo(expected);
+        assertThat(status.reusedMaps().values()).containsOnly(3 * early);
+        assertThat(status.attempts().values()).containsOnly(3 + status.reduces().total() / 2);
+
+        Finished.Status audit = lab.commit("evening-audit", "--input evening --no-reuse" + JOB);
+        assertThat(audit.reusedMaps().values()).containsOnly(0);
+        assertThat(audit.counters()).isEqualTo(status.counters());
+        assertThat(lab.run("submit evening-other --input evening --partitions 6" + JOB)
+                        .expect(0)
+                        .err())
+                .contains("cannot be used", "differs in: partitions");
+        assertThat(lab.commit("evening", "--input evening --no-reuse" + JOB).resultDigest())
+                .isEqualTo(status.resultDigest());
+    }
+
+    @Test
+    void aMapThatWasPreparedWronglyLosesItsVoteAndIsNotReusedAgain() throws IOException {
+        deliver("spoiled", files);
+        lab.run("prepare nothing-there" + JOB).expect(2);
+        lab.run("lab corrupt a --at map --count 1").expect(0);
+        prepare("spoiled", LAYOUT + " -D night=spoiled");
+        lab.run("dataset adopt spoiled spoiled").expect(0);
+
+        Finished.Status status = lab.commit("spoiled", "--input spoiled -D night=spoiled" + JOB);
+
+        assertThat(lab.result("spoiled")).isEqualTo(expected);
+        assertThat(status.disputes()).isPositive();
+        assertThat(lab.run("explain spoiled").expect(0).out()).doesNotContain("takes over");
+        assertThat(lab.commit("spoiled-again", "--input spoiled -D night=spoiled" + JOB)
+                        .disputes())
+                .isZero();
+    }
+
+    @Test
+    void aFileThatIsChangedInPlaceAfterItWasPreparedIsMappedAgain() throws IOException {
+        deliver("rewritten", files);
+        byte[] right = Files.readAllBytes(files.get(0));
+        byte[] wrong = right.clone();
+        for (int index = 0; index < wrong.length; index += 100) {
+            wrong[index] = '#';
+        }
+        rewrite("rewritten", files.get(0), wrong);
+        prepare("rewritten", LAYOUT + " -D night=rewritten");
+        rewrite("rewritten", files.get(0), right);
+        lab.run("dataset adopt rewritten rewritten").expect(0);
+
+        Finished.Status status = lab.commit("rewritten", "--input rewritten -D night=rewritten" + JOB);
+
+        assertThat(lab.result("rewritten")).isEqualTo(expected);
+        assertThat(status.reusedMaps().values()).containsOnly(3 * (files.size() - 1));
+    }
+
+    @Test
+    void theThirdPreparedSiteReplacesADarkOneWithoutRunningAMap() throws IOException {
+        deliver("dark", files);
+        prepare("dark", LAYOUT + " --replicas 3 -D night=dark");
+        lab.run("lab cut b").expect(0);
+        JsonObject repeat = prepare("dark", JOB + " -D night=dark");
+        assertThat(repeat.getAsJsonObject("others").keySet()).containsExactly("b");
+        assertThat(maps(repeat, "new").values()).containsOnly(0);
+        lab.run("dataset adopt dark dark").expect(0);
+
+        Finished.Status status = lab.commit("dark", "--input dark -D night=dark" + JOB);
+
+        assertThat(lab.result("dark")).isEqualTo(expected);
+        assertThat(sum(status.reusedMaps())).isEqualTo(2 * status.maps().total());
+        assertThat(sum(status.attempts())).isEqualTo(2 * status.reduces().total());
+    }
+
+    @Test
+    void aSiteThatHasLostItsOutputsJoinsAgainAndCannotStallTheJob() throws IOException {
+        deliver("forgotten", files);
+        String options = " --job wordcount --partitions 2 --prefer c,d";
+        assertThat(maps(prepare("forgotten", options), "new"))
+                .isEqualTo(Map.of("a", 0, "b", 0, "c", files.size(), "d", files.size()));
+        restart("c");
+        assertThat(maps(prepare("forgotten", " --job wordcount"), "new"))
+                .isEqualTo(Map.of("a", 0, "b", 0, "c", files.size(), "d", 0));
+        restart("d");
+        lab.run("dataset adopt forgotten forgotten").expect(0);
+
+        Finished.Status status = lab.commit("forgotten", "--input forgotten --job wordcount");
+
+        assertThat(status.reusedMaps()).containsEntry("c", files.size()).containsEntry("d", 0);
+        lab.commit("forgotten-audit", "--input forgotten --no-reuse" + options);
+        assertThat(lab.result("forgotten")).isEqualTo(lab.result("forgotten-audit"));
+    }
+
+    private static void restart(String site) {
+        lab.run("lab kill %s", site).expect(0);
+        Drill.restore(lab);
+    }
+
+    private static JsonObject prepare(String root, String options) {
+        return lab.run("prepare %s --json" + options, root).expect(0).json();
+    }
+
+    private static Map<String, Integer> maps(JsonObject prepared, String which) {
+        Map<String, Integer> counts = new TreeMap<>();
+        prepared.getAsJsonObject("sites")
+                .asMap()
+                .forEach((site, copy) -> counts.put(
+                        site,
+                        copy.getAsJsonObject()
+                                .getAsJsonObject("maps")
+                                .get(which)
+                                .getAsInt()));
+        return counts;
+    }
+
+    private static int sum(Map<String, Integer> bySite) {
+        return bySite.values().stream().mapToInt(Integer::intValue).sum();
+    }
+
+    private static void deliver(String root, List<Path> sources) throws IOException {
+        for (Path store : STORES.values()) {
+            Path folder = Files.createDirectories(store.resolve(root));
+            for (Path source : sources) {
+                Files.setLastModifiedTime(Files.copy(source, folder.resolve(source.getFileName())), LONG_AGO);
+            }
+        }
+    }
+
+    /** At every site, with the same length and the same old time. */
+    private static void rewrite(String root, Path source, byte[] content) throws IOException {
+        for (Path store : STORES.values()) {
+            Path file = Files.write(store.resolve(root).resolve(source.getFileName()), content);
+            Files.setLastModifiedTime(file, LONG_AGO);
+        }
+    }
+}

@@ -1,0 +1,70 @@
+package io.quorate.cli;
+
+import com.google.gson.JsonObject;
+import io.quorate.client.Client;
+import io.quorate.client.JobRequest;
+import io.quorate.client.PreparedInput;
+import io.quorate.protocol.wire.Specification;
+import io.quorate.transport.Units;
+import java.time.Duration;
+import java.util.Optional;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+        name = "prepare",
+        description = "Hashes and maps what has arrived under PATH, for a job that is submitted later. Safe to repeat.",
+        footer = {
+            "%nExamples:",
+            "  quorate prepare inbox/night-0104 --job settlement --expect-size 60T",
+            "  quorate prepare inbox/night-0104 --job settlement --replicas 3"
+        },
+        sortOptions = false)
+final class PrepareCommand extends Subcommand {
+    @Parameters(paramLabel = "PATH", description = "Relative to the top of each store.")
+    String root;
+
+    @Mixin
+    JobOptions job;
+
+    @Mixin
+    SiteOptions sites;
+
+    @Option(
+            names = "--expect-size",
+            paramLabel = "SIZE",
+            converter = Converters.Size.class,
+            description = "Of the whole input. Default: four times what the first call finds, and 4G at least.")
+    Optional<Long> expectedBytes = Optional.empty();
+
+    @Option(names = "--timeout", paramLabel = "TIME", converter = Converters.Time.class, description = "Default: 24h.")
+    Duration timeout = Duration.ofDays(1);
+
+    @Override
+    int run(Client client, Terminal terminal) {
+        JobRequest request = JobRequest.of(job.code());
+        job.applyTo(request);
+        sites.applyTo(request);
+        expectedBytes.ifPresent(request::expectedBytes);
+        PreparedInput prepared = client.prepare(root, request, timeout);
+        prepared.warnings().forEach(terminal::warn);
+        prepared.layout()
+                .ifPresent(layout -> terminal.note("the job will have splits of "
+                        + Units.describeBytes(layout.getSplitBytes()) + " and "
+                        + Units.count(Math.max(1, layout.getStripes()), "stripe") + " of "
+                        + Units.count(layout.getPartitions(0), "partition")));
+        JsonObject result =
+                Json.object("layout", prepared.layout().map(PrepareCommand::document), "warnings", prepared.warnings());
+        HashCommand.report(terminal, root, prepared.hashing(), result, true);
+        return DONE;
+    }
+
+    private static JsonObject document(Specification layout) {
+        return Json.object(
+                "splitBytes", layout.getSplitBytes(),
+                "stripes", Math.max(1, layout.getStripes()),
+                "partitions", layout.getPartitionsList());
+    }
+}

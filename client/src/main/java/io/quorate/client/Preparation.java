@@ -1,0 +1,228 @@
+package io.quorate.client;
+
+import com.google.common.collect.Comparators;
+import com.google.common.collect.Maps;
+import com.google.common.math.LongMath;
+import com.google.protobuf.ByteString;
+import io.grpc.Deadline;
+import io.quorate.protocol.evidence.Limits;
+import io.quorate.protocol.evidence.RequestRules;
+import io.quorate.protocol.model.Federation;
+import io.quorate.protocol.model.StripeOrders;
+import io.quorate.protocol.wire.CutStripes;
+import io.quorate.protocol.wire.ManifestFile;
+import io.quorate.protocol.wire.PrepareFiles;
+import io.quorate.protocol.wire.SiteAssignment;
+import io.quorate.protocol.wire.SiteView;
+import io.quorate.protocol.wire.Specification;
+import io.quorate.protocol.wire.StripesCut;
+import io.quorate.transport.wire.FileSample;
+import io.quorate.transport.wire.Nothing;
+import io.quorate.transport.wire.SurveyReply;
+import io.quorate.transport.wire.SurveyRequest;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/**
+ * One call to hash and map what has arrived under a root. It takes the layout that f+1 sites remember, or else fixes a new
+ * one, and sends all of it to every site. So the client keeps no state, and a site that has forgotten the layout joins again.
+ */
+final class Preparation {
+    /** Unless the caller knows better, a night is taken to grow to so many times what has arrived, and to this size. */
+    private static final int ASSUMED_GROWTH = 4;
+
+    private static final long LEAST_ASSUMED_BYTES = 4L << 30;
+
+    /** A sample takes seconds, but may have to wait for a cold engine or for an earlier call. */
+    private static final Duration LONGEST_SAMPLE = Duration.ofMinutes(5);
+
+    private final Sites sites;
+    private final Federation federation;
+    private final String root;
+    private final JobRequest request;
+    private final Program program;
+    private final Deadline deadline;
+    private final List<String> warnings = new ArrayList<>();
+
+    Preparation(Sites sites, String root, JobRequest request, Deadline deadline) {
+        this.sites = sites;
+        this.federation = sites.federation();
+        this.root = root;
+        this.request = request;
+        this.program = new Program(request, federation);
+        this.deadline = deadline;
+    }
+
+    PreparedInput run() {
+        requireNo(RequestRules.objectionToSites(request.options.build(), federation));
+        program.check();
+        requireNo(RequestRules.objectionToLayout(program.layoutFor(LEAST_ASSUMED_BYTES)));
+        Replies<SiteView> views = askEnough(site -> site.ask().describeSite(Nothing.getDefaultInstance()));
+        Optional<KeptLayouts.Layout> kept = KeptLayouts.in(
+                        views.answers(),
+                        federation,
+                        each -> each.getPreparedRoot().equals(root))
+                .choose(program, any -> true, warnings::add);
+        Optional<Specification> layout =
+                kept.map(each -> program.with(each.brief())).or(this::fixLayout);
+        Surveys surveys = new Surveys(sites, root, Surveys.Reading.NEW_FILES);
+        if (layout.isEmpty()) {
+            return new PreparedInput(layout, surveys.hashEverywhere(deadline), warnings);
+        }
+        List<String> ready = views.answers().keySet().stream()
+                .filter(site -> views.answers().get(site).getImpediment().isEmpty())
+                .toList();
+        SiteAssignment assignment = Assignments.with(
+                kept.flatMap(KeptLayouts.Layout::assignment)
+                        .orElseGet(() -> Assignments.first(root, ready, federation)),
+                request.options);
+        Hashing hashing = surveys.hashEverywhere(
+                site -> prepare(site, layout.get(), assignment),
+                "still hashing and mapping",
+                federation.witnesses(),
+                deadline);
+        return new PreparedInput(layout, hashing, warnings);
+    }
+
+    private static void requireNo(Optional<String> objection) {
+        if (objection.isPresent()) {
+            throw QuorateException.refused(objection.get());
+        }
+    }
+
+    /** With fewer than f+1 answers, nothing could be agreed. Sites that refuse are not waited for, nor are f silent ones. */
+    private <T> Replies<T> askEnough(Function<Site, T> question) {
+        try (Canvass<T> canvass = sites.canvass(question)) {
+            canvass.await(
+                    so -> so.answers().size() + so.refusals().size() >= sites.allButFaulty(),
+                    Patience.after(sites.patience().answer()).minimum(deadline));
+            Replies<T> replies =
+                    canvass.await(Replies::allHeard, canvass.grace().minimum(deadline));
+            if (replies.answers().size() < federation.witnesses()) {
+                throw replies.shortfall("the folder " + root, federation.witnesses(), federation);
+            }
+            return replies;
+        }
+    }
+
+    private SurveyReply prepare(Site site, Specification layout, SiteAssignment assignment) {
+        int stripes = Math.max(1, layout.getStripes());
+        StripeOrders keepers = new StripeOrders(assignment, assignment.getKeepers(), stripes);
+        PrepareFiles.Builder files =
+                PrepareFiles.newBuilder().setRoot(root).setSpecification(layout).setNote(assignment.toByteString());
+        IntStream.range(0, stripes)
+                .filter(stripe -> keepers.active(stripe).contains(site.name()))
+                .forEach(files::addStripes);
+        program.upload(site, program.missingAt(site));
+        return site.files().prepare(files.build());
+    }
+
+    /** Empty if the sites do not agree on where the stripes start. The next call tries again. */
+    private Optional<Specification> fixLayout() {
+        SortedMap<String, FileSample> samples = askEnough(site -> site.files()
+                        .sampleFiles(SurveyRequest.newBuilder().setRoot(root).build()))
+                .answers();
+        long arrivedBytes =
+                Claims.reachedBy(samples.values().stream().map(FileSample::getTotalBytes), federation.witnesses());
+        Specification layout = program.layoutFor(request.expectedBytes.orElse(
+                Math.max(LEAST_ASSUMED_BYTES, LongMath.saturatedMultiply(ASSUMED_GROWTH, arrivedBytes))));
+        if (layout.getStripes() < 2) {
+            return Optional.of(layout);
+        }
+        List<ManifestFile> files = commonFiles(samples.values(), federation.correctMajority());
+        if (files.isEmpty()) {
+            warnings.add("nothing is mapped yet, because too few sites have the same file under " + root);
+            return Optional.empty();
+        }
+        return cut(CutStripes.newBuilder()
+                        .setRoot(root)
+                        .setSpecification(layout)
+                        .addAllFiles(files)
+                        .build())
+                .map(starts -> layout.toBuilder().addAllStripeStarts(starts).build());
+    }
+
+    /**
+     * The files that the best supplied sites all have. Among 2f+1 such sites, f+1 correct ones can sample them, and a liar
+     * that reports few files is left out. A file that is still growing counts as far as all of them have it.
+     */
+    static List<ManifestFile> commonFiles(Collection<FileSample> samples, int holders) {
+        int needed = Math.min(holders, samples.size());
+        List<Map<String, Long>> copies = samples.stream()
+                .map(sample -> sample.getFilesList().stream()
+                        .limit(Limits.MAX_SAMPLED_FILES)
+                        .collect(Collectors.toMap(ManifestFile::getPath, ManifestFile::getLengthBytes, Math::min)))
+                .toList();
+        SortedMap<String, Long> usual = reachedBy(copies, needed);
+        List<Map<String, Long>> best = copies.stream()
+                .collect(Comparators.greatest(
+                        needed,
+                        Comparator.comparingLong((Map<String, Long> copy) -> usual.keySet().stream()
+                                .mapToLong(path -> Math.max(0, Math.min(usual.get(path), copy.getOrDefault(path, 0L))))
+                                .sum())));
+        return reachedBy(best, needed).entrySet().stream()
+                .map(file -> ManifestFile.newBuilder()
+                        .setPath(file.getKey())
+                        .setLengthBytes(file.getValue())
+                        .build())
+                .toList();
+    }
+
+    /** How far so many of the copies have each file. */
+    private static SortedMap<String, Long> reachedBy(List<Map<String, Long>> copies, int holders) {
+        SortedMap<String, Long> lengths = new TreeMap<>();
+        copies.forEach(any -> any.keySet()
+                .forEach(path -> lengths.computeIfAbsent(
+                        path,
+                        first -> Claims.reachedBy(copies.stream().map(copy -> copy.getOrDefault(path, 0L)), holders))));
+        lengths.values().removeIf(length -> length == 0);
+        return lengths;
+    }
+
+    private Optional<List<ByteString>> cut(CutStripes sample) {
+        int needed = federation.witnesses();
+        try (Canvass<StripesCut> cuts = sites.canvass(site -> {
+                    program.upload(site, program.missingAt(site));
+                    return site.files().cut(sample).toBuilder().clearRequest().build();
+                });
+                WaitReporter unused = WaitReporter.start(sites, "the sample of " + root, cuts, "still sampling")) {
+            Replies<StripesCut> replies = cuts.await(
+                    so -> startsIn(so).isPresent()
+                            || so.answers().size() + so.refusals().size() >= sites.allButFaulty(),
+                    Patience.after(LONGEST_SAMPLE).minimum(deadline));
+            if (startsIn(replies).isEmpty()) {
+                replies = cuts.await(
+                        so -> startsIn(so).isPresent(),
+                        Patience.after(sites.patience().straggler()).minimum(deadline));
+            }
+            if (startsIn(replies).isEmpty()) {
+                SortedMap<String, String> reasons = replies.missing();
+                replies.answers()
+                        .forEach((site, cut) -> reasons.put(
+                                site,
+                                cut.getError().isEmpty() ? "has starts of its own" : Untrusted.line(cut.getError())));
+                warnings.add("nothing is mapped yet, because no " + needed + " sites agree on where the stripes start ("
+                        + Claims.attributed(reasons) + ")");
+            }
+            return startsIn(replies);
+        }
+    }
+
+    private Optional<List<ByteString>> startsIn(Replies<StripesCut> replies) {
+        return Claims.sharedBy(
+                        Maps.filterValues(
+                                replies.answers(), cut -> cut.getError().isEmpty()),
+                        federation.witnesses())
+                .map(StripesCut::getStripeStartsList);
+    }
+}

@@ -1,0 +1,160 @@
+package io.quorate.client;
+
+import com.google.common.base.Suppliers;
+import com.google.common.collect.Iterables;
+import com.google.common.math.IntMath;
+import com.google.protobuf.ByteString;
+import io.quorate.api.Plan;
+import io.quorate.protocol.model.Federation;
+import io.quorate.protocol.model.Layouts;
+import io.quorate.protocol.model.Manifests;
+import io.quorate.protocol.wire.Manifest;
+import io.quorate.protocol.wire.Specification;
+import io.quorate.transport.wire.BlobDigests;
+import io.quorate.transport.wire.UploadPiece;
+import java.math.RoundingMode;
+import java.nio.file.Path;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Supplier;
+
+/** What a request computes, apart from its input: the code with its files, and the layouts that its options allow. */
+final class Program {
+    /** A reduce that is so many times its usual size costs more than kept maps save. */
+    private static final int MOST_GROWTH = 16;
+
+    private final JobRequest request;
+    private final Federation federation;
+    private final Map<ByteString, Path> blobs = new LinkedHashMap<>();
+    private final Specification code;
+    private final Supplier<Plan> plan;
+
+    Program(JobRequest request, Federation federation) {
+        this.request = request;
+        this.federation = federation;
+        code = describeCode().build();
+        plan = Suppliers.memoize(() -> request.code.plan(request.parameters, request.files));
+    }
+
+    private Specification.Builder describeCode() {
+        Specification.Builder specification = Specification.newBuilder()
+                .setCodeDigest(addBlob(request.code.jar()))
+                .setClassName(request.code.className());
+        request.parameters.forEach((name, value) ->
+                specification.addParametersBuilder().setName(name).setValue(value));
+        request.files.forEach(
+                (name, file) -> specification.addFilesBuilder().setName(name).setDigest(addBlob(file)));
+        return specification;
+    }
+
+    private ByteString addBlob(Path file) {
+        ByteString digest = Optional.ofNullable(request.hashed.get(file)).orElseGet(() -> HashedFile.read(file)).sha256;
+        blobs.put(digest, file);
+        return digest;
+    }
+
+    /** Loads the jar, and refuses options that do not suit the job. */
+    void check() {
+        int stripes = request.stripes.orElse(1);
+        if (plan.get().stripeKey().isEmpty() && stripes > 1) {
+            throw QuorateException.refused(
+                    request.code.className() + " declares no stripe key, so it has one stripe: see Plan.stripedBy");
+        }
+        if (!allowsStripes(stripes)) {
+            throw QuorateException.refused(
+                    "the number of stripes must divide the number of partitions, since each partition of this job is a part");
+        }
+    }
+
+    /** Whoever names the number of parts gets exactly so many. */
+    private boolean allowsStripes(int count) {
+        return request.partitions.isEmpty()
+                || Iterables.getLast(plan.get().rounds()).fixedPartitions().isPresent()
+                || request.partitions.getAsInt() % count == 0;
+    }
+
+    /** The layout for so much input, with one split for each map. */
+    Specification layoutFor(long totalBytes) {
+        int stripes = plan.get().stripeKey().isEmpty()
+                ? 1
+                : request.stripes.orElseGet(() -> Defaults.stripes(totalBytes, federation, this::allowsStripes));
+        return code.toBuilder()
+                .setSplitBytes(request.splitBytes.orElse(Defaults.splitBytes(totalBytes)))
+                .setStripes(stripes == 1 ? 0 : stripes)
+                .addAllPartitions(partitions(totalBytes, stripes))
+                .build();
+    }
+
+    Specification layoutFor(long totalBytes, Manifest manifest) {
+        Specification layout = layoutFor(totalBytes);
+        long splits = Manifests.countSplits(manifest, layout.getSplitBytes());
+        int splitsPerMap = Defaults.splitsPerMap(splits, layout.getSplitBytes(), Math.max(1, layout.getStripes()));
+        return layout.toBuilder()
+                .setSplitsPerMap(splitsPerMap == 1 ? 0 : splitsPerMap)
+                .build();
+    }
+
+    private List<Integer> partitions(long totalBytes, int stripes) {
+        return plan.get()
+                .partitions(
+                        request.partitions.isPresent()
+                                ? IntMath.divide(request.partitions.getAsInt(), stripes, RoundingMode.CEILING)
+                                : Defaults.partitionsInEachStripe(totalBytes, stripes));
+    }
+
+    /** This program in a layout from {@link Layouts#brief}, which has no {@link #differencesFrom differences} from it. */
+    Specification with(Specification brief) {
+        return brief.toBuilder().clearParameters().clearFiles().mergeFrom(code).build();
+    }
+
+    /** Whether the layout has far too few partitions for so much input. */
+    boolean hasOutgrown(Specification layout, long totalBytes) {
+        return partitions(totalBytes, Math.max(1, layout.getStripes())).get(0) > MOST_GROWTH * layout.getPartitions(0);
+    }
+
+    boolean hasClassOf(Specification layout) {
+        return layout.getClassName().equals(code.getClassName());
+    }
+
+    /** The options, in words, that rule out a layout from {@link Layouts#brief}. One that is left open rules out none. */
+    List<String> differencesFrom(Specification brief) {
+        Specification ours = Layouts.brief(code);
+        int stripes = Math.max(1, brief.getStripes());
+        Map<String, Boolean> fits = new LinkedHashMap<>();
+        fits.put("jar", ours.getCodeDigest().equals(brief.getCodeDigest()));
+        fits.put("class", hasClassOf(brief));
+        fits.put("parameters", ours.getParametersList().equals(brief.getParametersList()));
+        fits.put("shipped files", ours.getFilesList().equals(brief.getFilesList()));
+        fits.put("split size", request.splitBytes.orElse(brief.getSplitBytes()) == brief.getSplitBytes());
+        fits.put("stripes", request.stripes.orElse(stripes) == stripes);
+        fits.put(
+                "partitions",
+                request.partitions.isEmpty()
+                        || (allowsStripes(stripes) && partitions(0, stripes).equals(brief.getPartitionsList())));
+        return fits.keySet().stream().filter(aspect -> !fits.get(aspect)).toList();
+    }
+
+    Set<ByteString> missingAt(Site site) {
+        Set<ByteString> missing = new LinkedHashSet<>(blobs.keySet());
+        missing.retainAll(site.files()
+                .withDeadline(Patience.after(site.patience().answer()))
+                .missingBlobs(
+                        BlobDigests.newBuilder().addAllDigests(blobs.keySet()).build())
+                .getDigestsList());
+        return missing;
+    }
+
+    void upload(Site site, Set<ByteString> missing) {
+        if (missing.isEmpty()) {
+            return;
+        }
+        try (Upload upload = new Upload(site)) {
+            missing.forEach(digest -> upload.send(UploadPiece.newBuilder().setBlob(digest), blobs.get(digest)));
+            upload.finish();
+        }
+    }
+}

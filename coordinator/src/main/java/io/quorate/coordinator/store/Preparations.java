@@ -1,0 +1,142 @@
+package io.quorate.coordinator.store;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import com.google.common.collect.Comparators;
+import com.google.common.collect.Lists;
+import com.google.common.hash.Hashing;
+import com.google.protobuf.ByteString;
+import io.grpc.Status;
+import io.quorate.protocol.evidence.Limits;
+import io.quorate.protocol.evidence.RequestRules;
+import io.quorate.protocol.voting.Jobs;
+import io.quorate.protocol.wire.CutStripes;
+import io.quorate.protocol.wire.EngineCommand;
+import io.quorate.protocol.wire.EngineEvent;
+import io.quorate.protocol.wire.PrepareFiles;
+import io.quorate.protocol.wire.Specification;
+import io.quorate.protocol.wire.StripesCut;
+import io.quorate.store.StorePaths;
+import io.quorate.store.StoredFile;
+import io.quorate.transport.wire.FileSample;
+import io.quorate.transport.wire.SurveyReply;
+import java.io.IOException;
+import java.security.SecureRandom;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongFunction;
+
+/** Checks what a client wants mapped ahead of a job, and passes it to the engine. Thread-safe. */
+final class Preparations {
+    /** The engine finishes a command even if its client has hung up, and each has a thread there. */
+    static final int MAX_COMMANDS = 8;
+
+    /** Room for the order of the largest federation's sites. */
+    private static final int MAX_NOTE_BYTES = 8 << 10;
+
+    private final StoreWorker worker;
+    private final SiteFiles.Host host;
+    private final Surveys surveys;
+    private final Executor syncing;
+    private final Semaphore places = new Semaphore(MAX_COMMANDS);
+    /** The engine outlives a coordinator, and may still answer the last one's requests. */
+    private final AtomicLong requests = new AtomicLong(new SecureRandom().nextLong());
+
+    Preparations(StoreWorker worker, SiteFiles.Host host, Surveys surveys, Executor syncing) {
+        this.worker = worker;
+        this.host = host;
+        this.surveys = surveys;
+        this.syncing = syncing;
+    }
+
+    /** A hash of their paths chooses the files, so sites that differ in a few files still choose nearly the same. */
+    FileSample sample(String path) throws IOException {
+        String root = Surveys.checkRoot(path);
+        return worker.manifests().withRoom(maxBytes -> {
+            List<StoredFile> files = surveys.filesUnder(root, maxBytes);
+            FileSample.Builder sample = FileSample.newBuilder()
+                    .setTotalBytes(
+                            files.stream().mapToLong(StoredFile::lengthBytes).sum());
+            files.stream()
+                    .collect(Comparators.least(
+                            Limits.MAX_SAMPLED_FILES,
+                            Comparator.comparingInt((StoredFile file) -> Hashing.murmur3_32_fixed()
+                                    .hashUnencodedChars(file.path())
+                                    .asInt())))
+                    .forEach(file ->
+                            sample.addFilesBuilder().setPath(file.path()).setLengthBytes(file.lengthBytes()));
+            return sample.build();
+        });
+    }
+
+    CompletableFuture<StripesCut> cut(CutStripes request) throws IOException {
+        checkArgument(
+                request.getFilesCount() <= Limits.MAX_SAMPLED_FILES
+                        && request.getFilesList().stream()
+                                .allMatch(
+                                        file -> RequestRules.isSaneRoot(file.getPath()) && file.getLengthBytes() >= 0),
+                "the files to sample are malformed, or too many");
+        return run(
+                        request.getRoot(),
+                        request.getSpecification(),
+                        id -> EngineCommand.newBuilder()
+                                .setCutStripes(request.toBuilder().setRequest(id)))
+                .thenApply(EngineEvent::getStripesCut);
+    }
+
+    CompletableFuture<SurveyReply> prepare(PrepareFiles request) throws IOException {
+        checkArgument(
+                request.getNote().size() <= MAX_NOTE_BYTES
+                        && Set.copyOf(request.getStripesList()).size() == request.getStripesCount(),
+                "the note is too long, or a stripe is named twice");
+        String root = Surveys.checkRoot(request.getRoot());
+        worker.manifests()
+                .withRoom(maxBytes -> surveys.filesUnder(root, maxBytes).size());
+        return run(
+                        root,
+                        request.getSpecification(),
+                        id -> EngineCommand.newBuilder()
+                                .setPrepare(request.toBuilder().setRequest(id)))
+                .thenApply(event -> surveys.replyTo(event.getPrepared().getSurveyed(), ByteString.EMPTY).toBuilder()
+                        .setPrepared(event.getPrepared())
+                        .build());
+    }
+
+    /** Until the engine answers, neither the job's blobs nor what is known of the root's files is tidied away. */
+    private CompletableFuture<EngineEvent> run(
+            String path, Specification layout, LongFunction<EngineCommand.Builder> command) throws IOException {
+        String root = Surveys.checkRoot(path);
+        RequestRules.objectionToLayout(layout).ifPresent(reason -> {
+            throw new IllegalArgumentException(reason);
+        });
+        for (ByteString blob : Jobs.codeOf(layout)) {
+            if (!worker.store().blobs().exists(blob)) {
+                throw Status.UNAVAILABLE
+                        .withDescription("the job's code is not at this site yet")
+                        .asRuntimeException();
+            }
+        }
+        if (!places.tryAcquire()) {
+            throw Status.UNAVAILABLE
+                    .withDescription("this site is still at work on " + MAX_COMMANDS + " earlier calls to prepare")
+                    .asRuntimeException();
+        }
+        List<String> used = new ArrayList<>(Lists.transform(Jobs.codeOf(layout), StorePaths::blob));
+        used.addAll(List.of(root, StorePaths.hashed(root)));
+        used.forEach(worker.uploads()::enter);
+        long id = requests.incrementAndGet();
+        return host.ask(id, command.apply(id).build())
+                .whenCompleteAsync(
+                        (answer, failure) -> {
+                            used.forEach(worker.uploads()::leave);
+                            places.release();
+                        },
+                        syncing);
+    }
+}
