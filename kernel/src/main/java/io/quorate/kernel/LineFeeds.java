@@ -43,6 +43,30 @@ final class LineFeeds {
         return next < count && positions[next] >= from ? positions[next] : search(buffer, from, limit);
     }
 
+    /**
+     * Writes where the lines after the one at {@code starts[0]} start, and returns how many it wrote. That is zero only
+     * if no LF is left.
+     */
+    int findStarts(byte[] buffer, int limit, int[] starts) {
+        if (find(buffer, starts[0], limit) == limit) {
+            return 0;
+        }
+        int found = Math.min(starts.length - 1, count - next);
+        System.arraycopy(positions, next, starts, 1, found);
+        for (int index = 1; index <= found; index++) {
+            starts[index]++;
+        }
+        return found;
+    }
+
+    /** Spares the next search the first so many LFs that {@link #findStarts} has just found. */
+    void pass(int lines) {
+        if (lines > 0) {
+            next += lines;
+            start = positions[next - 1] + 1;
+        }
+    }
+
     private int search(byte[] buffer, int from, int limit) {
         while (next < count ? positions[next] < from : end < limit) {
             if (next < count) {

@@ -104,19 +104,16 @@ final class LineReader {
      * @param starts gets where each starts, and then where the line after them does
      */
     int nextLines(int[] starts) {
-        int count = 0;
-        int start = position;
         long stop = limit - (readEnd - splitEnd);
-        while (count < starts.length - 1 && start < stop) {
-            int end = findLineFeed(start);
-            if (end == limit || end - start > longestLineBytes) {
-                break;
-            }
-            starts[count++] = start;
-            start = end + 1;
+        starts[0] = position;
+        int found = position < stop ? lineFeeds.findStarts(buffer, limit, starts) : 0;
+        // Usually all of them together are short enough, and lie within the split.
+        int count = starts[found] - position <= longestLineBytes && starts[found] <= stop ? found : 0;
+        while (count < found && starts[count] < stop && starts[count + 1] - starts[count] - 1 <= longestLineBytes) {
+            count++;
         }
-        starts[count] = start;
-        position = start;
+        lineFeeds.pass(count);
+        position = starts[count];
         return count;
     }
 

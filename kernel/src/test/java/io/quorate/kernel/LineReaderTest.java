@@ -34,6 +34,37 @@ class LineReaderTest {
                 .isTrue();
     }
 
+    @Property(tries = 300)
+    void linesTakenInBatchesAreThoseTakenOneByOne(@ForAll long seed) throws IOException {
+        Random random = new Random(seed);
+        int usualBytes = 1 << random.nextInt(16);
+        StringBuilder text = new StringBuilder();
+        for (int size = random.nextInt(1 << random.nextInt(20)), line = 0; text.length() < size; line++) {
+            text.append(Character.toString('a' + line % 26).repeat(random.nextInt(usualBytes + 1)));
+            text.append(random.nextInt(50) > 0 ? "\n" : "");
+        }
+        int longest = 1 + random.nextInt(usualBytes << random.nextInt(8));
+        int splitBytes = 1 + text.length() / 100 + random.nextInt(1 + text.length());
+
+        Dataset dataset = Tasks.dataset(text.toString());
+        LineReader reader = new LineReader(dataset, longest, new byte[LineReader.BUFFER_BYTES]);
+        int[] starts = new int[2 + random.nextInt(64)];
+        List<String> lines = new ArrayList<>();
+        for (long offset = 0; offset < text.length(); offset += splitBytes) {
+            reader.open(new Split(0, offset, splitBytes));
+            while (reader.next()) {
+                lines.add(reader.isTooLong() ? TOO_LONG : Tasks.text(reader.line()));
+                for (int count = reader.nextLines(starts); count > 0; count = reader.nextLines(starts)) {
+                    for (int index = 0; index < count; index++) {
+                        lines.add(Tasks.text(reader.lineAt(starts, index)));
+                    }
+                }
+            }
+        }
+        assertThat(lines.equals(read(text.toString(), longest, splitBytes, true)))
+                .isTrue();
+    }
+
     @Test
     void anEmptyFileHasNoLineAndALoneLineFeedHasOne() throws IOException {
         assertThat(read("", 10, 10, false)).isEmpty();
