@@ -45,6 +45,10 @@ Each preparation adds a shuffle that every reduce must open. With tiny files, a 
 
 So shuffles are not merged. That was not tried with thousands of reduces, nor on slow disks, where the small blocks of small preparations cost seeks.
 
+In a lab of four sites with 768 MiB, prepared at three sites for each stripe, a job ran 51 tasks at each site instead of 252. With one site dark, the survivors
+took its stripes over without running a map. After maps had been corrupted in one site's preparation, the job mended them, and the next job there computed 6 of
+its 201 maps and had no dispute. All results were equal. The lab shared four cores, so its times say nothing.
+
 ## What went wrong
 
 - `cleanShuffleDependencies` deletes a shuffle's ancestors too. So closing a job deleted the kept shuffles that it had read, a second later, which was too late
