@@ -127,3 +127,4 @@ on which every vote rests; [catch-up](catch-up.md), where our first rule was uns
 | [derived-datasets](derived-datasets.md) | How does a correction share its base's files, and which result is current? |
 | [stripes-in-custody](stripes-in-custody.md) | How is output proven and restored when no site holds all of it? |
 | [stripes-in-the-engine](stripes-in-the-engine.md) | How does a job declare stripes, and what does skipping a line cost? |
+| [a-cheaper-scan](a-cheaper-scan.md) | Where does a striped map spend its time, and what made it cheaper? |

@@ -1,7 +1,7 @@
 # Stripes in the job API, the kernel and the engine
 
 Date: 2027-01-05
-Status: Stands. The speed that we aimed for was missed.
+Status: Stands. The speed that we aimed for was missed. [The scan is cheaper since](a-cheaper-scan.md).
 Problem: A site must compute only some stripes of a job, cheaply, with results that depend neither on the number of stripes nor on which share a scan.
 Options: A stripe key of 64 bits or of any bytes; a run with composite partitions, or rounds for each stripe; testing each line as it comes, or in batches.
 Result: The last round's key is the stripe key, and only maps are shared. The scan costs 0.28 of a run, so half of the lines cost 0.78 and a sixth 0.44, where we wanted 0.55 and 0.27.
