@@ -37,6 +37,17 @@ One run on four sites with HDFS, on four cores in all. The bytes are those that 
 | `derive` from it, one file replaced and one left out | 2.9 s | 3.9 MB |
 | `derive` from 595 MiB that were adopted | 2.3 s | 2.7 MB |
 
+## What a correction maps
+
+The nightly script on a night of 41 files and 392 MiB, in six stripes on four sites. One file of 5 MB was replaced, and one left out. Each site ran 51 reduces
+as well. Both corrected results equal the generator's answer.
+
+| Base | Maps that each site ran | Reused |
+|---|---|---|
+| Not prepared; its job left its outputs | 3, which is the new file in each of the site's stripes | 207, and none to run once the other file was left out too |
+| Prepared | 3 | 117 |
+| An audit of the base that was not prepared | 210 | 0 |
+
 ## Which result is current
 
 The register orders no two names, so sites cannot agree on which of two corrections of one job came first. A register name for "the successor of ID" would decide it, but

@@ -94,6 +94,23 @@ class CorrectionsIT {
     }
 
     @Test
+    void aCorrectionOfAPreparedNightMapsOnlyTheChangedFile() {
+        Map<String, String> files = Map.of("one", "uno\n", "two", "dos\n", "three", "tres\n");
+        lab.run("lab deliver %s evening", lab.write("evening", files)).expect(0);
+        lab.run("prepare evening" + COUNT).expect(0);
+        lab.run("dataset adopt evening evening").expect(0);
+        Path fix = lab.write("evening-fix", Map.of("two", "due\n"));
+        lab.run("dataset derive evening-c1 --from evening --put %s", fix).expect(0);
+
+        JsonObject reused = lab.run("submit evening-c1 --json --input evening-c1" + COUNT)
+                .expect(0)
+                .json()
+                .getAsJsonObject("reusedMaps");
+        assertThat(reused.asMap().values().stream().map(JsonElement::getAsInt)).containsExactlyInAnyOrder(2, 2, 0, 0);
+        assertThat(lab.result("evening-c1")).isEqualTo("due\t1\ntres\t1\nuno\t1\n");
+    }
+
+    @Test
     void aNightThatLacksABankIsNotBound() {
         Map<String, String> files = Map.of("07/a.csv", "a\n", "21/a.csv", "", "33/.a.csv", "a\n");
         lab.run("lab deliver %s short", lab.write("short", files)).expect(0);
