@@ -124,6 +124,7 @@ on which every vote rests; [catch-up](catch-up.md), where our first rule was uns
 | [spark-under-faults](spark-under-faults.md) | What do broken disks, dead threads and strangers do to Spark's scheduler? |
 | [engine-review](engine-review.md) | Did the speed work bring a bug that every site shares? |
 | [kept-outputs](kept-outputs.md) | How does a map's output outlive its job, and how is a file hashed and mapped in one read? |
+| [fixing-the-layout](fixing-the-layout.md) | Who remembers how a prepared job is cut, and which sites keep its maps? |
 | [derived-datasets](derived-datasets.md) | How does a correction share its base's files, and which result is current? |
 | [stripes-in-custody](stripes-in-custody.md) | How is output proven and restored when no site holds all of it? |
 | [stripes-in-the-engine](stripes-in-the-engine.md) | How does a job declare stripes, and what does skipping a line cost? |

@@ -161,6 +161,28 @@ class PreparedIT {
         assertThat(lab.result("forgotten")).isEqualTo(lab.result("forgotten-audit"));
     }
 
+    @Test
+    void aCorrectionOfALargeJobMapsOnlyTheChangedFile() {
+        lab.generate("large", "--size 260M --seed 19");
+        Finished.Status base = lab.commit("large", "--input large" + JOB);
+        assertThat(lab.commit("large-repeat", "--input large" + JOB)
+                        .reusedMaps()
+                        .values())
+                .containsOnly(0);
+        lab.run(
+                        "dataset derive large-c1 --from large --put %s",
+                        lab.write("addition", Map.of("addition", "no report\n")))
+                .expect(0);
+
+        Finished.Status corrected = lab.commit("large-c1", "--input large-c1" + JOB);
+
+        assertThat(sum(corrected.reusedMaps())).isEqualTo(2 * base.maps().total());
+        lab.commit("large-c1-audit", "--input large-c1 --no-reuse" + JOB);
+        assertThat(lab.result("large-c1"))
+                .isEqualTo(lab.result("large-c1-audit"))
+                .isNotEqualTo(lab.result("large"));
+    }
+
     private static void restart(String site) {
         lab.run("lab kill %s", site).expect(0);
         Drill.restore(lab);

@@ -122,13 +122,15 @@ record KeptLayouts(List<Layout> layouts) {
                 .filter(isUseful.and(layout -> program.hasClassOf(layout.brief())))
                 .toList();
         Optional<Layout> chosen = candidates.stream()
-                .filter(layout -> program.differencesFrom(layout.brief()).isEmpty())
+                .filter(layout -> program.differencesFrom(layout.brief()).isEmpty() && program.canRunIn(layout.brief()))
                 .findFirst();
-        if (chosen.isEmpty() && !candidates.isEmpty()) {
-            warn.accept("the sites keep maps of this input that cannot be used, because this command differs in: "
-                    + String.join(
-                            ", ", program.differencesFrom(candidates.get(0).brief())));
-        }
+        candidates.stream()
+                .map(layout -> program.differencesFrom(layout.brief()))
+                .filter(differences -> chosen.isEmpty() && !differences.isEmpty())
+                .min(Comparator.comparingInt(List::size))
+                .ifPresent(differences -> warn.accept(
+                        "the sites keep maps of this input that cannot be used, because this command differs in: "
+                                + String.join(", ", differences)));
         return chosen;
     }
 }

@@ -120,6 +120,14 @@ final class Program {
         return layout.getClassName().equals(code.getClassName());
     }
 
+    /** Whether the job's plan can be cut so. Another client may have prepared a layout in which the job would fail. */
+    boolean canRunIn(Specification layout) {
+        List<Integer> partitions = layout.getPartitionsList();
+        return (layout.getStripes() < 2 || plan.get().stripeKey().isPresent())
+                && partitions.stream()
+                        .anyMatch(count -> plan.get().partitions(count).equals(partitions));
+    }
+
     /** The options, in words, that rule out a layout from {@link Layouts#brief}. One that is left open rules out none. */
     List<String> differencesFrom(Specification brief) {
         Specification ours = Layouts.brief(code);

@@ -18,6 +18,7 @@ import io.quorate.protocol.model.Unpadded;
 import io.quorate.protocol.wire.Decision;
 import io.quorate.protocol.wire.HoldingStatement;
 import io.quorate.protocol.wire.JobView;
+import io.quorate.protocol.wire.Kept;
 import io.quorate.protocol.wire.Manifest;
 import io.quorate.protocol.wire.ManifestFile;
 import io.quorate.protocol.wire.Proposal;
@@ -76,6 +77,7 @@ final class FakeSite {
     volatile UnaryOperator<SurveyReply> survey = UnaryOperator.identity();
     volatile Optional<Status> surveyFailure = Optional.empty();
     volatile JobView view = JobView.getDefaultInstance();
+    volatile Kept kept = Kept.getDefaultInstance();
     volatile String doubt = "";
     volatile String javaVersion = "17.0.1";
 
@@ -175,6 +177,7 @@ final class FakeSite {
                     List.of(SiteView.newBuilder()
                             .setCaughtUp(true)
                             .setJavaVersion(javaVersion)
+                            .setKept(kept)
                             .build()),
                     out);
         }

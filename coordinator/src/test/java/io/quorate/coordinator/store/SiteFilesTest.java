@@ -25,6 +25,7 @@ import io.quorate.protocol.wire.EngineEvent;
 import io.quorate.protocol.wire.HoldingStatement;
 import io.quorate.protocol.wire.ManifestFile;
 import io.quorate.protocol.wire.Part;
+import io.quorate.protocol.wire.PrepareFiles;
 import io.quorate.protocol.wire.Proposal;
 import io.quorate.protocol.wire.Purge;
 import io.quorate.protocol.wire.StoreCommand;
@@ -60,7 +61,6 @@ import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Future;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
@@ -72,7 +72,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class SiteFilesTest implements SiteFiles.Host {
-    private final List<CompletableFuture<EngineEvent>> preparations = new CopyOnWriteArrayList<>();
     private static final ByteString KEY = ByteString.copyFrom(new byte[32]);
     private static final Notary NOTARY = new Notary(
             new Federation(KEY, 0, ImmutableSortedMap.of("a", Ed25519.publicKeyOf(KEY)), ImmutableSortedMap.of()),
@@ -80,6 +79,7 @@ class SiteFilesTest implements SiteFiles.Host {
 
     private final BlockingQueue<StoreEvent> events = new LinkedBlockingQueue<>();
     private final BlockingQueue<CompletableFuture<Surveyed>> surveys = new LinkedBlockingQueue<>();
+    private final BlockingQueue<CompletableFuture<EngineEvent>> preparations = new LinkedBlockingQueue<>();
     private final Set<ByteString> storedBlobs = ConcurrentHashMap.newKeySet();
     private final Map<String, Decision> decisions = new ConcurrentHashMap<>();
 
@@ -297,6 +297,29 @@ class SiteFilesTest implements SiteFiles.Host {
                                 .survey(SurveyRequest.newBuilder().setRoot(root).build()),
                         code));
         assertThat(surveys).isEmpty();
+    }
+
+    @Test
+    void aClientCannotQueueMalformedOrEndlessPreparations() throws Exception {
+        Files.writeString(Files.createDirectories(folder.resolve("inbox")).resolve("bank"), "line");
+        PrepareFiles.Builder request = PrepareFiles.newBuilder().setRoot("inbox");
+        assertFails(() -> blocking().prepare(request.build()), Status.Code.INVALID_ARGUMENT);
+        request.getSpecificationBuilder()
+                .setCodeDigest(store.blobs().put(ByteString.copyFromUtf8("jar")))
+                .setClassName("Job")
+                .setSplitBytes(1)
+                .addPartitions(1);
+
+        for (int call = 0; call < Preparations.MAX_COMMANDS; call++) {
+            Future<SurveyReply> interrupted =
+                    FileServiceGrpc.newFutureStub(channel).prepare(request.build());
+            assertThat(preparations.poll(1, TimeUnit.MINUTES)).isNotNull();
+            interrupted.cancel(true);
+        }
+        assertFails(
+                () -> blocking().withDeadlineAfter(1, TimeUnit.MINUTES).prepare(request.build()),
+                Status.Code.UNAVAILABLE);
+        assertThat(preparations).isEmpty();
     }
 
     @Test

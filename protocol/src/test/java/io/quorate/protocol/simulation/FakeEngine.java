@@ -10,6 +10,7 @@ import io.quorate.protocol.wire.DamagedInput;
 import io.quorate.protocol.wire.EngineCommand;
 import io.quorate.protocol.wire.EngineEvent;
 import io.quorate.protocol.wire.FailureKind;
+import io.quorate.protocol.wire.KeepOutputs;
 import io.quorate.protocol.wire.Machines;
 import io.quorate.protocol.wire.Mended;
 import io.quorate.protocol.wire.OpenJob;
@@ -19,6 +20,7 @@ import io.quorate.protocol.wire.Trouble;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -38,6 +40,14 @@ final class FakeEngine {
     private final Map<String, OpenedJob> jobs = new LinkedHashMap<>();
     private final List<Attempt> computed = new ArrayList<>();
     private Set<String> quarantined = Set.of();
+
+    /** The maps whose outputs are kept from before the job, each with its error, which is 0 if it is right. */
+    final Map<Integer, Long> kept = new HashMap<>();
+
+    final List<KeepOutputs> keepCommands = new ArrayList<>();
+
+    /** If set, it draws anew what is kept for each job that is opened. */
+    Dice preparing;
 
     /** How long its tasks take, in percent of the job's own time. */
     int pacePercent = 100;
@@ -86,7 +96,10 @@ final class FakeEngine {
             case CLOSE_JOB -> jobs.remove(command.getCloseJob());
             case KEEP_JOBS -> jobs.keySet().retainAll(command.getKeepJobs().getIdsList());
             case QUARANTINE -> quarantined = Set.copyOf(command.getQuarantine().getNamesList());
-            case KEEP_OUTPUTS -> {}
+            case KEEP_OUTPUTS -> {
+                kept.keySet().removeAll(command.getKeepOutputs().getDoubtfulTasksList());
+                keepCommands.add(command.getKeepOutputs());
+            }
             default -> throw new Violation(ENGINE_CONTRACT, node + " sent its engine " + command);
         }
         startTasks();
@@ -101,6 +114,7 @@ final class FakeEngine {
     /** The process dies, and all that it held. */
     void forgetEverything() {
         jobs.clear();
+        kept.clear();
         quarantined = Set.of();
         for (Machine machine : machines) {
             machine.life++;
@@ -139,7 +153,12 @@ final class FakeEngine {
     }
 
     private void open(OpenJob command) {
-        jobs.computeIfAbsent(command.getJobId(), id -> new OpenedJob(id, world.jobOf(command.getSpecification())));
+        jobs.computeIfAbsent(command.getJobId(), id -> new OpenedJob(id, world.jobOf(command.getSpecification())))
+                        .reuses =
+                command.getReusePrepared();
+        if (preparing != null) {
+            drawKeptMaps(jobs.get(command.getJobId()).job);
+        }
         require(
                 node.isByzantine()
                         || jobs.get(command.getJobId()).job.specification().equals(command.getSpecification()),
@@ -154,6 +173,41 @@ final class FakeEngine {
         require(open != null, ENGINE_CONTRACT, "%s asked for tasks of %s, which is not open", node, command.getJobId());
         world.oracle().asked(node, command);
         open.ask(command);
+        for (int task : command.getTasksList()) {
+            if (command.getAgain()) {
+                kept.remove(task);
+            } else if (open.reuses && kept.containsKey(task) && open.isUntouchedMap(task)) {
+                reuse(open, task);
+            }
+        }
+    }
+
+    private void drawKeptMaps(FakeJob job) {
+        double share = preparing.chance(0.25) ? 0 : 0.9;
+        kept.clear();
+        for (int task = 0; task < job.stripes().tasks(); task++) {
+            if (job.roundOf(task) == 0 && preparing.chance(share)) {
+                // With f = 0 no vote could catch a wrong output.
+                kept.put(task, world.federation().faults() > 0 && preparing.chance(0.03) ? preparing.anyLong() : 0);
+            }
+        }
+    }
+
+    /** A failure is never kept, and neither is an output of a machine that is dead or in quarantine. */
+    private void reuse(OpenedJob open, int task) {
+        Machine machine = machines.get(task % machines.size());
+        if (!machine.alive
+                || quarantined.contains(machine.name)
+                || task == open.job.failingTask()
+                || open.job.isNondeterministicAt(task)) {
+            return;
+        }
+        long error = kept.get(task);
+        TaskResult result = error == 0 ? open.job.truth(task) : open.job.output(task, error);
+        machine.spoiledATask |= error != 0;
+        open.waiting.clear(task);
+        open.keep(task, new Output(result, machine, error, spoiledBy(error), 0));
+        report(attempt(open, task, machine).setResult(result).setReused(true).build());
     }
 
     private void startTasks() {

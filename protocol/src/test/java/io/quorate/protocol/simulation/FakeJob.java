@@ -9,6 +9,7 @@ import io.quorate.protocol.wire.Counter;
 import io.quorate.protocol.wire.FailureKind;
 import io.quorate.protocol.wire.JobResult;
 import io.quorate.protocol.wire.Part;
+import io.quorate.protocol.wire.SiteAssignment;
 import io.quorate.protocol.wire.Specification;
 import io.quorate.protocol.wire.SubmitJob;
 import io.quorate.protocol.wire.TaskResult;
@@ -141,6 +142,16 @@ final class FakeJob {
 
     FakeJob sharedBy(int sites) {
         request.setSharingSites(sites);
+        return this;
+    }
+
+    FakeJob assignedTo(SiteAssignment assignment) {
+        request.setAssignment(assignment);
+        return this;
+    }
+
+    FakeJob withoutReuse() {
+        request.setNoReuse(true);
         return this;
     }
 

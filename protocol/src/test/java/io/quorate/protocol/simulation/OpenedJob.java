@@ -25,6 +25,8 @@ final class OpenedJob {
     /** Outputs whose damage will show when a reduce reads them. */
     final BitSet rotten = new BitSet();
 
+    boolean reuses;
+
     private final Stripes stripes;
     private final TaskLayout layout;
     private final BitSet held = new BitSet();
@@ -70,6 +72,10 @@ final class OpenedJob {
                 .map(stripe -> stripes.jobTask(stripe, stripes.taskInStripe(task)))
                 .filter(each -> !running.get(each) && (waiting.get(each) || held.get(each)))
                 .toList();
+    }
+
+    boolean isUntouchedMap(int task) {
+        return job.roundOf(task) == 0 && !held.get(task) && !lost.get(task) && !running.get(task) && !again.get(task);
     }
 
     List<String> avoided(int task) {

@@ -66,6 +66,13 @@ final class SeededRun {
         return this;
     }
 
+    /** Most sites keep most maps of each job from before it began, and a few of those outputs are wrong. */
+    SeededRun withKeptMaps(long seed) {
+        Dice preparing = new Dice(~seed);
+        world.nodes().forEach(node -> node.engine().preparing = preparing);
+        return this;
+    }
+
     World world() {
         return world;
     }

@@ -32,6 +32,18 @@ class SeededRunTest {
     }
 
     @Test
+    void everyPromiseHoldsWhenMapsAreReused() {
+        LongStream.range(0, Long.getLong("quorate.reusingSeeds", 200))
+                .parallel()
+                .forEach(index -> {
+                    long seed = index + index % 2 * SeededRun.FIRST_STRIPED_SEED;
+                    assertThatCode(new SeededRun(seed).withKeptMaps(seed)::run)
+                            .as("seed %d", seed)
+                            .doesNotThrowAnyException();
+                });
+    }
+
+    @Test
     void everyPromiseHoldsBesideLiarsThatSendOversizedMessages() {
         LongStream.range(0, Long.getLong("quorate.amplifiedSeeds", 100))
                 .parallel()

@@ -1,0 +1,122 @@
+package io.quorate.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import io.quorate.protocol.model.Layouts;
+import io.quorate.protocol.wire.Kept;
+import io.quorate.protocol.wire.KeptOutputs;
+import io.quorate.protocol.wire.ManifestFile;
+import io.quorate.protocol.wire.SiteAssignment;
+import io.quorate.protocol.wire.Specification;
+import io.quorate.protocol.wire.SubmitJob;
+import io.quorate.transport.wire.FileSample;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+/** What a submission makes of the map outputs that sites say they keep. */
+class KeptLayoutsTest extends WithFakeSites {
+    private static final SiteAssignment ASSIGNMENT = SiteAssignment.newBuilder()
+            .addAllOrder(List.of("d", "c", "b", "a"))
+            .setSharingSites(4)
+            .setReadySites(4)
+            .setOwners(2)
+            .setKeepers(3)
+            .build();
+
+    @Test
+    void aLayoutThatOneSiteClaimsIsNotBelieved() {
+        keep("bad", Long.MAX_VALUE, "a");
+        assertThat(submit(striped("alone")).getSpecification().getStripes()).isZero();
+
+        keep("good", 5, "c", "d");
+        SubmitJob job = submit(striped("outvoted"));
+        assertThat(job.getSpecification().getStripeStartsList()).containsExactly(ByteString.copyFromUtf8("good"));
+        assertThat(job.getAssignment()).isEqualTo(ASSIGNMENT);
+    }
+
+    @Test
+    void aRepeatIsTheSameJobWhateverIsKeptByThen() {
+        SubmitJob before = submit(striped("before"));
+        keep("m", 5, "b", "c", "d");
+        liar.dark = true;
+        SubmitJob during = submit(striped("during"));
+        assertThat(submit(striped("before"))).isEqualTo(before);
+
+        federation.sites.values().forEach(site -> site.kept = Kept.getDefaultInstance());
+        assertThat(during.getSpecification().getStripes()).isEqualTo(2);
+        assertThat(submit(striped("during"))).isEqualTo(during);
+        assertFails(
+                QuorateException.Kind.CONFLICT,
+                "differs in: stripes",
+                () -> submit(striped("during").stripes(3)));
+    }
+
+    @Test
+    void anOptionThatRulesOutTheKeptMapsWinsAndIsNamed() {
+        keep("m", 5, "a", "b", "c", "d");
+        Map.of(
+                        "differs in: parameters", striped("parameter").parameter("other", "1"),
+                        "differs in: split size", striped("split").splitBytes(3),
+                        "differs in: partitions", striped("partitions").partitions(2),
+                        "other sites than d, c, b, a", striped("sites").prefer(List.of("a", "b")))
+                .forEach((words, request) -> {
+                    Accepted accepted = federation.client().submit(request, AMPLE);
+                    assertThat(accepted.warnings()).singleElement().asString().contains(words);
+                    assertThat(accepted.job().hasAssignment()).isFalse();
+                });
+        assertThat(submit(striped("audit").noReuse()).getSpecification().getStripes())
+                .isZero();
+    }
+
+    @Test
+    void aLayoutThatTheJobCannotRunInIsNotUsed() {
+        keep("m", 5, "a");
+        Kept.Builder twoRounds = liar.kept.toBuilder();
+        twoRounds.getLayoutsBuilder(0).getSpecificationBuilder().addPartitions(1);
+        federation.sites.values().forEach(site -> site.kept = twoRounds.build());
+
+        assertThat(submit(striped("misled")).getSpecification().getPartitionsList())
+                .hasSize(1);
+    }
+
+    @Test
+    void stripesAreCutFromWhatTheBestSuppliedSitesAllHave() {
+        FileSample full = sample(Map.of("early", 90L, "growing", 50L, "late", 70L));
+        FileSample behind = sample(Map.of("early", 90L, "growing", 20L));
+        FileSample lie = sample(Map.of("early", 1L, "invented", Long.MAX_VALUE));
+
+        assertThat(Preparation.commonFiles(List.of(lie, full, behind, full), 3))
+                .containsExactlyInAnyOrderElementsOf(behind.getFilesList());
+    }
+
+    private static FileSample sample(Map<String, Long> lengths) {
+        FileSample.Builder sample = FileSample.newBuilder();
+        lengths.forEach((path, length) ->
+                sample.addFiles(ManifestFile.newBuilder().setPath(path).setLengthBytes(length)));
+        return sample.build();
+    }
+
+    private JobRequest striped(String id) {
+        return JobRequest.of(id, "night", code).parameter("striped", "");
+    }
+
+    private SubmitJob submit(JobRequest request) {
+        return federation.client().submit(request, AMPLE).job();
+    }
+
+    private void keep(String secondStripe, long outputs, String... sites) {
+        Specification.Builder layout =
+                submit(striped("model").stripes(2).partitions(6).noReuse()).getSpecification().toBuilder()
+                        .addStripeStarts(ByteString.copyFromUtf8(secondStripe));
+        Kept kept = Kept.newBuilder()
+                .addLayouts(KeptOutputs.newBuilder()
+                        .setSpecification(layout)
+                        .setPreparedRoot(federation.client().dataset("night").root())
+                        .setNote(ASSIGNMENT.toByteString())
+                        .setOutputs(outputs))
+                .build();
+        List.of(sites).forEach(site -> federation.site(site).kept = Layouts.brief(kept));
+    }
+}
