@@ -27,6 +27,7 @@ on which every vote rests; [catch-up](catch-up.md), where our first rule was uns
 |---|---|
 | [takeover-timing](takeover-timing.md) | When does a standby start, and what can a slow liar cost? |
 | [takeover-rules](takeover-rules.md) | Which few rules start a standby for every fault, and for nothing else? |
+| [stripes-review](stripes-review.md) | Can a liar stop a job, now that all rests on claims and certificates? |
 | [stripes](stripes.md) | How can all survivors share the work of a lost site? |
 | [standby-or-replica](standby-or-replica.md) | A cold standby, a deadline or a third replica: what does each buy, at what price? |
 | [replacing-an-output](replacing-an-output.md) | How is one map's output replaced under running reducers? Superseded by spark-stages. |

@@ -190,6 +190,10 @@ record Receipt(
         if (specification.number(10) != 0 || specification.number(11) != 0) {
             digest.add(specification.number(10)).add(specification.number(11));
         }
+        if (!specification.repeated(12).isEmpty()) {
+            digest.add(specification.repeated(12).size());
+            specification.repeated(12).forEach(digest::add);
+        }
         return digest.finish();
     }
 

@@ -125,10 +125,14 @@ class StripedCustodyTest {
             federation.run(100);
         }
 
-        // A scrub period later, the copies that no receipt backs would be doubted, and a third be made.
         federation.run(60_000);
         assertThat(holders()).allMatch(sites -> sites.length() == 2);
         assertThat(isReady(a)).isTrue();
+
+        // A copy that no receipt backs is doubted after a scrub period, so its stripe gets a third, and no other does.
+        federation.run(3 * TIMING.scrubMillis());
+        assertThat(holders().stream().map(String::length)).containsExactly(3, 2, 3, 2, 3, 2);
+        assertThat(federation.sites()).allMatch(StripedCustodyTest::isReady);
     }
 
     @Test

@@ -38,7 +38,7 @@ final class Withholding implements Deceit {
         VotingMessage.Builder rest = message.toBuilder();
         String whose = "on job " + message.getJobId() + " from " + to;
         boolean hasLateStatement = message.hasFailureStatement()
-                || message.getCertificateCount() > 0
+                || message.hasCertificate()
                 || (message.hasResultStatement() && !isAmongTheFirst(message.getResultStatement()));
         if (message.getBatchesCount() + message.getDisputedCount() > 0 && withholds(Withheld.VOTES, whose)) {
             rest.clearBatches().clearDisputed();

@@ -77,9 +77,9 @@ final class Ballot {
                 .toList();
     }
 
-    /** All the votes, if each of them opens with this result and no other result has been proposed. */
-    Optional<List<Vote>> unanimousFor(TaskResult result) {
-        return Optional.of(openedBy(result)).filter(opened -> opened.size() == votes.size() && candidates.isEmpty());
+    /** Whether it has no vote but these of its own, and no proposed result. */
+    boolean holdsOnly(List<Vote> some) {
+        return some.size() == votes.size() && candidates.isEmpty();
     }
 
     SortedSet<String> supporters(TaskResult result) {

@@ -1,7 +1,5 @@
 package io.quorate.protocol.voting;
 
-import com.google.common.collect.ArrayListMultimap;
-import com.google.common.collect.ListMultimap;
 import com.google.protobuf.ByteString;
 import io.quorate.protocol.core.Context;
 import io.quorate.protocol.core.Recovered;
@@ -20,11 +18,12 @@ import io.quorate.protocol.wire.KeepOutputs;
 import io.quorate.protocol.wire.Mended;
 import io.quorate.protocol.wire.OpenJob;
 import io.quorate.protocol.wire.Proposal;
-import io.quorate.protocol.wire.Signed;
 import io.quorate.protocol.wire.VotingMessage;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.ToIntFunction;
 import java.util.function.ToLongFunction;
@@ -91,14 +90,17 @@ final class Job {
     }
 
     private void replay(Collection<VotingMessage> entries, JobRecord record) {
-        ListMultimap<Integer, Signed> certificates = ArrayListMultimap.create();
+        Map<Integer, Committed> certificates = new HashMap<>();
         for (VotingMessage entry : entries) {
             intake.fromJournal(entry);
             tallies.all().forEach(Tally::compact);
-            certificates.putAll(entry.getStripe(), entry.getCertificateList());
+            if (entry.hasCertificate()) {
+                certificates.put(entry.getStripe(), entry.getCertificate());
+            }
         }
-        stripes.forEach(
-                stripe -> stripe.resume(VoteLog.ofStripe(record, stripe.number()), certificates.get(stripe.number())));
+        stripes.forEach(stripe -> stripe.resume(
+                VoteLog.ofStripe(record, stripe.number()),
+                certificates.getOrDefault(stripe.number(), Committed.getDefaultInstance())));
         log.discardNext();
         if (!entries.isEmpty()) {
             announcer.resume(record.getSentBytes());

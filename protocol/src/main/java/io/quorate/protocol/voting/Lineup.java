@@ -75,6 +75,11 @@ final class Lineup {
         return absence(site).isPresent();
     }
 
+    /** Whether it says that its run is over, or that it cannot run. A correct site that lacks the input says only that. */
+    boolean hasRun(String site) {
+        return claimOf(site).getHasRun() || (isAbsent(site) && !presence.isSilent(site));
+    }
+
     /** The tasks for which the site has announced a dispute. */
     BitSet disputesOf(String site) {
         return disputes.computeIfAbsent(site, any -> new BitSet());

@@ -98,13 +98,17 @@ final class Recovery {
         return left.nextSetBit(tally.hasCounters() ? 0 : layout.maps()) < 0;
     }
 
-    /** Whether the engine has given a result, right or wrong, for each wanted task of the last round. */
+    /**
+     * Whether the engine has given a result, right or wrong, for each wanted reduce of the last round that has any. A standby
+     * wants none of a round that has its statements.
+     */
     boolean hasRunLastRound() {
-        int first = layout.first(layout.lastRound());
-        BitSet parts = wanted.get(first, layout.tasks());
-        return !parts.isEmpty()
-                && parts.stream()
-                        .allMatch(part -> results.state(first + part).latest().isPresent());
+        if (wanted.length() <= layout.maps()) {
+            return false;
+        }
+        int first = layout.first(layout.roundOf(wanted.length() - 1));
+        return wanted.get(first, layout.tasks()).stream()
+                .allMatch(index -> results.state(first + index).latest().isPresent());
     }
 
     void review(int task) {

@@ -56,12 +56,10 @@ final class Resender {
                     request.getWithBacking() && earlierBackingBytes < MAX_BACKING_BYTES_PER_ANSWER,
                     ownDisputes.test(task));
         }
-        // Statements come last, since the peer can use a certificate only once it knows the stripe's tasks to be
-        // agreed.
         for (int stripe = 0; stripe < statements.size(); stripe++) {
             if ((request.getCertifiedStripes() & 1L << stripe) == 0
                     && statements.get(stripe).getSerializedSize() > 0) {
-                if (page.hasResultStatement() || page.hasFailureStatement() || page.getCertificateCount() > 0) {
+                if (page.hasResultStatement() || page.hasFailureStatement() || page.hasCertificate()) {
                     turnPage();
                 }
                 page.mergeFrom(statements.get(stripe)).setStripe(stripe);

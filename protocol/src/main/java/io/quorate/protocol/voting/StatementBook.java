@@ -153,8 +153,9 @@ final class StatementBook {
 
     /** What a peer that has missed something needs: the certificate, or else this site's own statements. */
     VotingMessage toResend() {
-        VotingMessage.Builder message = VotingMessage.newBuilder().addAllCertificate(toHandOn());
-        if (message.getCertificateCount() == 0 && onResult.containsKey(context.self())) {
+        VotingMessage.Builder message = VotingMessage.newBuilder();
+        toHandOn().ifPresent(message::setCertificate);
+        if (!message.hasCertificate() && onResult.containsKey(context.self())) {
             message.setResultStatement(onResult.get(context.self()).signed());
         }
         Optional.ofNullable(onFailure.get(context.self())).ifPresent(own -> message.setFailureStatement(own.signed()));
@@ -199,14 +200,11 @@ final class StatementBook {
     }
 
     /**
-     * The certificate's statements, for peers and the journal. Without them a liar could leave each correct site short of
+     * The certificate, for peers and the journal. Without it a liar could leave each correct site short of
      * another stripe. A job's only stripe needs none of this, since its certificate goes to the register at once.
      */
-    List<Signed> toHandOn() {
-        return certificate
-                .filter(any -> job.stripes().count() > 1)
-                .map(Committed::getStatementsList)
-                .orElse(List.of());
+    Optional<Committed> toHandOn() {
+        return certificate.filter(any -> job.stripes().count() > 1);
     }
 
     /** Returns whether the statements have just become enough. */
@@ -221,19 +219,16 @@ final class StatementBook {
     }
 
     /**
-     * Takes statements that were handed on, if they certify the agreed result by themselves. They are judged apart, since
-     * a liar among their signers may have shown this site another statement.
+     * Takes a certificate that was handed on, if it holds by itself. A liar among its signers may have shown this site
+     * another statement, or votes that nobody can prove, so it is judged without this site's statements and tally.
      */
-    boolean addCertificate(List<Signed> statements) {
-        if (certificate.isPresent()
-                || result == null
-                || statements.isEmpty()
-                || statements.size() > context.federation().size()) {
+    boolean addCertificate(Committed offered) {
+        if (certificate.isPresent() || offered.getResultsCount() != 1) {
             return false;
         }
         StatementBook apart = new StatementBook(context, job);
-        apart.allAgreed(result, hasCounters);
-        statements.forEach(apart::addResult);
+        apart.allAgreed(offered.getResults(0), hasCounters);
+        offered.getStatementsList().forEach(apart::addResult);
         apart.certify();
         certificate = apart.certificate;
         return certificate.isPresent();

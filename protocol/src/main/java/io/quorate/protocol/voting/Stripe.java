@@ -11,11 +11,9 @@ import io.quorate.protocol.wire.JobRecord;
 import io.quorate.protocol.wire.JobView;
 import io.quorate.protocol.wire.Mended;
 import io.quorate.protocol.wire.Reveal;
-import io.quorate.protocol.wire.Signed;
 import io.quorate.protocol.wire.TaskResult;
 import io.quorate.protocol.wire.Trouble;
 import io.quorate.protocol.wire.VotingMessage;
-import java.util.List;
 import java.util.Optional;
 import java.util.SortedSet;
 import java.util.stream.IntStream;
@@ -81,7 +79,7 @@ final class Stripe {
     }
 
     /** Called once the tally has the journal's votes again. */
-    void resume(JobRecord record, List<Signed> certificate) {
+    void resume(JobRecord record, Committed certificate) {
         for (var change = tally.takeChange(); change.isPresent(); change = tally.takeChange()) {
             keepTrack(change.get());
         }
@@ -112,7 +110,7 @@ final class Stripe {
     void onStatements(VotingMessage message) {
         statementsChanged |= message.hasResultStatement() && statements.addResult(message.getResultStatement());
         statementsChanged |= message.hasFailureStatement() && statements.addFailure(message.getFailureStatement());
-        if (statements.addCertificate(message.getCertificateList())) {
+        if (statements.addCertificate(message.getCertificate())) {
             onCertified();
         }
     }
@@ -349,10 +347,10 @@ final class Stripe {
     }
 
     private void onCertified() {
-        if (!statements.toHandOn().isEmpty()) {
-            log.addCertificate(job.stripe(), statements.toHandOn());
+        statements.toHandOn().ifPresent(certificate -> {
+            log.addCertificate(job.stripe(), certificate);
             announcer.certified(job.stripe());
-        }
+        });
         progress.end();
     }
 

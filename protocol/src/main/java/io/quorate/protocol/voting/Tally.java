@@ -16,10 +16,12 @@ import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.Queue;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 
@@ -36,6 +38,9 @@ final class Tally {
 
     record RoundAgreed(int round) implements Change {}
 
+    /** So many agreed tasks, and a sixteenth of all, keep the votes against them. */
+    private static final int FEW_CONTESTED = 256;
+
     private final BoundJob job;
     private final TaskLayout layout;
     private final Federation federation;
@@ -46,6 +51,7 @@ final class Tally {
     /** Agreed tasks whose ballots have changed since the last {@link #compact}. */
     private final Queue<Integer> toCompact = new ArrayDeque<>();
 
+    private final Set<Integer> contested = new HashSet<>();
     private final TaskResult[] agreed;
     private final BitSet unagreed = new BitSet();
     private final int[] agreedInRound;
@@ -78,14 +84,21 @@ final class Tally {
         return agreed[task] != null ? unanimous.ballot(task, agreed[task]) : new Ballot(job, task);
     }
 
-    /** Frees the ballots that are no longer needed. It changes nothing that can be read. */
+    /**
+     * Frees the ballots of agreed tasks, but for some with votes against, which may yet show a second agreed result. A liar
+     * can vote against every task, so beyond those only the votes for the agreed result are kept.
+     */
     void compact() {
         for (Integer task = toCompact.poll(); task != null; task = toCompact.poll()) {
-            Optional<List<Ballot.Vote>> votes =
-                    ballots[task] == null ? Optional.empty() : ballots[task].unanimousFor(agreed[task]);
-            if (votes.isPresent()) {
-                unanimous.keep(task, votes.get());
+            if (ballots[task] == null || contested.contains(task)) {
+                continue;
+            }
+            List<Ballot.Vote> votes = ballots[task].openedBy(agreed[task]);
+            if (ballots[task].holdsOnly(votes) || contested.size() >= FEW_CONTESTED + layout.tasks() / 16) {
+                unanimous.keep(task, votes);
                 ballots[task] = null;
+            } else {
+                contested.add(task);
             }
         }
     }
@@ -118,6 +131,9 @@ final class Tally {
             ballots[task] = ballot(task);
             int before = ballots[task].entriesOf(site);
             ballots[task].propose(site, result);
+            if (agreed[task] != null) {
+                toCompact.add(task);
+            }
             countPending(task, site, before);
             count(task, result);
         }

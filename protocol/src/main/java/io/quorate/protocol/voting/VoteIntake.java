@@ -37,6 +37,9 @@ final class VoteIntake {
 
     private static final int KEPT_BYTES_BASE = 256 << 10;
 
+    /** A correct site's batches for a million tasks take under half of this. */
+    private static final int MAX_KEPT_BYTES = 96 << 20;
+
     private final String self;
     private final BoundJob job;
     private final VoteBatches batches;
@@ -98,8 +101,9 @@ final class VoteIntake {
     }
 
     private void add(Signed batch, Predicate<Sealed> counts) {
-        long allowedBytes =
-                KEPT_BYTES_BASE + (long) KEPT_BYTES_PER_TASK * job.stripes().tasks();
+        long allowedBytes = Math.min(
+                MAX_KEPT_BYTES,
+                KEPT_BYTES_BASE + (long) KEPT_BYTES_PER_TASK * job.stripes().tasks());
         boolean hasRoom = hasRoom(batch.getSigner());
         Optional<Signed> proof = Optional.of(batch)
                 .filter(any -> hasRoom && keptBytes.getOrDefault(batch.getSigner(), 0L) < allowedBytes);

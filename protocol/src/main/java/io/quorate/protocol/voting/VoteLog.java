@@ -3,12 +3,11 @@ package io.quorate.protocol.voting;
 import com.google.common.base.Strings;
 import io.quorate.protocol.core.Outbox;
 import io.quorate.protocol.core.Recovered;
+import io.quorate.protocol.wire.Committed;
 import io.quorate.protocol.wire.JobRecord;
-import io.quorate.protocol.wire.Signed;
 import io.quorate.protocol.wire.VotingMessage;
 import java.util.BitSet;
 import java.util.Collection;
-import java.util.List;
 
 /** One running job's part of the journal: the votes and agreed results that it took in, in order. */
 final class VoteLog {
@@ -46,9 +45,8 @@ final class VoteLog {
         return unsaved;
     }
 
-    /** The statements that certify a stripe. They follow the entries whose votes they need. */
-    void addCertificate(int stripe, List<Signed> statements) {
-        saveEntry(unsaved.setStripe(stripe).addAllCertificate(statements).build());
+    void addCertificate(int stripe, Committed certificate) {
+        saveEntry(unsaved.setStripe(stripe).setCertificate(certificate).build());
     }
 
     /** The record's counters are worth saving only when a sync is due anyway. */

@@ -65,10 +65,13 @@ final class Watchdog {
         for (Standby stripe : stripes) {
             JobProgress claim = stripe.lineup().claimOf(site);
             isRedoing |= claim.getRedoing();
-            if (!claim.getHasRun()) {
+            if (!stripe.lineup().hasRun(site)) {
                 runMillis.remove(stripe.job().stripe(), site);
             } else if (!runMillis.contains(stripe.job().stripe(), site)) {
-                runMillis.put(stripe.job().stripe(), site, (long) (watch.workedMillis - watch.redoingMillis));
+                // A standby's run is timed from its takeover, or each standby's wait would multiply the next one's.
+                long idleMillis = stripe.lineup().runningSinceMillis(site).orElse(0L);
+                long millis = (long) (watch.workedMillis - watch.redoingMillis) - idleMillis;
+                runMillis.put(stripe.job().stripe(), site, Math.max(0, millis));
             }
         }
         watch.redoingMillis += isRedoing ? workedMillis : 0;

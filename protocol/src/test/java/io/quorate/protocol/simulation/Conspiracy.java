@@ -1,6 +1,7 @@
 package io.quorate.protocol.simulation;
 
 import io.quorate.protocol.simulation.Machine.Defect;
+import io.quorate.protocol.wire.PeerMessage;
 import java.util.List;
 
 /** Picks a seed's Byzantine sites and their lies. They never mend their ways. */
@@ -13,7 +14,7 @@ final class Conspiracy {
         Dice dice = world.dice();
         for (String site : dice.shuffled(world.federation().sites())
                 .subList(0, world.federation().faults())) {
-            if (dice.chance(0.5)) {
+            if (dice.chance(0.5) || world.drawsFalseClaims) {
                 if (dice.chance(0.25)) {
                     world.addTwin(site);
                 }
@@ -38,6 +39,29 @@ final class Conspiracy {
         }
     }
 
+    /** Each claim is never made, always made, or made at random. Nobody gets a statement without a takeover. */
+    private static void falsifyClaims(Dice dice, Liar liar) {
+        liar.withheld.add(dice.pick(List.of(Liar.Withheld.STATEMENTS, Liar.Withheld.VOTES)));
+        List<Double> rates = List.of(0.0, 0.0, 0.0, 0.3, 1.0);
+        double hasRun = dice.pick(rates);
+        double running = dice.pick(rates);
+        double redoing = dice.pick(rates);
+        double steppedAside = dice.chance(0.1) ? 0.3 : 0;
+        liar.lastWord = message -> {
+            PeerMessage.Builder lie = message.toBuilder();
+            if (message.hasHeartbeat()) {
+                lie.getHeartbeatBuilder()
+                        .getJobsBuilderList()
+                        .forEach(claim -> claim.setHasRun(dice.chance(hasRun))
+                                .setRunning(dice.chance(running))
+                                .setRedoing(dice.chance(redoing))
+                                .setSteppedAside(dice.chance(steppedAside) ? "it is tired" : "")
+                                .clearInsistsOn());
+            }
+            return lie.build();
+        };
+    }
+
     private static void corrupt(World world, Node node) {
         Dice dice = world.dice();
         Liar liar = node.turnByzantine();
@@ -54,6 +78,9 @@ final class Conspiracy {
         node.store().pretends = dice.chance(EACH_LIE);
         if (world.drawsStripes) {
             lieAcrossStripes(world, liar);
+        }
+        if (world.drawsFalseClaims) {
+            falsifyClaims(dice, liar);
         }
         if (dice.chance(0.15)) {
             node.engine().pacePercent = dice.anyScale(300, 10_000);

@@ -5,6 +5,7 @@ import com.google.protobuf.Message;
 import io.quorate.protocol.model.Digests;
 import io.quorate.protocol.model.Names;
 import io.quorate.protocol.wire.CancelJob;
+import io.quorate.protocol.wire.Committed;
 import io.quorate.protocol.wire.Decision;
 import io.quorate.protocol.wire.Failed;
 import io.quorate.protocol.wire.FailureKind;
@@ -67,9 +68,7 @@ final class Forger {
                                 outcome(job, task),
                                 world.dice().below(world.federation().size())));
             case 7 -> decide(outcome(job, task));
-            default ->
-                List.of(voting(voting.addAllCertificate(signedByLiars(
-                        claimsAll(job, job.result(stripe)), world.federation().witnesses()))));
+            default -> List.of(voting(voting.setCertificate(certificate(job, stripe, task % 2 == 0))));
         };
     }
 
@@ -105,6 +104,18 @@ final class Forger {
         Fetch.Builder fetch = message.getCustodyBuilder().getFetchBuilder();
         fetch.setTransfer(world.dice().anyLong()).setJobId(job.id()).getChunkBuilder();
         return message.build();
+    }
+
+    private Committed certificate(FakeJob job, int stripe, boolean isRight) {
+        JobResult right = job.result(stripe);
+        JobResult result = isRight
+                ? right
+                : right.toBuilder().setIntermediateBytes(FORGED_ERROR).build();
+        return Committed.newBuilder()
+                .addResults(result)
+                .addAllStatements(
+                        signedByLiars(claimsAll(job, result), world.federation().witnesses()))
+                .build();
     }
 
     private Proposal outcome(FakeJob job, int task) {

@@ -25,6 +25,9 @@ final class SeededRun {
     /** The seeds below this one were in the tests before there were stripes, and keep their jobs and faults. */
     static final long FIRST_STRIPED_SEED = 20_000;
 
+    /** From this one on, liars also attack the takeover rules. Every third of these seeds has no stripes. */
+    static final long FIRST_SEED_WITH_FALSE_CLAIMS = 1_000_000;
+
     private static final long WARM_UP_MILLIS = 1_200;
     private static final long SCRUB_MILLIS = 20_000;
     private static final long LOOK_EVERY_MILLIS = 500;
@@ -39,7 +42,8 @@ final class SeededRun {
         world = new World(drawShape(dice), dice);
         // Not by the dice, so that each seed keeps its faults.
         world.recentJobs = List.of(0, 0, 1, Custody.RECENT_JOBS).get(Math.floorMod(seed, 4));
-        world.drawsStripes = seed >= FIRST_STRIPED_SEED;
+        world.drawsFalseClaims = seed >= FIRST_SEED_WITH_FALSE_CLAIMS;
+        world.drawsStripes = seed >= FIRST_STRIPED_SEED && !(world.drawsFalseClaims && seed % 3 == 0);
     }
 
     SeededRun tracedTo(Consumer<String> lines) {

@@ -24,6 +24,13 @@ class SeededRunTest {
     }
 
     @Test
+    void everyPromiseHoldsThoughLiarsFalsifyTheClaimsThatStandbysGoBy() {
+        assertThat(new Seeds().run(SeededRun.FIRST_SEED_WITH_FALSE_CLAIMS, 300, failure -> true))
+                .as("replay one with `scripts/simulate SEED`")
+                .isEmpty();
+    }
+
+    @Test
     void everyPromiseHoldsWithJobsLargeEnoughForAHeadStart() {
         LongStream.range(0, Long.getLong("quorate.largeSeeds", 300)).parallel().forEach(seed -> {
             SeededRun run = new SeededRun(seed).withLargeInput();

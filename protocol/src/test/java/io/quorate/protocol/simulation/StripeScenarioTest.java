@@ -2,7 +2,10 @@ package io.quorate.protocol.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Lists;
+import com.google.protobuf.ByteString;
 import io.quorate.protocol.evidence.JobOutput;
+import io.quorate.protocol.model.Digests;
 import io.quorate.protocol.model.Names;
 import io.quorate.protocol.wire.Attempt;
 import io.quorate.protocol.wire.FailureKind;
@@ -12,6 +15,8 @@ import io.quorate.protocol.wire.PeerView;
 import io.quorate.protocol.wire.ResultStatement;
 import io.quorate.protocol.wire.Specification;
 import io.quorate.protocol.wire.StripeView;
+import io.quorate.protocol.wire.VoteBatch;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -178,6 +183,42 @@ class StripeScenarioTest {
 
         assertThat(scenario.site("a").bytesInMemory() - before)
                 .isLessThan(350L * job.stripes().tasks());
+    }
+
+    /** The default heap accepts 700,000 tasks, so a liar must not be able to make each take a kilobyte. */
+    @Test
+    void anAgreedTaskTakesUnder600BytesThoughALiarVotesAgainstEveryOne() {
+        scenario = new Scenario(World.Shape.of(1, 50), 3_000);
+        Node liar = scenario.site("d");
+        liar.turnByzantine();
+        FakeJob job = scenario.stripedJob("job", 6, PARTITIONS).sharedBy(2);
+        long before = scenario.site("a").bytesInMemory();
+        scenario.submit(job);
+        scenario.awaitAttempts("a", 6 * 3_000 + 1);
+        ByteString key = Digests.jobKey(job.id(), job.specificationDigest());
+        for (List<Integer> tasks : Lists.partition(
+                IntStream.range(0, job.stripes().tasks()).boxed().toList(), 1_000)) {
+            VoteBatch.Builder votes = VoteBatch.newBuilder().setJobKey(key);
+            List<ByteString> seals = new ArrayList<>();
+            PeerMessage.Builder message = PeerMessage.newBuilder();
+            for (int task : tasks) {
+                for (int error = 1; error <= 4; error++) {
+                    votes.addTasks(task);
+                    seals.add(Digests.seal("d", key, task, job.output(task, error)));
+                }
+                message.getVotingBuilder().addRevealsBuilder().setTask(task).setResult(job.output(task, 5));
+            }
+            votes.setSeals(ByteString.copyFrom(ByteString.copyFrom(seals).toByteArray()));
+            message.getVotingBuilder()
+                    .setJobId(job.id())
+                    .addBatches(scenario.world.keys().sign("d", votes.build()));
+            scenario.world.network().send(liar, "a", message.build());
+        }
+        scenario.pass(1_000);
+
+        assertThat(scenario.view("a", job).getDisputes()).isGreaterThan(6 * 2_900);
+        assertThat(scenario.site("a").bytesInMemory() - before)
+                .isLessThan(600L * job.stripes().tasks());
     }
 
     private void assertSharedEvenlyWithout(String absent, FakeJob job) {

@@ -138,10 +138,13 @@ class TakeoverTimingScenarioTest {
         scenario.site("a").turnByzantine().boasts = true;
         scenario.engine("a").machines().get(0).slots++;
         scenario.strikeOnce("a", map, Defect.NEVER_FINISHES);
-        scenario.submit(job(scenario, 1_000));
+        FakeJob job = scenario.submit(job(scenario, 1_000));
         scenario.pass(takeoverMillis);
 
         assertThat(scenario.engine("c").isBusy()).isTrue();
+        // Two and a half runs of 132 s.
+        assertThat(scenario.awaitCommit(job)).isLessThan(330_000);
+        assertThat(scenario.tasksRunAt("d")).isEmpty();
     }
 
     @Test

@@ -37,6 +37,9 @@ final class World {
     /** Whether a seed gives its jobs stripes, and its liars the lies that need them. */
     boolean drawsStripes;
 
+    /** Whether a seed's liars all hold its jobs up, and lie in the claims that standbys go by. */
+    boolean drawsFalseClaims;
+
     /** Read by each site as it starts. */
     QueueLimits queueLimits = QueueLimits.DEFAULT;
 
