@@ -43,6 +43,9 @@ final class Sweep {
             Sites sites = bench.sites();
             if (!warm || !isNight) {
                 bench.warm(sites);
+                // Until now no site has skipped a line, so the code for that has not been compiled.
+                Assignment first = bench.setting().assignments().get(0);
+                bench.note(input + "/" + first + "/warm-up", sites.run(workload, first::applyTo, Mishap.NONE));
             }
             warm = isNight;
             for (int run = 0; run < bench.setting().runs(); run++) {
