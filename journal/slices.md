@@ -84,5 +84,7 @@ A map also spilled at 256 MiB, which is all that one buffer can address. It now 
 - The sample has at most 4,096 windows, and 64 for a Hadoop or streaming mapper. Input that is sorted needs a few for each slice, so with thousands of partitions it still spills.
 - So does input that cannot be sampled, such as compressed files, if it is sorted or has tens of thousands of maps.
 - At 4,000 partitions there are at most 32 slices. Of a partition beyond about 28 GB, the part of each slice that does not fit is spilled.
+- A Hadoop job with its own key class or comparator, and a streaming job that sorts by fields, sort again in the reduce, and spill there. With one partition of 536 MB and
+  102 MiB for a task, a Hadoop job wrote 1.10 times its intermediate data with `Text` keys, and 2.13 times with a comparator of its own (one run each).
 - A map whose output is larger than its memory spills as before.
 - At the target two sites may vote on a map two maps' time apart, about 28 s. A standby waits 39 s at least. No run has tried that.

@@ -105,7 +105,9 @@ class RandomLayoutsTest {
             String earlier = lines.get(random.nextInt(lines.size()));
             int length = random.nextInt(300) > 0
                     ? random.nextInt(oneOf(2, 20, 70, 130))
-                    : oneOf(600, 8_192, CHUNK_BYTES, 4 * CHUNK_BYTES, Math.min(longest, 9_000)) - 1 + random.nextInt(3);
+                    : oneOf(600, 16_384, CHUNK_BYTES, 4 * CHUNK_BYTES, Math.min(longest, 9_000))
+                            - 1
+                            + random.nextInt(3);
             StringBuilder line = new StringBuilder(earlier.substring(0, Math.min(earlier.length(), length)));
             line.setLength(random.nextInt(line.length() + 1));
             while (line.length() < length) {
@@ -249,6 +251,10 @@ class RandomLayoutsTest {
         List<byte[]> files = new ArrayList<>(List.of(new byte[0]));
         for (int start = 0, end = 0; start < lines.size(); start = end) {
             end = Math.min(lines.size(), start + 1 + random.nextInt(2 * lines.size()));
+            // A file that starts with a byte order mark or with zeros may be refused as UTF-16.
+            while (end < lines.size() && !lines.get(end).matches("(?s)[\\x01-\\xfd]{2}.*")) {
+                end++;
+            }
             boolean lacksEnd = !lines.get(end - 1).isEmpty() && random.nextBoolean();
             ByteArrayOutputStream file = new ByteArrayOutputStream();
             try (OutputStream out = random.nextInt(4) == 0 ? new GZIPOutputStream(file) : file) {
