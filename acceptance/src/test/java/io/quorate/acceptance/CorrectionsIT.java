@@ -96,18 +96,18 @@ class CorrectionsIT {
     @Test
     void aCorrectionOfAPreparedNightMapsOnlyTheChangedFile() {
         Map<String, String> files = Map.of("one", "uno\n", "two", "dos\n", "three", "tres\n");
-        lab.run("lab deliver %s evening", lab.write("evening", files)).expect(0);
-        lab.run("prepare evening" + COUNT).expect(0);
-        lab.run("dataset adopt evening evening").expect(0);
-        Path fix = lab.write("evening-fix", Map.of("two", "due\n"));
-        lab.run("dataset derive evening-c1 --from evening --put %s", fix).expect(0);
+        lab.run("lab deliver %s rectified", lab.write("rectified", files)).expect(0);
+        lab.run("prepare rectified" + COUNT).expect(0);
+        lab.run("dataset adopt rectified rectified").expect(0);
+        Path fix = lab.write("rectified-fix", Map.of("two", "due\n"));
+        lab.run("dataset derive rectified-c1 --from rectified --put %s", fix).expect(0);
 
-        JsonObject reused = lab.run("submit evening-c1 --json --input evening-c1" + COUNT)
+        JsonObject reused = lab.run("submit rectified-c1 --json --input rectified-c1" + COUNT)
                 .expect(0)
                 .json()
                 .getAsJsonObject("reusedMaps");
         assertThat(reused.asMap().values().stream().map(JsonElement::getAsInt)).containsExactlyInAnyOrder(2, 2, 0, 0);
-        assertThat(lab.result("evening-c1")).isEqualTo("due\t1\ntres\t1\nuno\t1\n");
+        assertThat(lab.result("rectified-c1")).isEqualTo("due\t1\ntres\t1\nuno\t1\n");
     }
 
     @Test

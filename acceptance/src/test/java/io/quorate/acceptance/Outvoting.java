@@ -4,6 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.quorate.acceptance.harness.Finished;
 import io.quorate.acceptance.harness.Lab;
+import java.io.IOException;
+import java.io.Writer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Random;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -69,10 +74,19 @@ abstract class Outvoting {
         assertThat(status.attempts()).containsEntry("c", 0).containsEntry("d", 0);
     }
 
+    /** A reduce reads a large partition in slices, so the task that spills is a map whose output exceeds its memory. */
     @Test
-    void aFlipInASpillIsMendedWithoutAStandby() {
-        lab().generate("spilling", "--size 256M");
-        String sort = "--input spilling --job sort --partitions 1 --prefer a,b";
+    void aFlipInASpillIsMendedWithoutAStandby() throws IOException {
+        Path folder = Files.createDirectories(lab().file("spilling"));
+        Random random = new Random(1);
+        try (Writer lines = Files.newBufferedWriter(folder.resolve("lines"))) {
+            for (int line = 0; line < 2_000_000; line++) {
+                lines.write(Long.toHexString(random.nextLong()).repeat(9) + "\n");
+            }
+        }
+        lab().run("lab deliver %s spilling", folder).expect(0);
+        lab().run("dataset adopt spilling spilling").expect(0);
+        String sort = "--input spilling --job sort --split-size 512M --partitions 1 --prefer a,b";
         String faultFree = lab().commit("unspoiled", sort).resultDigest();
         lab().run("lab corrupt a --at spill").expect(0);
 

@@ -163,24 +163,24 @@ class PreparedIT {
 
     @Test
     void aCorrectionOfALargeJobMapsOnlyTheChangedFile() {
-        lab.generate("large", "--size 260M --seed 19");
-        Finished.Status base = lab.commit("large", "--input large" + JOB);
-        assertThat(lab.commit("large-repeat", "--input large" + JOB)
+        lab.generate("unprepared", "--size 260M --seed 19");
+        Finished.Status base = lab.commit("unprepared", "--input unprepared" + JOB);
+        assertThat(lab.commit("unprepared-repeat", "--input unprepared" + JOB)
                         .reusedMaps()
                         .values())
                 .containsOnly(0);
         lab.run(
-                        "dataset derive large-c1 --from large --put %s",
+                        "dataset derive unprepared-c1 --from unprepared --put %s",
                         lab.write("addition", Map.of("addition", "no report\n")))
                 .expect(0);
 
-        Finished.Status corrected = lab.commit("large-c1", "--input large-c1" + JOB);
+        Finished.Status corrected = lab.commit("unprepared-c1", "--input unprepared-c1" + JOB);
 
         assertThat(sum(corrected.reusedMaps())).isEqualTo(2 * base.maps().total());
-        lab.commit("large-c1-audit", "--input large-c1 --no-reuse" + JOB);
-        assertThat(lab.result("large-c1"))
-                .isEqualTo(lab.result("large-c1-audit"))
-                .isNotEqualTo(lab.result("large"));
+        lab.commit("unprepared-c1-audit", "--input unprepared-c1 --no-reuse" + JOB);
+        assertThat(lab.result("unprepared-c1"))
+                .isEqualTo(lab.result("unprepared-c1-audit"))
+                .isNotEqualTo(lab.result("unprepared"));
     }
 
     private static void restart(String site) {

@@ -93,12 +93,12 @@ class StripesIT {
         List<String> lines = IntStream.range(0, 20_000)
                 .mapToObj(n -> n * 7_919 % 20_011 + "\n")
                 .toList();
-        Path folder = lab.write("numbers", Map.of("numbers", String.join("", lines)));
+        Path folder = lab.write("held-by-three", Map.of("numbers", String.join("", lines)));
         List.of("a", "b", "d")
-                .forEach(site ->
-                        lab.run("lab deliver %s numbers --to %s", folder, site).expect(0));
-        lab.run("dataset adopt numbers numbers").expect(0);
-        String sort = "--input numbers --job sort --sharing-sites 4" + IN_STRIPES;
+                .forEach(site -> lab.run("lab deliver %s held-by-three --to %s", folder, site)
+                        .expect(0));
+        lab.run("dataset adopt held-by-three held-by-three").expect(0);
+        String sort = "--input held-by-three --job sort --sharing-sites 4" + IN_STRIPES;
 
         Finished.Status status = lab.commit("three-holders", sort);
         lab.run("lab corrupt a --at map --rate 1").expect(0);
