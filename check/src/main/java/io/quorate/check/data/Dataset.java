@@ -17,6 +17,7 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Random;
+import java.util.function.Function;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import java.util.zip.GZIPInputStream;
@@ -90,11 +91,16 @@ public record Dataset(String name, Path folder, String manifestSha256) {
     }
 
     public static Dataset of(String name, Path folder) {
+        return of(name, folder, file -> "");
+    }
+
+    private static Dataset of(String name, Path folder, Function<Path, String> baseRoot) {
         try {
             ByteString.Output manifest = ByteString.newOutput();
             CodedOutputStream out = CodedOutputStream.newInstance(manifest);
             for (Path file : files(folder)) {
-                out.writeBytes(1, entry(folder.relativize(file).toString(), Files.readAllBytes(file)));
+                out.writeBytes(
+                        1, entry(folder.relativize(file).toString(), Files.readAllBytes(file), baseRoot.apply(file)));
             }
             out.flush();
             byte[] bytes = manifest.toByteString().toByteArray();
@@ -106,6 +112,31 @@ public record Dataset(String name, Path folder, String manifestSha256) {
 
     public Dataset named(String otherName) {
         return new Dataset(otherName, folder, manifestSha256);
+    }
+
+    /** A copy with one file altered, which is also left alone in {@code put}. The sites keep the rest in {@code root}. */
+    public Dataset corrected(String otherName, String root, Path put, Random random) {
+        try {
+            Path copy = folder.resolveSibling(otherName);
+            for (Path file : files(folder)) {
+                Path target = copy.resolve(folder.relativize(file));
+                Files.createDirectories(target.getParent());
+                Files.copy(file, target);
+            }
+            Path altered = of(otherName, copy).alterManyDigits(random);
+            Files.copy(altered, Files.createDirectories(put).resolve(altered.getFileName()));
+            return of(otherName, copy, file -> file.equals(altered) ? "" : root);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    /** As {@link #alterOneDigit}, in so many places that a settlement of the former bytes cannot pass for right. */
+    public Path alterManyDigits(Random random) {
+        for (int count = 0; count < 30; count++) {
+            alterOneDigit(random);
+        }
+        return alterOneDigit(random);
     }
 
     /** Returns the file that it changed. This dataset's digest is then out of date. */
@@ -159,7 +190,7 @@ public record Dataset(String name, Path folder, String manifestSha256) {
         }
     }
 
-    private static ByteString entry(String path, byte[] content) throws IOException {
+    private static ByteString entry(String path, byte[] content, String baseRoot) throws IOException {
         Hasher chunks = Hashing.sha256().newHasher();
         for (int offset = 0; offset < content.length; offset += CHUNK_BYTES) {
             int length = Math.min(CHUNK_BYTES, content.length - offset);
@@ -172,6 +203,9 @@ public record Dataset(String name, Path folder, String manifestSha256) {
             out.writeUInt64(2, content.length);
         }
         out.writeByteArray(3, chunks.hash().asBytes());
+        if (!baseRoot.isEmpty()) {
+            out.writeString(4, baseRoot);
+        }
         out.flush();
         return entry.toByteString();
     }

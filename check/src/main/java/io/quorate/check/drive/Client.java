@@ -103,6 +103,18 @@ record Client(Session session, String name, Duration lifetime) {
         return call(Verb.HASH, path, null, List.of("dataset", "hash", path, "--timeout", BRIEF), null);
     }
 
+    Call prepare(String path, List<String> job) {
+        List<String> arguments = new ArrayList<>(List.of("prepare", path, "--timeout", BRIEF));
+        arguments.addAll(job);
+        return call(Verb.PREPARE, path, null, arguments, null);
+    }
+
+    Call derive(Dataset files, Dataset base, Path put) {
+        List<String> arguments = List.of(
+                "dataset", "derive", files.name(), "--from", base.name(), "--put", put.toString(), "--timeout", BRIEF);
+        return call(Verb.DERIVE, files.name(), files.manifestSha256(), arguments, null);
+    }
+
     Call adopt(Dataset files, String path) {
         List<String> arguments = List.of("dataset", "adopt", files.name(), path, "--timeout", BRIEF);
         return call(Verb.ADOPT, files.name(), files.manifestSha256(), arguments, null);

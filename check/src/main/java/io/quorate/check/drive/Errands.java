@@ -2,6 +2,7 @@ package io.quorate.check.drive;
 
 import static com.google.common.util.concurrent.Uninterruptibles.sleepUninterruptibly;
 
+import com.google.common.base.Splitter;
 import io.quorate.check.data.Dataset;
 import io.quorate.check.data.Specifications;
 import io.quorate.check.data.Specifications.BuiltIn;
@@ -9,6 +10,9 @@ import io.quorate.check.drive.Ledger.Job;
 import io.quorate.check.record.Event.Call;
 import io.quorate.check.record.Event.Ending;
 import io.quorate.check.record.Event.Specification;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -133,6 +137,56 @@ final class Errands {
     }
 
     /**
+     * Part of a night is delivered and prepared. Then the rest comes, and a prepared file changes but keeps its length and
+     * date. The night is settled, one file is corrected in a derived dataset, and a second job supersedes the first.
+     */
+    void prepareAndCorrect(Lab lab) {
+        int stripes = List.of(1, 3, 6, 6).get(random.nextInt(4));
+        int splitBytes = random.nextBoolean() ? 40_000 : 8 << 20;
+        String layout = "--job settlement --partitions 6 --stripes %d --split-size %d --replicas %d"
+                .formatted(stripes, splitBytes, 2 + random.nextInt(2));
+        Path scratch = session.commandLine().scratch();
+        supplier.withOwnData(() -> {
+            Dataset early = Dataset.generate(name("night"), scratch, 400_000, random);
+            String path = "inbox/" + early.name();
+            Path late = early.folder().resolve("late");
+            Path heldBack = scratch.resolve(name("late"));
+            move(late, heldBack);
+            lab.deliver(early.folder(), path);
+            sleepUninterruptibly(SETTLING);
+            client.prepare(path, Splitter.on(' ').splitToList(layout));
+            move(heldBack, late);
+            lab.deliver(late, path + "/late");
+            lab.overwriteQuietly(early.folder(), early.alterManyDigits(random), path);
+            Dataset night = Dataset.of(early.name(), early.folder());
+            if (!adopt(lab, night, path)) {
+                return;
+            }
+            Job first = session.ledger()
+                    .newJob(night, List.of(make.striped(night, BuiltIn.SETTLEMENT, 6, splitBytes, stripes)));
+            finish(first, List.of());
+
+            Path put = scratch.resolve(name("put"));
+            Dataset corrected = night.corrected(name("corrected"), path, put, random);
+            if (insistWithDelivery(lab, night, path, () -> client.derive(corrected, night, put))) {
+                // The other clients do not learn this ID, since they would submit it without the link.
+                String id = name("correction");
+                Specification again = make.striped(corrected, BuiltIn.SETTLEMENT, 6, splitBytes, stripes);
+                client.insist(() -> client.submit(id, again, session.patience(), List.of("--supersedes", first.id())));
+                client.insist(() -> client.get(id, scratch.resolve(id)));
+            }
+        });
+    }
+
+    private static void move(Path from, Path to) {
+        try {
+            Files.move(from, to);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    /**
      * After the adoption, a file changes in every store, and keeps its CRC, length and time. Once a job on it has stalled
      * or ended, the former bytes are put back.
      */
@@ -170,8 +224,12 @@ final class Errands {
     }
 
     private boolean adopt(Lab lab, Dataset files, String path) {
+        return insistWithDelivery(lab, files, path, () -> client.adopt(files, path));
+    }
+
+    private boolean insistWithDelivery(Lab lab, Dataset files, String path, java.util.function.Supplier<Call> bind) {
         return client.insist(() -> {
-                    Call call = client.adopt(files, path);
+                    Call call = bind.get();
                     if (call.exited(4)) {
                         // A site that has lost its disk meanwhile is sent the files again, as its operator would.
                         lab.deliver(files.folder(), path);

@@ -163,6 +163,8 @@ public final class Run {
             List<Runnable> errands = errands(session, supplier, removals);
             Errands courier = new Errands(session, supplier, removals, "courier", forkForErrands());
             errands.add(() -> courier.deliver(lab));
+            Errands clerk = new Errands(session, supplier, removals, "clerk", new Random(options.seed()));
+            errands.add(() -> clerk.prepareAndCorrect(lab));
             Errands porter = new Errands(session, supplier, removals, "porter", forkLate());
             Errands intruder = new Errands(session, supplier, removals, "intruder", forkForLongRuns());
             Finale finale = new Finale(nemesis, intruder, forkForLongRuns(), progress);

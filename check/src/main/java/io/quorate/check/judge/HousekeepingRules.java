@@ -14,7 +14,7 @@ final class HousekeepingRules {
 
     static void datasets(History history, Verdict verdict) {
         for (Call call : history.calls) {
-            if (call.verb() != Verb.ADOPT && call.verb() != Verb.FROM_JOB) {
+            if (!call.verb().bindsDataset() || call.verb() == Verb.PUT) {
                 continue;
             }
             if (call.exited(0)) {

@@ -19,6 +19,7 @@ final class IdentityRules {
         Map<String, Set<String>> listed = listedOutcomes(history);
         history.jobs.forEach((id, calls) -> {
             oneSpecification(history, id, calls, verdict);
+            supersedes(history, id, calls, verdict);
             oneOutcome(history, id, calls, listed.getOrDefault(id, Set.of()), verdict);
             for (Call call : calls) {
                 // A get also exits 2 for a job that has no result, and is judged under SAVED.
@@ -60,6 +61,20 @@ final class IdentityRules {
                         () -> "refused, though the ID is bound to nothing else: " + refused.describe());
             }
         }
+    }
+
+    /** The checker's submissions of one ID all name the same job to supersede, or none. */
+    private static void supersedes(History history, String id, List<Call> calls, Verdict verdict) {
+        List<String> asked = calls.stream()
+                .map(Call::arguments)
+                .filter(words -> words.contains("--supersedes"))
+                .map(words -> words.get(words.indexOf("--supersedes") + 1))
+                .distinct()
+                .toList();
+        history.receiptOf(id)
+                .ifPresent(receipt -> verdict.expect(
+                        receipt.supersedes().equals(asked),
+                        () -> id + " was to supersede " + asked + ", and its receipt names " + receipt.supersedes()));
     }
 
     private static void oneOutcome(History history, String id, List<Call> calls, Set<String> listed, Verdict verdict) {

@@ -36,7 +36,7 @@ final class ProgressRules {
                 call.arguments().contains(history.setup.patienceMillis() + "ms");
             case STATUS, CANCEL -> history.follows(call, Call::showsBinding);
             case JOBS, DATASETS, REMOVE, REMOVE_OUTPUT -> true;
-            case GET, VERIFY, VERIFY_SPOILT, HASH, ADOPT, AMEND, TRESPASS -> false;
+            case GET, VERIFY, VERIFY_SPOILT, HASH, PREPARE, ADOPT, DERIVE, AMEND, TRESPASS -> false;
         };
     }
 
@@ -111,7 +111,8 @@ final class ProgressRules {
             case GET ->
                 call.exit() == 0 ? call.download() != null : List.of(1, 2, 4, 5).contains(call.exit());
             case PUT -> List.of(0, 3, 4).contains(call.exit());
-            case JOBS, DATASETS, REMOVE, REMOVE_OUTPUT, HASH, ADOPT, FROM_JOB -> call.exit() == 0 || call.exit() == 4;
+            case JOBS, DATASETS, REMOVE, REMOVE_OUTPUT, HASH, PREPARE, ADOPT, DERIVE, FROM_JOB ->
+                call.exit() == 0 || call.exit() == 4;
             case AMEND -> call.exit() == 0;
             case SUBMIT_LATE, TRESPASS -> call.exit() == 2 || call.exit() == 4;
             case HADOOP -> call.exit() == 0 ? call.download() != null : call.exit() == 4;

@@ -21,6 +21,7 @@ import java.util.stream.Stream;
 record Receipt(
         String id,
         Wire specification,
+        List<String> supersedes,
         List<Part> parts,
         String resultDigest,
         List<ByteString> countersDigests,
@@ -93,6 +94,9 @@ record Receipt(
         return new Receipt(
                 id,
                 specification,
+                request.message(3).repeated(7).stream()
+                        .map(ByteString::toStringUtf8)
+                        .toList(),
                 parts,
                 Digest.hex(partsDigest(allParts)),
                 countersDigests,

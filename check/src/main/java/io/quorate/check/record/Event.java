@@ -157,7 +157,9 @@ public sealed interface Event {
         PUT,
         REMOVE,
         HASH,
+        PREPARE,
         ADOPT,
+        DERIVE,
         FROM_JOB,
         DATASETS,
         REMOVE_OUTPUT,
@@ -171,7 +173,7 @@ public sealed interface Event {
         TRESPASS;
 
         public boolean bindsDataset() {
-            return this == PUT || this == ADOPT || this == FROM_JOB;
+            return this == PUT || this == ADOPT || this == DERIVE || this == FROM_JOB;
         }
 
         public boolean submits() {

@@ -37,6 +37,11 @@ final class RealRun {
         return read("/stripes.jsonl.gz");
     }
 
+    /** From {@code lab check --seed 1}: a dataset derived from a prepared night, and the job in six stripes on it. */
+    static List<String> oneCorrection() {
+        return read("/correction.jsonl.gz");
+    }
+
     private static List<String> read(String resource) {
         try (InputStream in = new GZIPInputStream(RealRun.class.getResourceAsStream(resource))) {
             return new String(in.readAllBytes(), UTF_8).lines().toList();
