@@ -107,6 +107,10 @@ final class Load {
 
     private Runnable submission(Client actor, Job job, Specification specification, List<String> via) {
         List<String> how = new ArrayList<>(via);
+        if (specification.stripes() < job.specifications().get(0).stripes()) {
+            // Stripes that are left open are the bound job's, and in six stripes 7 partitions are the same job as 12.
+            how.addAll(List.of("--stripes", "1"));
+        }
         if (random.nextInt(3) == 0) {
             how.add("--detach");
         }
