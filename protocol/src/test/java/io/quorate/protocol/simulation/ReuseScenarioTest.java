@@ -47,17 +47,29 @@ class ReuseScenarioTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"ONE_STRIPE, 2", "ONE_STRIPE, 3", "FOUR_OWNERS, 2", "FOUR_OWNERS, 3"})
-    void aWrongKeptMapRunsAgainWithoutATakeover(Sharing sharing, int keepers) {
+    @ValueSource(ints = {2, 3})
+    void aWrongKeptMapOfAStripedJobRunsAgainWithoutATakeover(int keepers) {
+        runWithAWrongKeptMap(Sharing.FOUR_OWNERS, keepers);
+
+        SITES.forEach(site -> assertThat(scenario.explanation(site, job)).doesNotContain("takes over"));
+    }
+
+    /** The quarantine leaves three machines of one core for four reduces, so the site really needs twice its peer's time. */
+    @ParameterizedTest
+    @ValueSource(ints = {2, 3})
+    void aWrongKeptMapThatCostsASiteASecondWaveStartsOnlyTheFirstStandby(int keepers) {
+        runWithAWrongKeptMap(Sharing.ONE_STRIPE, keepers);
+
+        assertThat(scenario.tasksRunAt("d")).isEmpty();
+    }
+
+    private void runWithAWrongKeptMap(Sharing sharing, int keepers) {
         prepare(Setting.TARGET_SHAPED, sharing, keepers);
         scenario.engine("a").kept.put(7, 13L);
-        // The machine goes into quarantine. A site that needed a second wave of reduces without it would really lag.
-        scenario.engine("a").pairsReduces = true;
         scenario.run(job);
 
         assertThat(scenario.tasksRunAt("a")).containsOnlyOnce(7);
         assertThat(scenario.engine("a").kept).doesNotContainKey(7);
-        SITES.forEach(site -> assertThat(scenario.explanation(site, job)).doesNotContain("takes over"));
     }
 
     @ParameterizedTest
