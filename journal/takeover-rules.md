@@ -63,6 +63,8 @@ been started, on gzip files of 487 and 313 MB beside three small ones, and with 
 ## What remains
 
 - We expected the code to shrink. The timers went, but comparing sites across stripes and jobs took their place: about 720 lines of code became about 790.
+- A site that withholds one early map, and runs the others at full pace, is now replaced after 141 s of a job whose maps take 130 s. It was replaced after 27 s, and a test
+  that demanded this was loosened. Until its maps end, such a site looks like a correct one that runs that map last. The worst case is the same, since the liar could always withhold its last map.
 - A cold site may end 8 s late, and no more; one case in the table, with two owners, just passes that and starts a standby. A longer `timing.allowance` adds as much to a liar's time.
 - A site whose share is a fifth heavier than every other's, and that is also a fifth slower, is over 40% late. A long job that is nearly all maps then starts a standby near its end.
 - In the simulation a site's stripes do not wait for each other between rounds, as they may in the engine.
