@@ -43,6 +43,9 @@ final class Preparation {
 
     private static final long LEAST_ASSUMED_BYTES = 4L << 30;
 
+    /** If so much input leaves a stripe empty, its keys really are alike. */
+    private static final long AMPLE_SAMPLE_BYTES = 1 << 20;
+
     /** A sample takes seconds, but may have to wait for a cold engine or for an earlier call. */
     private static final Duration LONGEST_SAMPLE = Duration.ofMinutes(5);
 
@@ -144,12 +147,22 @@ final class Preparation {
             warnings.add("nothing is mapped yet, because too few sites have the same file under " + root);
             return Optional.empty();
         }
-        return cut(CutStripes.newBuilder()
-                        .setRoot(root)
-                        .setSpecification(layout)
-                        .addAllFiles(files)
-                        .build())
-                .map(starts -> layout.toBuilder().addAllStripeStarts(starts).build());
+        Optional<List<ByteString>> starts = cut(CutStripes.newBuilder()
+                .setRoot(root)
+                .setSpecification(layout)
+                .addAllFiles(files)
+                .build());
+        if (starts.isPresent() && isPremature(starts.get(), files)) {
+            warnings.add("nothing is mapped yet, because too little has arrived under " + root + " to cut the stripes");
+            return Optional.empty();
+        }
+        return starts.map(cuts -> layout.toBuilder().addAllStripeStarts(cuts).build());
+    }
+
+    /** A file that has only begun to arrive has too few keys to give each stripe one. The cuts would last all night. */
+    static boolean isPremature(List<ByteString> starts, List<ManifestFile> sample) {
+        return starts.stream().filter(start -> !start.isEmpty()).distinct().count() < starts.size()
+                && sample.stream().mapToLong(ManifestFile::getLengthBytes).sum() < AMPLE_SAMPLE_BYTES;
     }
 
     /**

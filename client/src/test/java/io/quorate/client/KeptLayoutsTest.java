@@ -91,6 +91,19 @@ class KeptLayoutsTest extends WithFakeSites {
                 .containsExactlyInAnyOrderElementsOf(behind.getFilesList());
     }
 
+    @Test
+    void theFirstFewBytesOfANightDoNotFixItsStripes() {
+        List<ManifestFile> begun = sample(Map.of("early", 10L)).getFilesList();
+        List<ManifestFile> ample = sample(Map.of("early", 1L << 20)).getFilesList();
+        ByteString key = ByteString.copyFromUtf8("key");
+
+        assertThat(Preparation.isPremature(List.of(ByteString.EMPTY), begun)).isTrue();
+        assertThat(Preparation.isPremature(List.of(key, key), begun)).isTrue();
+        assertThat(Preparation.isPremature(List.of(key, key.concat(key)), begun))
+                .isFalse();
+        assertThat(Preparation.isPremature(List.of(key, key), ample)).isFalse();
+    }
+
     private static FileSample sample(Map<String, Long> lengths) {
         FileSample.Builder sample = FileSample.newBuilder();
         lengths.forEach((path, length) ->
