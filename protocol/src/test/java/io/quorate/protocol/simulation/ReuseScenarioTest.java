@@ -47,9 +47,9 @@ class ReuseScenarioTest {
     }
 
     @ParameterizedTest
-    @ValueSource(ints = {2, 3})
-    void aWrongKeptMapOfAStripedJobRunsAgainWithoutATakeover(int keepers) {
-        runWithAWrongKeptMap(Sharing.FOUR_OWNERS, keepers);
+    @CsvSource({"FOUR_OWNERS, 2, 1", "FOUR_OWNERS, 3, 1", "ONE_STRIPE, 2, 2", "ONE_STRIPE, 3, 2"})
+    void aWrongKeptMapRunsAgainWithoutATakeoverIfTheOtherMachinesKeepUp(Sharing sharing, int keepers, int cores) {
+        runWithAWrongKeptMap(sharing, keepers, cores);
 
         SITES.forEach(site -> assertThat(scenario.explanation(site, job)).doesNotContain("takes over"));
     }
@@ -58,18 +58,22 @@ class ReuseScenarioTest {
     @ParameterizedTest
     @ValueSource(ints = {2, 3})
     void aWrongKeptMapThatCostsASiteASecondWaveStartsOnlyTheFirstStandby(int keepers) {
-        runWithAWrongKeptMap(Sharing.ONE_STRIPE, keepers);
+        prepare(Setting.TARGET_SHAPED, Sharing.ONE_STRIPE, keepers);
+        long faultFreeMillis = scenario.run(job);
 
+        assertThat(runWithAWrongKeptMap(Sharing.ONE_STRIPE, keepers, 1)).isLessThan(2 * faultFreeMillis);
         assertThat(scenario.tasksRunAt("d")).isEmpty();
     }
 
-    private void runWithAWrongKeptMap(Sharing sharing, int keepers) {
+    private long runWithAWrongKeptMap(Sharing sharing, int keepers, int cores) {
         prepare(Setting.TARGET_SHAPED, sharing, keepers);
         scenario.engine("a").kept.put(7, 13L);
-        scenario.run(job);
+        scenario.engine("a").machines().forEach(machine -> machine.slots = cores);
+        long millis = scenario.run(job);
 
         assertThat(scenario.tasksRunAt("a")).containsOnlyOnce(7);
         assertThat(scenario.engine("a").kept).doesNotContainKey(7);
+        return millis;
     }
 
     @ParameterizedTest
