@@ -4,7 +4,7 @@ Date: 2027-01-05
 Status: Stands.
 Problem: A fault at the end of a job costs a second whole run, because one standby redoes everything while the fourth site idles.
 Options: Cut the job into independent stripes, and let two sites own them all (A), or give each pair of sites a share (B).
-Result: B is the default, and A is `--sharing-sites 2`. In simulation a dark site costs 0.52 of what it did under B, and 0.80 under A. Where disks set the pace, it costs 0.87 and 0.92.
+Result: B is the default, and A is `--sharing-sites 2`. Measured, the worst fault costs 0.88 of what it did under B and 1.01 under A, and B takes 1.8 times the CPU. The aim of 0.65 is missed; the simulation had promised 0.52 and 0.80.
 
 ## How we knew
 
@@ -42,6 +42,39 @@ B loses in one cell. When a site corrupts its maps halfway through a slow scan, 
 run up to 200 disputed maps again, and each of those is a whole shared scan.
 
 **These figures are only as good as the 0.59.** The first real runs were far from it: a site that kept half of the lines took longer than one that kept all.
+
+## Measured
+
+The standard setting at `6356e9a`, in turn with `2e777a8`; medians of three runs. [docs/performance.md](../docs/performance.md#stripes) has the ranges, the other nights and the bars,
+and [stripes.txt](../bench/results/stripes.txt) has every run.
+
+| | No fault, s | Dark, s | Garbage, s | Core-seconds a GB without a fault, hashing included |
+|---|---|---|---|---|
+| Before | 7.72 | 15.7 | 16.2 | 10.5 |
+| A | 9.67 | 16.3 | | 13.3 |
+| B | 8.46 | 14.2 | 12.0 | 18.6 |
+| One stripe | 9.24 | | | 12.8 |
+| One stripe and three replicas | | 10.2 | | |
+
+B beats A by the main number, but it stays above 0.8 of the time before, which was our threshold for keeping stripes at all. A third replica does better than either here.
+One traced run under B, at `1c53bf4`, shows why:
+
+| Until, s | |
+|---|---|
+| 0.3 | The job is bound |
+| 6.8 | The maps, which keep half of the lines. Maps that keep all of them end at 5.3 s when only two sites are busy |
+| 8.5 | Each site's own reduces. The victim goes dark at 7.6 s, and the survivors begin its stripes as soon as their own have ended |
+| 13.8 | Each survivor scans the input again, for one stripe |
+| 13.9 | The statements and the register |
+
+So half of the lines cost about a whole run, and a sixth costs over half of one. The predictions were 0.59 and 0.29. There are two causes. [The scan](a-cheaper-scan.md) costs twice what the prototype's did.
+And sites on one machine slow each other down: the same work took 1.19 times the CPU when four sites did it as when two did. With 4 cores a site, which leaves half of the machine idle, a dark site cost 0.78 of the time before.
+
+Tuning took B with a dark site from 15.1 s to 14.2, and A from 19.4 to 16.3; each first figure is a single run. Fewer partitions changed nothing, and the collector used under 1% of the CPU.
+
+**The worst moment.** At a site's first statement three stripes are lost, and at its last only one, but the takeover starts later. In the final runs the first was worse, 14.2 s against 12.8.
+In single runs before, the last statement took 14.9 s, the first 11.6 to 13.8 by victim, and garbage at four moments at most 13.1. The benchmark used to miss the moment of a statement,
+because the victim's proposal of the outcome carried it. The victim now also stays out of the register once the job is bound, and no strike at a statement has missed since.
 
 ## What we guessed wrong
 
