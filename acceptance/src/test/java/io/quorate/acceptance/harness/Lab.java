@@ -29,13 +29,14 @@ import java.util.stream.Stream;
  * A lab in a home of its own, driven through {@code ./quorate} as a user would. Thread-safe.
  *
  * <p>One lab runs at a time, since a small machine holds no more. Asking for other options takes the last one
- * down, as does the end of the JVM. Tests that share a lab must use different names, and leave it healthy.
+ * down, as does the end of the JVM. The tests of one class share a lab, so they must use different names, and leave it healthy.
  */
 public final class Lab {
     private static final Duration LIMIT = Duration.ofMinutes(3);
     private static final long BETWEEN_LOOKS_MILLIS = 100;
 
     private static Optional<Lab> current = Optional.empty();
+    private static Class<?> lastCaller = Lab.class;
 
     static {
         Runtime.getRuntime().addShutdownHook(new Thread(Lab::takeDown));
@@ -48,9 +49,16 @@ public final class Lab {
         this.options = options;
     }
 
-    /** The running lab if it has these options of {@code lab up}, or else a new one. */
+    /**
+     * The running lab if the calling class asked for it with these options of {@code lab up}, or else a new one. Which
+     * classes meet in one JVM varies from run to run, so they share no lab: their names would clash only now and then.
+     */
     public static synchronized Lab shared(String options) {
-        return current.filter(lab -> lab.options.equals(options)).orElseGet(() -> fresh(options));
+        Class<?> caller = StackWalker.getInstance(StackWalker.Option.RETAIN_CLASS_REFERENCE)
+                .getCallerClass();
+        boolean sameClass = caller.equals(lastCaller);
+        lastCaller = caller;
+        return current.filter(lab -> sameClass && lab.options.equals(options)).orElseGet(() -> fresh(options));
     }
 
     public static synchronized Lab fresh(String options) {
