@@ -234,6 +234,13 @@
       <version>1.9.3</version>
       <scope>test</scope>
     </dependency>
+    <!-- For @ExpectedToFail, which marks the test of a known bug. -->
+    <dependency>
+      <groupId>org.junit-pioneer</groupId>
+      <artifactId>junit-pioneer</artifactId>
+      <version>2.3.0</version>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 
   <build>
