@@ -31,6 +31,7 @@ final class Liar {
     private final Node node;
     private final Forger forger;
     private final Equivocator equivocator;
+    private final Guesser guesser;
     private final List<PeerMessage> kept = new ArrayList<>();
     private Mutator mutator;
 
@@ -54,6 +55,8 @@ final class Liar {
 
     /** It signs its peers' votes as its own. */
     boolean echoes;
+    /** It lets the {@link Guesser} second its peers' errors. */
+    boolean guesses;
     /** It lets the {@link Equivocator} speak for it in the register. */
     boolean equivocates;
     /** Its heartbeats say that it runs every job and all is well. */
@@ -66,6 +69,7 @@ final class Liar {
         this.node = node;
         forger = new Forger(world, node.site());
         equivocator = new Equivocator(world, node.site());
+        guesser = new Guesser(world, node);
         victims = world.federation().sites();
     }
 
@@ -73,6 +77,9 @@ final class Liar {
         keep(message);
         if (echoes && message.hasVoting() && !world.node(from).isByzantine()) {
             echo(message.getVoting());
+        }
+        if (guesses && message.hasVoting() && !world.node(from).isByzantine()) {
+            guesser.received(world.node(from), message.getVoting());
         }
         if (equivocates && !world.node(from).isByzantine()) {
             equivocator
