@@ -13,6 +13,9 @@ import java.util.List;
 public final class Digests {
     public static final int BYTES = 32;
 
+    /** Of a pledge and of its nonce. To open a pledge with a result that one learns later takes 2^128 hashes. */
+    public static final int PLEDGE_BYTES = 16;
+
     private Digests() {}
 
     public static ByteString sha256(ByteString bytes) {
@@ -67,7 +70,7 @@ public final class Digests {
         return new Hasher("quorate job").add(jobId).add(specificationDigest).finish();
     }
 
-    /** A vote. Making or checking one takes the result, so it cannot be copied. A guess at the result can be checked. */
+    /** A vote. Making or checking one takes the result, so it cannot be copied. A guess can be checked: see {@link #pledge}. */
     public static ByteString seal(String site, ByteString jobKey, int task, TaskResult result) {
         Hasher hasher = new Hasher("quorate seal")
                 .add(site)
@@ -78,6 +81,25 @@ public final class Digests {
                 .add(result.getPartSha256())
                 .add(result.getFailureValue());
         return (result.getHasCounters() ? hasher.add(1) : hasher).finish();
+    }
+
+    /** Hides a seal, and so a result, from whoever lacks the nonce. */
+    public static ByteString pledge(ByteString nonce, ByteString seal) {
+        return shortened(new Hasher("quorate pledge").add(nonce).add(seal));
+    }
+
+    /** One for each result, so that opening a pledge tells nothing of the site's next. */
+    public static ByteString nonce(ByteString secret, ByteString seal) {
+        return shortened(new Hasher("quorate nonce").add(secret).add(seal));
+    }
+
+    private static ByteString shortened(Hasher hasher) {
+        return ByteString.copyFrom(hasher.finish().toByteArray(), 0, PLEDGE_BYTES);
+    }
+
+    /** A vote that no result opens. With it a site admits that the result that it pledged has lost. */
+    public static ByteString concession(String site, ByteString jobKey, int task) {
+        return new Hasher("quorate concession").add(site).add(jobKey).add(task).finish();
     }
 
     /** Of a job's totals, in order of name. Empty if it has none. */

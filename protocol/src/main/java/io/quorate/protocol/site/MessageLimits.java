@@ -48,6 +48,11 @@ public final class MessageLimits {
             .put("JobProgress.job_id", NAME)
             .put("JobProgress.stepped_aside", TEXT)
             .put("VotingMessage.job_id", NAME)
+            .put("Pledge.digest", Digests.PLEDGE_BYTES)
+            .put("Pledge.nonce", Digests.PLEDGE_BYTES)
+            .put("Disclosure.pledge", Digests.PLEDGE_BYTES)
+            .put("Disclosure.peer", NAME)
+            .put("Disclosure.held", Digests.BYTES)
             .put("TaskResult.digest", Digests.BYTES)
             .put("TaskResult.part_sha256", Digests.BYTES)
             .put("JobResult.job_id", NAME)
@@ -92,6 +97,11 @@ public final class MessageLimits {
             .put("JobResult.parts", Limits.MAX_PARTITIONS)
             .put("VotingMessage.reveals", 4_096)
             .put("VotingMessage.disputed", 4_096)
+            // A page of pledges, and one of openings.
+            .put("VotingMessage.pledges", 8_192)
+            // For the journal only.
+            .put("VotingMessage.disclosures", 0)
+            .put("Disclosure.held", 0)
             .put("Standing.polka", Federation.MAX_SITES)
             .put("Listing.names", 1_024)
             .put("Fetch.names", 128)

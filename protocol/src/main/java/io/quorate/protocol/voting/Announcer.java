@@ -1,15 +1,20 @@
 package io.quorate.protocol.voting;
 
 import com.google.common.collect.Lists;
+import com.google.protobuf.ByteString;
 import io.quorate.protocol.core.Context;
 import io.quorate.protocol.voting.VoteBatches.Sealed;
 import io.quorate.protocol.wire.JobProgress;
 import io.quorate.protocol.wire.PeerMessage;
+import io.quorate.protocol.wire.Pledge;
 import io.quorate.protocol.wire.Reveal;
 import io.quorate.protocol.wire.Signed;
 import io.quorate.protocol.wire.VotingMessage;
 import java.util.ArrayList;
+import java.util.Collection;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
@@ -22,11 +27,15 @@ final class Announcer {
     /** @param informed the sites whose own votes show that they have the result */
     private record Revelation(Reveal reveal, Set<String> informed) {}
 
+    private record Opening(String peer, Pledge pledge) {}
+
     private final Context context;
     private final BoundJob job;
     private final Tallies tallies;
     private final VoteLog log;
     private final Pacer pacer;
+    private final List<Pledge> pledges = new ArrayList<>();
+    private final List<Opening> openings = new ArrayList<>();
     private final List<Sealed> votes = new ArrayList<>();
     private final List<Revelation> revelations = new ArrayList<>();
     private final List<Integer> disputes = new ArrayList<>();
@@ -49,6 +58,14 @@ final class Announcer {
     void resume(long earlierSentBytes) {
         announced.setMessages(1);
         sentBytes = earlierSentBytes;
+    }
+
+    void pledge(Pledge withoutNonce) {
+        pledges.add(withoutNonce);
+    }
+
+    void open(String peer, Pledge withNonce) {
+        openings.add(new Opening(peer, withNonce));
     }
 
     void vote(Sealed vote) {
@@ -105,7 +122,12 @@ final class Announcer {
     }
 
     private int waiting() {
-        return votes.size() + revelations.size() + disputes.size() + statements.size();
+        return pledges.size()
+                + openings.size()
+                + votes.size()
+                + revelations.size()
+                + disputes.size()
+                + statements.size();
     }
 
     private void broadcastNext() {
@@ -120,13 +142,25 @@ final class Announcer {
             common.addBatches(batch);
         }
         List<Revelation> revealed = take(revelations);
+        List<Pledge> pledged = take(pledges);
+        List<Opening> opened = take(openings);
         for (String peer : context.peers()) {
-            VotingMessage.Builder message = common.clone();
+            VotingMessage.Builder message = common.clone().addAllPledges(pledgesFor(peer, pledged, opened));
             revealed.stream()
                     .filter(each -> !each.informed().contains(peer))
                     .forEach(each -> message.addReveals(each.reveal()));
             send(peer, message);
         }
+    }
+
+    /** An opening takes the place of its pledge. */
+    private static Collection<Pledge> pledgesFor(String peer, List<Pledge> pledged, List<Opening> opened) {
+        Map<ByteString, Pledge> byDigest = new LinkedHashMap<>();
+        pledged.forEach(pledge -> byDigest.put(pledge.getDigest(), pledge));
+        opened.stream()
+                .filter(opening -> opening.peer().equals(peer))
+                .forEach(opening -> byDigest.put(opening.pledge().getDigest(), opening.pledge()));
+        return byDigest.values();
     }
 
     private static <T> List<T> take(List<T> waiting) {

@@ -1,6 +1,7 @@
 package io.quorate.protocol.voting;
 
 import com.google.protobuf.ByteString;
+import io.quorate.protocol.model.Digests;
 import io.quorate.protocol.wire.Signed;
 import io.quorate.protocol.wire.TaskResult;
 import java.util.ArrayList;
@@ -10,8 +11,9 @@ import java.util.SortedMap;
 import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 
-/** The votes on one task, and the results that someone has said might open them. */
+/** The votes and pledges on one task, and the results that someone has said might open them. */
 final class Ballot {
     /** The newest are kept: a site that was wrong for hours must be heard once it is mended. */
     static final int MAX_VOTES_PER_SITE = 4;
@@ -23,6 +25,7 @@ final class Ballot {
     private final int task;
     private final List<Vote> votes = new ArrayList<>(2);
     private final SortedMap<String, TaskResult> candidates = new TreeMap<>();
+    private Pledges pledges = new Pledges();
 
     Ballot(BoundJob job, int task) {
         this.job = job;
@@ -55,19 +58,75 @@ final class Ballot {
         return votes.stream().filter(vote -> vote.site().equals(site)).toList();
     }
 
-    /** How many votes and proposed results of the site are kept. */
+    Pledges pledges() {
+        return pledges;
+    }
+
+    void dropPledges() {
+        pledges = new Pledges();
+    }
+
+    /** How many votes, pledges and proposed results of the site are kept. */
     int entriesOf(String site) {
-        int entries = candidates.containsKey(site) ? 1 : 0;
+        int entries = (candidates.containsKey(site) ? 1 : 0) + pledges.of(site).size();
         for (Vote vote : votes) {
             entries += vote.site().equals(site) ? 1 : 0;
         }
         return entries;
     }
 
-    SortedSet<String> voters() {
-        SortedSet<String> voters = new TreeSet<>();
-        votes.forEach(vote -> voters.add(vote.site()));
-        return voters;
+    /** The sites that have pledged or voted. */
+    SortedSet<String> participants() {
+        SortedSet<String> sites = comparable();
+        pledges.all().forEach(pledge -> sites.add(pledge.site()));
+        return sites;
+    }
+
+    /** The sites whose result this site can compare with its own: they have voted, or opened a pledge. */
+    SortedSet<String> comparable() {
+        SortedSet<String> sites = new TreeSet<>();
+        votes.forEach(vote -> sites.add(vote.site()));
+        pledges.all().stream().filter(Pledges.Entry::isOpened).forEach(pledge -> sites.add(pledge.site()));
+        return sites;
+    }
+
+    /** How many different results the site is known to have had, at least. */
+    int resultsOf(String site) {
+        return Math.max(votesOf(site).size(), pledges.of(site).size());
+    }
+
+    /** The site's seals and pledges. */
+    List<ByteString> digestsOf(String site) {
+        return Stream.concat(
+                        votesOf(site).stream().map(Vote::seal),
+                        pledges.of(site).stream().map(Pledges.Entry::digest))
+                .toList();
+    }
+
+    /** Those of the site's seals and opened pledges that are for this result. */
+    List<ByteString> matchesOf(String site, TaskResult result) {
+        return compare(site, result, true);
+    }
+
+    /** Whether the site has a seal or an opened pledge that is not for this result. */
+    boolean contradicts(String site, TaskResult result) {
+        return !compare(site, result, false).isEmpty();
+    }
+
+    private List<ByteString> compare(String site, TaskResult result, boolean equal) {
+        ByteString seal = job.seal(site, task, result);
+        List<ByteString> found = new ArrayList<>(2);
+        for (Vote vote : votes) {
+            if (vote.site().equals(site) && vote.seal().equals(seal) == equal) {
+                found.add(vote.seal());
+            }
+        }
+        for (Pledges.Entry pledge : pledges.of(site)) {
+            if (pledge.isOpened() && pledge.digest().equals(Digests.pledge(pledge.nonce(), seal)) == equal) {
+                found.add(pledge.digest());
+            }
+        }
+        return found;
     }
 
     /** At most one vote of each site, since a site has one seal for a result and no vote is kept twice. */
@@ -88,10 +147,10 @@ final class Ballot {
         return supporters;
     }
 
-    /** The sites that voted, but never for this result. */
+    /** The sites that voted or opened a pledge, but never for this result. */
     SortedSet<String> against(TaskResult result) {
-        SortedSet<String> against = voters();
-        against.removeAll(supporters(result));
+        SortedSet<String> against = comparable();
+        against.removeIf(site -> !matchesOf(site, result).isEmpty());
         return against;
     }
 

@@ -47,11 +47,14 @@ final class Chart {
         job.active().forEach(site -> rows.get(site).running = true);
     }
 
-    /** A site votes again only when it has run the task again, with another result. */
-    void voted(String site, int task) {
+    /** @param isAnother the site has run the task again, with another result */
+    void voted(String site, int task, boolean isAnother) {
         votedAtMillis = clock.millis();
         Row row = rows.get(site);
-        (row.voted.get(task) ? row.rerun : row.voted).set(task);
+        row.voted.set(task);
+        if (isAnother) {
+            row.rerun.set(task);
+        }
     }
 
     void ranAgainHere(int task) {

@@ -50,8 +50,8 @@ final class Diagnosis {
     boolean showsNondeterminism(int task) {
         Ballot ballot = tally.ballot(task);
         boolean shows = tally.settled(task).isEmpty()
-                && ballot.voters().stream()
-                                .filter(site -> ballot.votesOf(site).size() >= VOTES_THAT_SHOW_RANDOMNESS)
+                && ballot.participants().stream()
+                                .filter(site -> ballot.resultsOf(site) >= VOTES_THAT_SHOW_RANDOMNESS)
                                 .count()
                         >= federation.correctMajority();
         if (shows && nondeterministicTask().isEmpty()) {
@@ -108,14 +108,14 @@ final class Diagnosis {
                             .formatted(Texts.seconds(progress.millisWithoutProgress())));
         }
         return tally.unagreed().stream()
-                .filter(task -> !tally.ballot(task).voters().isEmpty())
+                .filter(task -> !tally.ballot(task).participants().isEmpty())
                 .mapToObj(task ->
                         "no %d sites agree on %s after %s, and only sites %s have voted on it. It is retried; look at the other sites, and for random numbers or clocks in the job"
                                 .formatted(
                                         federation.witnesses(),
                                         job.describe(task),
                                         Texts.seconds(progress.millisWithoutProgress()),
-                                        Texts.list(tally.ballot(task).voters())))
+                                        Texts.list(tally.ballot(task).participants())))
                 .findFirst();
     }
 
@@ -125,7 +125,7 @@ final class Diagnosis {
         BitSet unagreed = tally.unagreed();
         List<String> tasks = unagreed.stream()
                 .filter(task -> findings.disputed().get(task)
-                        && tally.ballot(task).voters().containsAll(present))
+                        && tally.ballot(task).participants().containsAll(present))
                 .mapToObj(job::describe)
                 .toList();
         if (tasks.isEmpty()) {

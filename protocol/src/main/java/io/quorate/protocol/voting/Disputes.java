@@ -1,6 +1,7 @@
 package io.quorate.protocol.voting;
 
 import io.quorate.protocol.core.Context;
+import io.quorate.protocol.voting.Pledger.Support;
 import java.util.List;
 
 /**
@@ -18,6 +19,7 @@ final class Disputes {
     private final Recovery recovery;
     private final Standby standby;
     private final Findings findings;
+    private boolean areStandbysSpent;
 
     Disputes(
             Context context,
@@ -40,6 +42,14 @@ final class Disputes {
 
     /** Compares this site's result with the votes of the others. */
     void examine(int task) {
+        Support support = voter.support(task);
+        recovery.supported(task, support == Support.BLIND);
+        if (support == Support.BLIND) {
+            return;
+        }
+        if (needsASecondRun(support)) {
+            recovery.reproduce(task);
+        }
         if (lineup.disputesOf(self).get(task)) {
             recovery.review(task);
             return;
@@ -55,12 +65,37 @@ final class Disputes {
             recovery.dispute(task);
             lineup.disputesOf(self).set(task);
             follow(task);
+        } else if (!opponents.isEmpty() && support != Support.TOO_LITTLE) {
+            recovery.reproduce(task);
+        }
+    }
+
+    /** A second run lets this site vote without its peers. It waits while something cheaper may be on its way. */
+    private boolean needsASecondRun(Support support) {
+        return switch (support) {
+            case TOO_LITTLE, BLIND -> false;
+            case INFORMED -> lineup.heedsStandbys();
+            case INFORMED_BY_AN_ENDED_JOB -> true;
+            case PERHAPS_INFORMED -> areStandbysSpent;
+        };
+    }
+
+    /** A site that has lost its journal would have to run every open task twice, so it leaves them to the standbys first. */
+    void watchStandbys() {
+        if (!areStandbysSpent
+                && lineup.heedsStandbys()
+                && (standby.progress().isBeyondEveryStandby(job.order().size())
+                        || job.order().stream()
+                                .skip(job.replicas())
+                                .allMatch(site -> site.equals(self) || lineup.isAbsent(site) || lineup.hasRun(site)))) {
+            areStandbysSpent = true;
+            tally.unagreed().stream().forEach(this::examine);
         }
     }
 
     /** A tie-breaker's dispute calls in the next standby, and the vote that it has missed may be the one that opens. */
     private boolean lacksAVoteOfTheTie(int task) {
-        return !lineup.heeds(self) && !tally.ballot(task).voters().containsAll(job.active());
+        return !lineup.heeds(self) && !tally.ballot(task).comparable().containsAll(job.active());
     }
 
     void announcedBy(String peer, int task) {
@@ -74,7 +109,7 @@ final class Disputes {
     void heedStandbys() {
         lineup.heedStandbys();
         tally.unagreed().stream().forEach(task -> {
-            tally.ballot(task).voters().forEach(site -> standby.voted(site, task));
+            tally.ballot(task).participants().forEach(site -> standby.voted(site, task));
             examine(task);
         });
         job.order().forEach(site -> lineup.disputesOf(site).stream().forEach(this::follow));

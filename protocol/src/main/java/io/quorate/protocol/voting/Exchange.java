@@ -34,7 +34,7 @@ final class Exchange {
         if (streams.get(peer).mayAnswer()) {
             int sequence = announcer.announced().getMessages();
             new Resender(context, job, tallies)
-                    .answer(request, ownDisputes, statements)
+                    .answer(peer, request, ownDisputes, statements)
                     .forEach(page -> announcer.send(peer, page.setSequence(sequence)));
         }
     }

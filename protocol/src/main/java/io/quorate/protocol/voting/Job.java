@@ -93,6 +93,7 @@ final class Job {
         Map<Integer, Committed> certificates = new HashMap<>();
         for (VotingMessage entry : entries) {
             intake.fromJournal(entry);
+            site.exposure().recall(job.id(), entry);
             tallies.all().forEach(Tally::compact);
             if (entry.hasCertificate()) {
                 certificates.put(entry.getStripe(), entry.getCertificate());

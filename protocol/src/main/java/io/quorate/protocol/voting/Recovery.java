@@ -37,12 +37,17 @@ final class Recovery {
     private final LocalResults results;
     private final EngineRequests engine;
     private final Findings findings;
+    private final Trust trust;
     private final BitSet wanted = new BitSet();
     private final BitSet toReview = new BitSet();
     private final BitSet disputed = new BitSet();
     /** The tasks that were run again because of a dispute, until they are agreed and the engine has answered. */
     private final BitSet redone = new BitSet();
 
+    /** The open tasks whose result f peers had blindly. No dispute can show it wrong. */
+    private final BitSet supported = new BitSet();
+
+    private final BitSet toReproduce = new BitSet();
     private final BitSet failed = new BitSet();
     private final BitSet awaitingTieBreak = new BitSet();
     private final BitSet paused = new BitSet();
@@ -61,7 +66,9 @@ final class Recovery {
             Tally tally,
             LocalResults results,
             EngineRequests engine,
-            Findings findings) {
+            Findings findings,
+            Trust trust) {
+        this.trust = trust;
         this.job = job;
         this.layout = job.layout();
         this.federation = federation;
@@ -126,6 +133,19 @@ final class Recovery {
         awaitingTieBreak.set(task, task < layout.maps());
     }
 
+    void supported(int task, boolean blindly) {
+        if (supported.get(task) && !blindly) {
+            review(task);
+        }
+        supported.set(task, blindly);
+    }
+
+    /** Enough peers have this site's result, but they may have learned it here, so it must be computed again. */
+    void reproduce(int task) {
+        toReproduce.set(task);
+        review(task);
+    }
+
     /** The stripe is stuck, so perhaps no standby can break the ties. */
     void stopAwaitingTieBreaks() {
         toReview.or(awaitingTieBreak);
@@ -134,6 +154,7 @@ final class Recovery {
 
     void agreed(int task) {
         disputed.clear(task);
+        toReproduce.clear(task);
         redone.set(task, redone.get(task) && engine.isUnanswered(task));
         if (stuck.get(task) && results.matches(task)) {
             if (changedByProbe.get(task)) {
@@ -221,11 +242,20 @@ final class Recovery {
         } else if (Tally.isFailure(latest.get().getResult())) {
             // Voted. If too few others fail alike, the cause may be here, and may pass.
             redo(task, false);
-        } else if (disputed.get(task) && !awaitsTieBreak(task)) {
+        } else if (!supported.get(task) && !awaitsTieBreak(task)) {
+            settleDoubt(task, state);
+        }
+    }
+
+    private void settleDoubt(int task, TaskState state) {
+        if (disputed.get(task)) {
             // After the same result twice, it is the other site's turn to change its mind,
             // unless a probe has just shown that this site is mended.
-            redone.set(task);
+            // A third site's opening comes just before the agreement that it leads to, so that run is no sign yet.
+            redone.set(task, !awaitingTieBreak.get(task) || state.redos() > 0);
             redo(task, state.timesAlike() < 2 || state.redos() == 0);
+        } else if (toReproduce.get(task) && !state.isReproduced(trust)) {
+            redo(task, true);
         }
     }
 
@@ -240,9 +270,15 @@ final class Recovery {
         }
     }
 
-    /** A standby can run a map alone, so a disputed map waits for its vote. A reduce would need every map. */
+    /**
+     * A standby can run a map alone, so a disputed map waits for its result. A reduce would need every map. A few kept maps
+     * do not wait: the reducers are about to start, and would have read the wrong output before the tie was broken.
+     */
     private boolean awaitsTieBreak(int task) {
-        return awaitingTieBreak.get(task) && tally.ballot(task).voters().size() <= federation.witnesses();
+        boolean isKept = results.state(task).latest().filter(Attempt::getReused).isPresent();
+        return awaitingTieBreak.get(task)
+                && !(isKept && disputed.cardinality() <= Standby.FEW_TIES)
+                && tally.ballot(task).comparable().size() <= federation.witnesses();
     }
 
     private void redo(int task, boolean worthwhileNow) {
@@ -276,7 +312,12 @@ final class Recovery {
                     task, "is run again, if possible on another machine than " + Texts.list(state.suspects()) + ".");
         }
         state.countRedo();
-        engine.ask(task, wrong, state.suspects());
+        // Where the suspects are all that is left, the machines take turns.
+        List<String> suspects = state.suspects();
+        engine.ask(
+                task,
+                wrong,
+                suspects.size() < 2 || trust.hasMachineBeside(suspects) ? suspects : suspects.subList(0, 1));
     }
 
     private void remind(int task, long afterMillis) {
@@ -310,7 +351,8 @@ final class Recovery {
     /** The lowest reduce, if any, that is still disputed after it was run again. */
     List<Integer> insistsOn() {
         for (int task = disputed.nextSetBit(layout.maps()); task >= 0; task = disputed.nextSetBit(task + 1)) {
-            if (results.state(task).timesAlike() > 1 || results.state(task).hasWavered()) {
+            TaskState state = results.state(task);
+            if (!supported.get(task) && (state.timesAlike() > 1 || state.hasWavered())) {
                 return List.of(task);
             }
         }

@@ -1,5 +1,6 @@
 package io.quorate.protocol.voting;
 
+import com.google.protobuf.ByteString;
 import io.quorate.protocol.core.Context;
 import io.quorate.protocol.voting.VoteBatches.Sealed;
 import io.quorate.protocol.wire.Resend;
@@ -45,13 +46,15 @@ final class Resender {
     }
 
     /** @param statements for each stripe, a message with nothing but its statements */
-    List<VotingMessage.Builder> answer(Resend request, IntPredicate ownDisputes, List<VotingMessage> statements) {
+    List<VotingMessage.Builder> answer(
+            String peer, Resend request, IntPredicate ownDisputes, List<VotingMessage> statements) {
         BitSet tasks = BitSet.valueOf(request.getTasks().asReadOnlyByteBuffer());
         for (int task = tasks.nextSetBit(0); job.stripes().contains(task); task = tasks.nextSetBit(task + 1)) {
             if (isPageFull()) {
                 turnPage();
             }
             add(
+                    peer,
                     task,
                     request.getWithBacking() && earlierBackingBytes < MAX_BACKING_BYTES_PER_ANSWER,
                     ownDisputes.test(task));
@@ -79,14 +82,25 @@ final class Resender {
                 || backing.size() + context.federation().size() > VoteBatches.MAX_BATCHES_PER_MESSAGE;
     }
 
-    private void add(int task, boolean withBacking, boolean disputed) {
+    private void add(String peer, int task, boolean withBacking, boolean disputed) {
         Ballot ballot = tallies.ballot(task);
         List<Ballot.Vote> own = ballot.votesOf(context.self());
         own.forEach(vote -> votes.add(new Sealed(task, vote.seal())));
+        List<Pledges.Entry> pledges = ballot.pledges().of(context.self());
+        for (Pledges.Entry pledge : pledges) {
+            boolean wasOpened =
+                    ballot.pledges().disclosure(pledge.digest(), peer).isPresent();
+            page.addPledgesBuilder()
+                    .setTask(task)
+                    .setDigest(pledge.digest())
+                    .setNonce(wasOpened ? pledge.nonce() : ByteString.EMPTY);
+        }
         if (disputed && tallies.agreed(task).isEmpty()) {
             page.addDisputed(task);
         }
-        if (!own.isEmpty() || (withBacking && tallies.settled(task).isPresent())) {
+        if (!own.isEmpty()
+                || !pledges.isEmpty()
+                || (withBacking && tallies.settled(task).isPresent())) {
             tasksOnPage++;
             tallies.settled(task).ifPresent(result -> reveal(task, ballot, result, withBacking));
         }

@@ -30,7 +30,7 @@ final class Standby {
     }
 
     /** So many disputed maps, and one in so many on top, may be the work of one bad machine. */
-    private static final int FEW_TIES = 8;
+    static final int FEW_TIES = 8;
 
     private final String self;
     private final BoundJob job;

@@ -39,6 +39,7 @@ final class Stripe {
     private final StatementBook statements;
     private final Announcer announcer;
     private final PartCheck parts;
+    private final Pledger pledger;
     private final Voter voter;
     private final Lineup lineup;
     private final Progress progress;
@@ -64,10 +65,11 @@ final class Stripe {
         findings = new Findings(job, clock, site.trust(), site.history());
         results = new LocalResults(layout, tally, findings);
         engine = new EngineRequests(job, shared.engine());
-        recovery = new Recovery(job, context.federation(), clock, tally, results, engine, findings);
+        recovery = new Recovery(job, context.federation(), clock, tally, results, engine, findings, site.trust());
         statements = new StatementBook(context, job);
         parts = new PartCheck(job, clock, site.host());
-        voter = new Voter(context, job, clock, tally, results, statements, announcer, parts);
+        pledger = new Pledger(site, job, tally, announcer, log);
+        voter = new Voter(site, job, clock, tally, results, statements, announcer, parts, pledger);
         lineup = new Lineup(job, site.presence());
         standby = new Standby(context, job, record.getRunning(), clock, tally, lineup, recovery, statements, findings);
         progress = standby.progress();
@@ -128,8 +130,7 @@ final class Stripe {
         TaskState state = results.state(task);
         // What the engine finished while this site was restarting is a repeat to the engine, and new here.
         boolean counted = attempt.getRepeated()
-                && (state.latest().isPresent()
-                        || !tally.ballot(task).votesOf(self).isEmpty());
+                && (state.latest().isPresent() || tally.ballot(task).resultsOf(self) > 0);
         if (!counted) {
             claims.count(attempt);
         }
@@ -191,9 +192,17 @@ final class Stripe {
 
     /** Called when this site's result for the task, or what is agreed about its input, may have changed. */
     private void takeStance(int task) {
-        voter.vote(task);
+        vote(task);
         judge(task);
         disputes.examine(task);
+    }
+
+    private void vote(int task) {
+        Voter.Said said = voter.vote(task);
+        if ((said == Voter.Said.THE_LAST_OF_A_ROUND && engine.isRoundAnswered(layout.roundOf(task)))
+                || (said != Voter.Said.NOTHING && findings.disputed().get(task))) {
+            announcer.hurry();
+        }
     }
 
     private void judge(int task) {
@@ -222,7 +231,7 @@ final class Stripe {
     private void keepTrack(Tally.Change change) {
         if (change instanceof Tally.Voted voted) {
             standby.voted(voted.site(), voted.task());
-            chart.voted(voted.site(), voted.task());
+            chart.voted(voted.site(), voted.task(), voted.isAnother());
         } else if (change instanceof Tally.Settled) {
             progress.moved();
         } else if (change instanceof Tally.RoundAgreed && tally.isAllAgreed()) {
@@ -238,6 +247,7 @@ final class Stripe {
             return;
         }
         if (!voter.equals(self)) {
+            vote(task);
             disputes.examine(task);
         }
         if (diagnosis.showsNondeterminism(task)) {
@@ -263,6 +273,7 @@ final class Stripe {
             announcer.hurry();
         }
         blameLosers(task, result);
+        voter.agreed(task, result);
         judge(task);
         recovery.agreed(task);
     }
@@ -285,6 +296,8 @@ final class Stripe {
     /** The first of the three parts of a step. Every stripe of the job takes each part before any takes the next. */
     void advance() {
         parts.takeAnswer().ifPresent(this::onPartsChecked);
+        pledger.takeReleased().forEach(this::takeStance);
+        followTally();
         chart.watchSites();
         statementsChanged |= voter.state(recovery.isDone());
         if (progress.isStuck()) {
@@ -294,6 +307,7 @@ final class Stripe {
                 && (standby.hasTakenOver() || lineup.isAnActiveSiteAbsent() || progress.isStuck())) {
             disputes.heedStandbys();
         }
+        disputes.watchStandbys();
         followStatements();
     }
 

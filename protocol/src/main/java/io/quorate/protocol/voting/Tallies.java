@@ -1,6 +1,7 @@
 package io.quorate.protocol.voting;
 
 import io.quorate.protocol.model.Stripes;
+import io.quorate.protocol.wire.Pledge;
 import io.quorate.protocol.wire.TaskResult;
 import java.util.BitSet;
 import java.util.List;
@@ -23,6 +24,15 @@ record Tallies(Stripes stripes, List<Tally> all) {
 
     boolean add(int task, Ballot.Vote vote) {
         return of(task).add(stripes.taskInStripe(task), vote);
+    }
+
+    void addPledge(String site, Pledge pledge) {
+        int task = pledge.getTask();
+        of(task).addPledge(stripes.taskInStripe(task), new Pledges.Entry(site, pledge.getDigest(), pledge.getNonce()));
+    }
+
+    void disclose(int task, Pledges.Disclosure disclosure) {
+        of(task).disclose(stripes.taskInStripe(task), disclosure);
     }
 
     void propose(String site, int task, TaskResult result) {

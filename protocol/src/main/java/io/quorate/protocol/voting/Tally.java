@@ -32,7 +32,12 @@ import java.util.TreeMap;
 final class Tally {
     sealed interface Change {}
 
-    record Voted(String site, int task) implements Change {}
+    /**
+     * The site has pledged, opened a pledge, or voted.
+     *
+     * @param isAnother it has had another result before
+     */
+    record Voted(String site, int task, boolean isAnother) implements Change {}
 
     record Settled(int task, TaskResult result) implements Change {}
 
@@ -93,6 +98,7 @@ final class Tally {
             if (ballots[task] == null || contested.contains(task)) {
                 continue;
             }
+            ballots[task].dropPledges();
             List<Ballot.Vote> votes = ballots[task].openedBy(agreed[task]);
             if (ballots[task].holdsOnly(votes) || contested.size() >= FEW_CONTESTED + layout.tasks() / 16) {
                 unanimous.keep(task, votes);
@@ -103,7 +109,7 @@ final class Tally {
         }
     }
 
-    /** How many of the site's votes and proposed results are kept for tasks that are not agreed. */
+    /** How many of the site's votes, pledges and proposed results are kept for tasks that are not agreed. */
     int pendingEntriesOf(String site) {
         return pendingEntries.count(site);
     }
@@ -120,9 +126,32 @@ final class Tally {
             toCompact.add(task);
         }
         countPending(task, vote.site(), before);
-        changes.add(new Voted(vote.site(), task));
+        changes.add(new Voted(vote.site(), task, ballot.resultsOf(vote.site()) > 1));
         ballot(task).candidates().forEach(candidate -> count(task, candidate));
         return true;
+    }
+
+    /** False if the pledge was known, or its task is agreed. Pledges never count towards an agreement. */
+    boolean addPledge(int task, Pledges.Entry pledge) {
+        if (agreed[task] != null) {
+            return false;
+        }
+        Ballot ballot = ballot(task);
+        int before = ballot.entriesOf(pledge.site());
+        if (!ballot.pledges().add(pledge)) {
+            return false;
+        }
+        ballots[task] = ballot;
+        countPending(task, pledge.site(), before);
+        changes.add(new Voted(pledge.site(), task, ballot.resultsOf(pledge.site()) > 1));
+        return true;
+    }
+
+    void disclose(int task, Pledges.Disclosure disclosure) {
+        if (agreed[task] == null) {
+            ballots[task] = ballot(task);
+            ballots[task].pledges().disclose(disclosure);
+        }
     }
 
     /** Tries a result that this site computed, or that a peer revealed, against the votes. */

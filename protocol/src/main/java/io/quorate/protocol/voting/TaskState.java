@@ -92,6 +92,17 @@ final class TaskState {
         return count;
     }
 
+    /** Whether the latest attempt computed an earlier result again, on another machine if the site has one. */
+    boolean isReproduced(Trust trust) {
+        if (latest == null || latest.getRepeated() || latest.getReused()) {
+            return false;
+        }
+        String machine = latest.getMachine();
+        return unjudged.stream()
+                        .anyMatch(old -> isAlike(old) && !old.getMachine().equals(machine))
+                || (timesAlike() > 1 && !trust.hasMachineBeside(List.of(machine)));
+    }
+
     /** Whether the same input has given this site two results. */
     boolean hasWavered() {
         return latest != null

@@ -93,6 +93,15 @@ public final class Trust {
         return "Machine " + machine + " is put in quarantine.";
     }
 
+    /** Whether the engine would run a task on any machine but these. */
+    boolean hasMachineBeside(List<String> machines) {
+        return aliveMachines.isEmpty()
+                || aliveMachines.stream()
+                        .anyMatch(other -> !machines.contains(other)
+                                && !machineProblems.containsKey(other)
+                                && quarantineOf(other).isEmpty());
+    }
+
     public boolean release(String machine) {
         boolean released =
                 quarantines.removeIf(quarantine -> quarantine.getSubject().equals(machine));

@@ -3,7 +3,9 @@ package io.quorate.protocol.voting;
 import io.quorate.protocol.core.Context;
 import io.quorate.protocol.model.Digests;
 import io.quorate.protocol.voting.VoteBatches.Sealed;
+import io.quorate.protocol.wire.Disclosure;
 import io.quorate.protocol.wire.FailureKind;
+import io.quorate.protocol.wire.Pledge;
 import io.quorate.protocol.wire.Reveal;
 import io.quorate.protocol.wire.Signed;
 import io.quorate.protocol.wire.TaskResult;
@@ -16,7 +18,7 @@ import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 
 /**
- * Carries the genuine votes and plausible reveals of a message into the tally and the journal.
+ * Carries the genuine votes, the pledges and the plausible reveals of a message into the tally and the journal.
  *
  * <p>Votes cost a liar nothing, so each peer has a budget, over all open jobs, for what is kept on its word alone. When
  * it is used up, the peer is heard only on tasks that are agreed or that this site has voted on. A correct peer that is
@@ -88,6 +90,13 @@ final class VoteIntake {
                                                     signer, job.key(), vote.task(), reveals.get(vote.task())))));
         }
         boolean hasRoom = hasRoom(from);
+        for (Pledge pledge : message.getPledgesList()) {
+            if (job.stripes().contains(pledge.getTask())
+                    && pledge.getDigest().size() == Digests.PLEDGE_BYTES
+                    && (hasRoom || isBacked(pledge.getTask()))) {
+                tallies.addPledge(from, pledge);
+            }
+        }
         reveals.forEach((task, result) -> {
             if (hasRoom || isBacked(task)) {
                 tallies.propose(from, task, result);
@@ -95,7 +104,14 @@ final class VoteIntake {
         });
     }
 
+    /** The journal has this site's own pledges only. Peers are asked for theirs again. */
     void fromJournal(VotingMessage entry) {
+        entry.getPledgesList().forEach(pledge -> tallies.addPledge(self, pledge));
+        for (Disclosure each : entry.getDisclosuresList()) {
+            tallies.disclose(
+                    each.getTask(),
+                    new Pledges.Disclosure(each.getPledge(), each.getPeer(), each.getHeldList(), Optional.empty()));
+        }
         entry.getBatchesList().forEach(batch -> add(batch, vote -> true));
         revealsOf(entry).forEach((task, result) -> tallies.propose(self, task, result));
     }

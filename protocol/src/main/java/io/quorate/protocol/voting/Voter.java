@@ -1,7 +1,10 @@
 package io.quorate.protocol.voting;
 
+import com.google.protobuf.ByteString;
 import io.quorate.protocol.core.Backoff;
-import io.quorate.protocol.core.Context;
+import io.quorate.protocol.model.Digests;
+import io.quorate.protocol.model.TaskLayout;
+import io.quorate.protocol.voting.Pledger.Support;
 import io.quorate.protocol.voting.VoteBatches.Sealed;
 import io.quorate.protocol.wire.Attempt;
 import io.quorate.protocol.wire.Signed;
@@ -10,8 +13,15 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 
-/** Says what this site computed itself, and nothing else: its votes, its disputes and its statements. */
+/** Says what this site computed itself, and nothing else: its pledges, votes, disputes and statements. */
 final class Voter {
+    enum Said {
+        NOTHING,
+        SOMETHING,
+        /** No other pledge of the round waits for the same step, so a peer may be waiting for this one. */
+        THE_LAST_OF_A_ROUND
+    }
+
     private final String self;
     private final BoundJob job;
     private final JobClock clock;
@@ -20,19 +30,31 @@ final class Voter {
     private final StatementBook statements;
     private final Announcer announcer;
     private final PartCheck parts;
+    private final Pledger pledger;
+    private final Trust trust;
+    private final Exposure exposure;
+
+    /** The tasks with a pledge that is opened to nobody, and those with a pledge and no vote. */
+    private final BitSet unopened = new BitSet();
+
+    private final BitSet unvoted = new BitSet();
     private final Backoff partialStatements = new Backoff(2_000, 30_000);
     private BitSet stated = new BitSet();
 
     Voter(
-            Context context,
+            Surroundings site,
             BoundJob job,
             JobClock clock,
             Tally tally,
             LocalResults results,
             StatementBook statements,
             Announcer announcer,
-            PartCheck parts) {
-        this.self = context.self();
+            PartCheck parts,
+            Pledger pledger) {
+        this.self = site.context().self();
+        this.trust = site.trust();
+        this.exposure = site.exposure();
+        this.pledger = pledger;
         this.job = job;
         this.clock = clock;
         this.tally = tally;
@@ -42,29 +64,102 @@ final class Voter {
         this.parts = parts;
     }
 
-    void vote(int task) {
+    /**
+     * Pledges this site's result, and votes for it once a liar can no longer turn an error into an agreement: when f peers
+     * had the result blindly, or this site has reproduced it, or it is agreed. A failure is voted at once, since it has
+     * been reproduced and anyone can guess it.
+     */
+    Said vote(int task) {
         Optional<TaskResult> own = results.votable(task).map(Attempt::getResult);
         if (own.isEmpty()) {
-            return;
+            return Said.NOTHING;
         }
+        TaskResult result = own.get();
+        Optional<TaskResult> agreed = tally.agreed(task);
         // A result that is already known to have lost would only take up room.
-        if (tally.agreed(task).map(own.get()::equals).orElse(true)) {
-            Sealed vote = new Sealed(job.jobTask(task), job.seal(self, task, own.get()));
-            if (tally.add(task, new Ballot.Vote(self, vote.seal(), Optional.empty()))) {
-                announcer.vote(vote);
+        boolean isSure = agreed.map(result::equals).orElse(true);
+        Said said = Said.NOTHING;
+        if (agreed.isEmpty() && !Tally.isFailure(result)) {
+            if (pledger.pledge(task, result)) {
+                unopened.set(task);
+                unvoted.set(task);
+                said = Said.SOMETHING;
+            }
+            isSure = hasVotedFor(task, result)
+                    || results.state(task).isReproduced(trust)
+                    || pledger.supportFor(task, result) == Support.BLIND;
+            if (pledger.open(task, result, isSure)) {
+                said = finish(unopened, task);
             }
         }
-        tally.propose(self, task, own.get());
+        if (isSure) {
+            exposure.provedRight(result);
+            if (cast(task, job.seal(self, task, result))) {
+                said = finish(unvoted, task);
+            }
+        }
+        tally.propose(self, task, result);
+        return said;
     }
 
-    /** The sites whose votes on an unsettled task do not open with this site's result. */
+    private Said finish(BitSet waiting, int task) {
+        waiting.clear(task);
+        TaskLayout layout = job.layout();
+        int round = layout.roundOf(task);
+        int next = waiting.nextSetBit(layout.first(round));
+        return next < 0 || next >= layout.end(round) ? Said.THE_LAST_OF_A_ROUND : Said.SOMETHING;
+    }
+
+    private boolean hasVotedFor(int task, TaskResult result) {
+        ByteString seal = job.seal(self, task, result);
+        return tally.ballot(task).votesOf(self).stream()
+                .anyMatch(vote -> vote.seal().equals(seal));
+    }
+
+    private boolean cast(int task, ByteString seal) {
+        boolean isNew = tally.add(task, new Ballot.Vote(self, seal, Optional.empty()));
+        if (isNew) {
+            announcer.vote(new Sealed(job.jobTask(task), seal));
+        }
+        return isNew;
+    }
+
+    /** The task is agreed. Standbys cannot open pledges, so a site that pledged another result tells them that it lost. */
+    void agreed(int task, TaskResult result) {
+        exposure.provedRight(result);
+        unopened.clear(task);
+        unvoted.clear(task);
+        Ballot ballot = tally.ballot(task);
+        if (ballot.votesOf(self).isEmpty()
+                && !ballot.pledges().of(self).isEmpty()
+                && ballot.matchesOf(self, result).isEmpty()) {
+            cast(task, Digests.concession(self, job.key(), job.jobTask(task)));
+        }
+        vote(task);
+    }
+
+    /** What the peers say of this site's result for an unsettled task. */
+    Support support(int task) {
+        return results.votable(task)
+                .map(Attempt::getResult)
+                .filter(result -> tally.settled(task).isEmpty() && !Tally.isFailure(result))
+                .map(result -> pledger.supportFor(task, result))
+                .orElse(Support.TOO_LITTLE);
+    }
+
+    /**
+     * The sites that have shown another result for an unsettled task than this site's. One that has since changed its mind
+     * stays among them until this site has voted, since it may have guessed.
+     */
     List<String> opponents(int task) {
-        if (tally.settled(task).isPresent()) {
+        Optional<TaskResult> own = results.votable(task).map(Attempt::getResult);
+        if (own.isEmpty() || tally.settled(task).isPresent()) {
             return List.of();
         }
-        return results.votable(task).stream()
-                .flatMap(attempt -> tally.ballot(task).against(attempt.getResult()).stream())
-                .filter(site -> !site.equals(self))
+        Ballot ballot = tally.ballot(task);
+        return ballot.comparable().stream()
+                .filter(site -> !site.equals(self) && ballot.contradicts(site, own.get()))
+                .filter(site -> ballot.matchesOf(site, own.get()).isEmpty() || !hasVotedFor(task, own.get()))
                 .toList();
     }
 

@@ -23,6 +23,30 @@ final class Conspiracy {
         }
     }
 
+    /** Makes f sites guess, those that lie already among them, and has a few bits flip on every other machine. */
+    static void addGuessers(World world) {
+        Dice dice = world.dice();
+        for (String site : dice.shuffled(world.federation().sites())) {
+            if (world.byzantineSites().size() < world.federation().faults()) {
+                world.node(site).turnByzantine();
+            }
+        }
+        for (Node node : world.nodes()) {
+            if (node.isByzantine()) {
+                Liar liar = node.turnByzantine();
+                liar.guesses = true;
+                liar.guesser.sparesRepeatedErrors = true;
+                liar.onlyPledges = dice.chance(0.2);
+                liar.onlyOpens = dice.chance(0.2);
+            } else {
+                for (Machine machine : node.engine().machines()) {
+                    int residue = dice.below(5);
+                    machine.afflict(Defect.FLIPS_BITS, task -> task % 5 == residue, dice.below(3));
+                }
+            }
+        }
+    }
+
     private static void lieAcrossStripes(World world, Liar liar) {
         Dice dice = world.dice();
         liar.misfilingRate = dice.rateOrNone(0.4, 0.5);

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.quorate.protocol.model.Digests;
 import io.quorate.protocol.simulation.Machine.Defect;
 import io.quorate.protocol.wire.PeerMessage;
+import io.quorate.protocol.wire.Pledge;
 import io.quorate.protocol.wire.ResultStatement;
 import io.quorate.protocol.wire.Reveal;
 import io.quorate.protocol.wire.Signed;
@@ -14,7 +15,10 @@ import io.quorate.protocol.wire.TaskResult;
 import io.quorate.protocol.wire.VoteBatch;
 import io.quorate.protocol.wire.VotingMessage;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -33,11 +37,7 @@ class CunningLiarScenarioTest {
         boastWithoutComputing("a");
         FakeJob job = scenario.submit(scenario.job("night").taking(millisPerTask));
         long submittedAtMillis = scenario.nowMillis();
-        scenario.world.oracle().onSigning = (node, signed) -> {
-            if (node.site().equals("b") && signed instanceof VoteBatch batch) {
-                voteAfter(nearlyAnAllowance(submittedAtMillis), job, batch.getTasksList(), job::truth);
-            }
-        };
+        whenBFirstPledges(tasks -> voteAfter(nearlyAnAllowance(submittedAtMillis), job, tasks, job::truth));
 
         assertThat(scenario.awaitCommit(job)).isLessThanOrEqualTo(faultFreeMillis * 5 / 2 + 10_000);
         assertThat(scenario.tasksRunAt("d")).isEmpty();
@@ -53,13 +53,11 @@ class CunningLiarScenarioTest {
         long submittedAtMillis = scenario.nowMillis();
         scenario.pass(500);
         sendToAll("a", message(job).addBatches(votes("a", job, List.of(0), task -> job.output(task, 13))));
-        scenario.world.oracle().onSigning = (node, signed) -> {
-            if (node.site().equals("b")
-                    && signed instanceof VoteBatch batch
-                    && batch.getTasks(0) < Scenario.FIRST_FINAL) {
-                voteAfter(nearlyAnAllowance(submittedAtMillis), job, batch.getTasksList(), job::truth);
+        whenBFirstPledges(tasks -> {
+            if (tasks.get(0) < Scenario.FIRST_FINAL) {
+                voteAfter(nearlyAnAllowance(submittedAtMillis), job, tasks, job::truth);
             }
-        };
+        });
 
         assertThat(scenario.awaitCommit(job)).isLessThanOrEqualTo(faultFreeMillis * 5 / 2 + 10_000);
         assertThat(scenario.explanation("b", job)).contains("is disputed");
@@ -73,18 +71,32 @@ class CunningLiarScenarioTest {
         long faultFreeMillis = plain.run(withTwoWavesOfReduces(plain).taking(millisPerTask));
         boastWithoutComputing("a");
         FakeJob job = scenario.submit(withTwoWavesOfReduces(scenario).taking(millisPerTask));
-        scenario.world.oracle().onSigning = (node, signed) -> {
-            if (node.site().equals("b") && signed instanceof VoteBatch batch && !job.isLast(batch.getTasks(0))) {
-                boolean reduces = batch.getTasks(0) >= FIRST_REDUCE;
+        whenBFirstPledges(tasks -> {
+            if (!job.isLast(tasks.get(0))) {
+                boolean reduces = tasks.get(0) >= FIRST_REDUCE;
                 if (reduces) {
-                    voteAfter(1, job, batch.getTasksList(), task -> job.output(task, 13));
+                    voteAfter(1, job, tasks, task -> job.output(task, 13));
                 }
-                voteAfter(reduces ? millisPerTask * 6 / 10 : 1, job, batch.getTasksList(), job::truth);
+                voteAfter(reduces ? millisPerTask * 6 / 10 : 1, job, tasks, job::truth);
             }
-        };
+        });
 
         assertThat(scenario.awaitCommit(job)).isLessThanOrEqualTo((faultFreeMillis + 2L * millisPerTask) * 5 / 2);
         assertThat(scenario.tasksRunAt("b")).hasSize(job.layout().tasks() + 8);
+    }
+
+    /** A pledge is the first that a liar hears of a task. */
+    private void whenBFirstPledges(Consumer<List<Integer>> action) {
+        Set<Integer> seen = new HashSet<>();
+        scenario.world.oracle().onPledging = (node, pledges) -> {
+            if (node.site().equals("b")) {
+                List<Integer> tasks =
+                        pledges.stream().map(Pledge::getTask).filter(seen::add).toList();
+                if (!tasks.isEmpty()) {
+                    action.accept(tasks);
+                }
+            }
+        };
     }
 
     private static long faultFreeMillis(int millisPerTask) {

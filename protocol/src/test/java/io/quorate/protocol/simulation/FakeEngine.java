@@ -39,6 +39,7 @@ final class FakeEngine {
     private final List<Machine> machines = new ArrayList<>();
     private final Map<String, OpenedJob> jobs = new LinkedHashMap<>();
     private final List<Attempt> computed = new ArrayList<>();
+    private final List<Attempt> reportedErrors = new ArrayList<>();
     private Set<String> quarantined = Set.of();
 
     /** The maps whose outputs are kept from before the job, each with its error, which is 0 if it is right. */
@@ -83,6 +84,22 @@ final class FakeEngine {
     /** Every attempt that really ran, in the order of their ends, over all of the engine's lives. */
     List<Attempt> computed() {
         return computed;
+    }
+
+    /** The wrong outputs that it has computed or reused. */
+    List<Attempt> reportedErrors() {
+        return reportedErrors;
+    }
+
+    /** Whether the attempt's error is one that a machine makes every time. */
+    static boolean isRepeatable(FakeJob job, Attempt attempt) {
+        int task = attempt.getTask();
+        return attempt.getResult().equals(job.output(task, repeatedError(attempt.getMachine(), task)))
+                || attempt.getResult().equals(job.output(task, COLLUDED_ERROR));
+    }
+
+    private static long repeatedError(String machine, int task) {
+        return new Dice(((long) machine.hashCode() << 32) + task).anyLong();
     }
 
     boolean isBusy() {
@@ -426,7 +443,7 @@ final class FakeEngine {
             return world.dice().anyLong();
         }
         if (defect == Defect.REPEATS_ERROR) {
-            return new Dice(((long) machine.name.hashCode() << 32) + task).anyLong();
+            return repeatedError(machine.name, task);
         }
         return defect == Defect.COLLUDES ? COLLUDED_ERROR : 0;
     }
@@ -447,6 +464,12 @@ final class FakeEngine {
 
     private void report(Attempt attempt) {
         world.oracle().attempted(node, attempt);
+        TaskResult result = attempt.getResult();
+        if (attempt.hasResult()
+                && result.getFailureValue() == 0
+                && !result.equals(jobs.get(attempt.getJobId()).job.truth(attempt.getTask()))) {
+            reportedErrors.add(attempt);
+        }
         node.fromEngine(EngineEvent.newBuilder()
                 .setAttempt(attempt.toBuilder().addAllCounters(FakeJob.countersOf(attempt.getResult())))
                 .build());

@@ -28,6 +28,9 @@ final class FakeJob {
     private final TaskLayout layout;
     private final TaskResult[] truths;
 
+    /** Decides the tasks' results. */
+    private ByteString program;
+
     private int taskMillis = 200;
     private long segmentBytes = 100_000_000;
     private long partBytes = 2_000;
@@ -65,6 +68,7 @@ final class FakeJob {
                 .addAllPartitions(partitions)
                 .build();
         specificationDigest = Digests.of(specification);
+        program = specificationDigest;
         request = SubmitJob.newBuilder().setId(id).setSpecification(specification);
         stripes = new Stripes(specification);
         layout = stripes.layout();
@@ -97,6 +101,12 @@ final class FakeJob {
     FakeJob waveringAt(int task) {
         wavers = true;
         return nondeterministicAt(task);
+    }
+
+    /** Its tasks give the results, and the errors, that the other job's do. */
+    FakeJob computingTheSameAs(FakeJob other) {
+        program = other.program;
+        return this;
     }
 
     FakeJob countingIn(IntPredicate tasks) {
@@ -235,8 +245,7 @@ final class FakeJob {
 
     /** Error 0 is none. Two sites are wrong in the same way only if they make the same error. */
     TaskResult output(int task, long error) {
-        ByteString digest =
-                new Hasher("task").add(specificationDigest).add(task).add(error).finish();
+        ByteString digest = new Hasher("task").add(program).add(task).add(error).finish();
         TaskResult.Builder result = TaskResult.newBuilder()
                 .setDigest(digest)
                 .setOutputBytes(segmentBytes)

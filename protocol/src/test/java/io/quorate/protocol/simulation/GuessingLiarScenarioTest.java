@@ -1,21 +1,210 @@
 package io.quorate.protocol.simulation;
 
-import io.quorate.protocol.simulation.Machine.Defect;
-import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import static io.quorate.protocol.simulation.Scenario.FIRST_FINAL;
+import static io.quorate.protocol.simulation.Scenario.FIRST_REDUCE;
+import static io.quorate.protocol.simulation.Scenario.MAPS;
+import static org.assertj.core.api.Assertions.assertThat;
 
-/** A bit flips at correct site a, and site b lies: it finds the error by guessing, and seconds it. */
+import io.quorate.protocol.simulation.Machine.Defect;
+import io.quorate.protocol.wire.Attempt;
+import java.util.List;
+import java.util.TreeMap;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Correct site a errs, and site b lies: it finds the error by guessing, and seconds it to every site. */
 class GuessingLiarScenarioTest {
-    private final Scenario scenario = new Scenario();
+    private Scenario scenario = new Scenario();
+
+    @ParameterizedTest
+    @CsvSource({"1, 1", "1, 16", "1, 20", "2, 1", "2, 16", "2, 20", "4, 20"})
+    void aPassingErrorIsNeverAgreed(int machines, int task) {
+        long faultFreeMillis = faultFreeMillis(machines);
+        scenario = new Scenario(World.Shape.of(1, machines), MAPS);
+        Guesser guesser = guessAt("b");
+        scenario.strikeOnce("a", task, Defect.FLIPS_BITS);
+
+        assertThat(scenario.run(scenario.job("night"))).isLessThanOrEqualTo(faultFreeMillis * 5 / 2 + 10_000);
+        assertThat(guesser.hasLearnedAnError()).isTrue();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, FIRST_REDUCE, FIRST_FINAL})
+    void anErrorThatOneMachineRepeatsIsNeverAgreed(int task) {
+        Guesser guesser = guessAt("b");
+        breakTheMachineThatFirstRuns(task);
+        scenario.run(scenario.job("night"));
+
+        assertThat(guesser.hasLearnedAnError()).isTrue();
+    }
 
     @Test
-    @ExpectedToFail(
-            value = "a seal lets a liar check a guess, so it can second a correct site's passing error",
-            withExceptions = AssertionError.class)
-    void aGuessedErrorIsNeverAgreed() {
-        scenario.site("b").turnByzantine().guesses = true;
-        scenario.strikeOnce("a", Scenario.FIRST_FINAL, Defect.FLIPS_BITS);
+    void twoLiarsThatShareWhatTheyLearnGainNothingWhereTwoAreTolerated() {
+        scenario = new Scenario(World.Shape.of(2, 2), MAPS);
+        List<Guesser> guessers = List.of(guessAt("b"), guessAt("c"));
+        guessers.get(0).shareWith(guessers.get(1));
+        scenario.engine("c").pacePercent = 130;
+        scenario.strikeOnce("a", FIRST_FINAL, Defect.FLIPS_BITS);
+        scenario.run(scenario.job("night"));
+
+        assertThat(guessers).allMatch(Guesser::hasLearnedAnError);
+    }
+
+    @Test
+    void anErrorInAKeptMapOrAStripeIsNeverAgreed() {
+        Guesser guesser = guessAt("b");
+        scenario.engine("a").kept.put(1, 99L);
+        FakeJob job = scenario.stripedJob("night", 6, List.of(2, 1));
+        scenario.strikeOnce("a", job.stripes().jobTask(2, MAPS), Defect.FLIPS_BITS);
+        scenario.run(job);
+
+        assertThat(guesser.hasLearnedAnError()).isTrue();
+    }
+
+    /** The engine outlives its coordinator and reports the same error, which the liar now pledges before it is asked. */
+    @ParameterizedTest
+    @CsvSource({"1, false", "16, false", "20, false", "1, true", "16, true", "20, true"})
+    void whatALiarLearnedBeforeARestartIsNoUseAfterIt(int task, boolean losesJournal) {
+        Guesser guesser = guessAt("b");
+        breakTheMachineThatFirstRuns(task);
+        FakeJob job = scenario.submit(scenario.job("night").taking(10_000));
+        learnInSilence(guesser);
+        Node site = scenario.site("a");
+        site.crash();
+        // Otherwise a second run of the task, asked for before the crash, would replace the error.
+        site.engine().forgetEverything();
+        List<Machine> sound = site.engine().machines().stream()
+                .filter(machine -> !machine.spoiledATask)
+                .toList();
+        sound.forEach(site.engine()::kill);
+        if (losesJournal) {
+            site.replaceJournal(new TreeMap<>());
+        }
+        scenario.afflictAll("b", Defect.NEVER_FINISHES);
+        scenario.site("b").turnByzantine().withheld.add(Liar.Withheld.VOTES);
+        List.of("c", "d").forEach(standby -> scenario.engine(standby).pacePercent = 2_000);
+        guesser.seconds = true;
+        site.start();
+        scenario.await(site::isCaughtUp);
+        site.crash();
+        site.start();
+        scenario.await(() -> timesRun(task) == 2);
+        sound.forEach(site.engine()::revive);
+
+        scenario.awaitCommit(job);
+    }
+
+    /** Both jobs reuse one kept map, in which a bit has flipped. */
+    @ParameterizedTest
+    @CsvSource({"false, false", "true, false", "false, true", "true, true"})
+    void whatALiarLearnedInOneJobIsNoUseInAnother(boolean firstEnds, boolean restarts) {
+        Guesser guesser = guessAt("b");
+        List.of("c", "d").forEach(standby -> scenario.engine(standby).pacePercent = 2_000);
+        scenario.engine("a").kept.put(1, 99L);
+        FakeJob first = scenario.submit(sameJob("first"));
+        learnInSilence(guesser);
+        if (firstEnds) {
+            scenario.world.client().cancel(first.id(), false);
+            scenario.outcome(first);
+        }
+        if (restarts) {
+            scenario.site("a").crash();
+            scenario.site("a").start();
+        }
+        scenario.engine("a").kept.put(1, 99L);
+        guesser.seconds = true;
+
+        scenario.run(sameJob("second"));
+    }
+
+    @Test
+    void jobsWithTheSameResultsRunNoTaskTwiceWithoutAFault() {
+        List<FakeJob> jobs = List.of(sameJob("first"), sameJob("second"));
+        for (String site : List.of("a", "b")) {
+            for (int map = 0; map < MAPS; map++) {
+                scenario.engine(site).kept.put(map, 0L);
+            }
+            scenario.engine(site).sharesFairly = true;
+        }
+        jobs.forEach(scenario::submit);
+        jobs.forEach(scenario::awaitCommit);
+
+        assertThat(scenario.tasksRunAt("a")).hasSize(2 * (Scenario.TASKS - MAPS));
+        assertThat(scenario.tasksRunAt("b")).hasSize(2 * (Scenario.TASKS - MAPS));
+        assertThat(scenario.tasksRunAt("c")).isEmpty();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"true, 1000", "false, 1000", "true, 100000", "false, 100000"})
+    void withholdingOpeningsOrOnlyVotesCostsNoMoreThanTrickling(boolean withholdsOpenings, int millisPerTask) {
+        Scenario plain = new Scenario();
+        long faultFreeMillis = plain.run(plain.job("night").taking(millisPerTask));
+        Liar liar = scenario.site("b").turnByzantine();
+        liar.onlyPledges = withholdsOpenings;
+        liar.onlyOpens = !withholdsOpenings;
+
+        assertThat(scenario.run(scenario.job("night").taking(millisPerTask)))
+                .isLessThanOrEqualTo(faultFreeMillis * 5 / 2 + 10_000);
+        assertThat(scenario.tasksRunAt("a")).isEqualTo(Scenario.ALL_TASKS);
+        assertThat(scenario.tasksRunAt("d")).isEmpty();
+    }
+
+    /** Neither could reproduce the right result on a second machine, and no third site can help. */
+    @Test
+    void twoSitesThatEachHaveOneBadMachineOfTwoStillAgreeByThemselves() {
+        List.of("c", "d").forEach(standby -> scenario.afflictAll(standby, Defect.NEVER_FINISHES));
+        breakTheMachineThatFirstRuns("a", FIRST_REDUCE);
+        breakTheMachineThatFirstRuns("b", FIRST_REDUCE);
+        scenario.engine("b").pacePercent = 120;
 
         scenario.run(scenario.job("night"));
+    }
+
+    private static long faultFreeMillis(int machines) {
+        Scenario plain = new Scenario(World.Shape.of(1, machines), MAPS);
+        return plain.run(plain.job("night"));
+    }
+
+    private Guesser guessAt(String site) {
+        Liar liar = scenario.site(site).turnByzantine();
+        liar.guesses = true;
+        return liar.guesser;
+    }
+
+    private void learnInSilence(Guesser guesser) {
+        guesser.seconds = false;
+        scenario.await(guesser::hasLearnedAnError);
+    }
+
+    private FakeJob sameJob(String id) {
+        return scenario.job(id).computingTheSameAs(scenario.job("night"));
+    }
+
+    private void breakTheMachineThatFirstRuns(int task) {
+        breakTheMachineThatFirstRuns("a", task);
+    }
+
+    private void breakTheMachineThatFirstRuns(String site, int task) {
+        Machine[] bad = {null};
+        for (Machine machine : scenario.engine(site).machines()) {
+            machine.afflict(
+                    Defect.REPEATS_ERROR,
+                    each -> {
+                        if (each == task && bad[0] == null) {
+                            bad[0] = machine;
+                        }
+                        return each == task && machine == bad[0];
+                    },
+                    Integer.MAX_VALUE);
+        }
+    }
+
+    private long timesRun(int task) {
+        return scenario.attempts("a").stream()
+                .map(Attempt::getTask)
+                .filter(each -> each == task)
+                .count();
     }
 }

@@ -2,6 +2,7 @@ package io.quorate.protocol.simulation;
 
 import io.quorate.protocol.wire.Heartbeat;
 import io.quorate.protocol.wire.PeerMessage;
+import io.quorate.protocol.wire.Pledge;
 import io.quorate.protocol.wire.Signed;
 import io.quorate.protocol.wire.VoteBatch;
 import io.quorate.protocol.wire.VotingMessage;
@@ -12,6 +13,7 @@ import java.util.Set;
 import java.util.function.BiPredicate;
 import java.util.function.IntUnaryOperator;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 
 /** Stands between a Byzantine site's real core and the network. With no lie switched on, it changes nothing. */
 final class Liar {
@@ -31,13 +33,20 @@ final class Liar {
     private final Node node;
     private final Forger forger;
     private final Equivocator equivocator;
-    private final Guesser guesser;
     private final List<PeerMessage> kept = new ArrayList<>();
     private Mutator mutator;
 
+    final Guesser guesser;
+
+    /** Votes are withheld together with the pledges before them. */
     final Set<Withheld> withheld = EnumSet.noneOf(Withheld.class);
     /** Those from whom it withholds. */
     List<String> victims;
+
+    /** It pledges to its victims, and never opens a pledge to them or votes. */
+    boolean onlyPledges;
+    /** It pledges to its victims and opens its pledges, and never votes. */
+    boolean onlyOpens;
 
     /** Whether it withholds from this site in this stripe, if the site is a victim. */
     BiPredicate<String, Integer> withholdsIn = (site, stripe) -> true;
@@ -94,7 +103,7 @@ final class Liar {
         if (boasts && message.hasHeartbeat()) {
             message = boast(message.getHeartbeat());
         }
-        if (!withheld.isEmpty()
+        if ((!withheld.isEmpty() || onlyPledges || onlyOpens)
                 && victims.contains(to)
                 && (!message.hasVoting() || withholdsIn.test(to, stripeOf(message.getVoting())))) {
             message = withhold(message);
@@ -125,12 +134,13 @@ final class Liar {
         }
     }
 
-    /** That of its first vote, or else that of its statements. */
+    /** That of its first vote or pledge, or else that of its statements. */
     private int stripeOf(VotingMessage message) {
         FakeJob job = world.oracle().boundJob(message.getJobId());
-        return message.getBatchesList().stream()
+        Stream<Integer> voted = message.getBatchesList().stream()
                 .flatMap(batch -> world.keys().contentOf(batch, VoteBatch.class).stream())
-                .flatMap(batch -> batch.getTasksList().stream())
+                .flatMap(batch -> batch.getTasksList().stream());
+        return Stream.concat(voted, message.getPledgesList().stream().map(Pledge::getTask))
                 .filter(task -> job != null && job.stripes().contains(task))
                 .map(task -> job.stripes().stripeOf(task))
                 .findFirst()
@@ -150,6 +160,7 @@ final class Liar {
                 task -> (task + shift * job.layout().tasks()) % job.stripes().tasks();
         VotingMessage.Builder copy = genuine.toBuilder().setStripe((genuine.getStripe() + shift) % stripes);
         copy.getRevealsBuilderList().forEach(reveal -> reveal.setTask(moved.applyAsInt(reveal.getTask())));
+        copy.getPledgesBuilderList().forEach(pledge -> pledge.setTask(moved.applyAsInt(pledge.getTask())));
         for (Signed signed : genuine.getBatchesList()) {
             world.keys().contentOf(signed, VoteBatch.class).ifPresent(batch -> {
                 VoteBatch.Builder votes = batch.toBuilder().clearTasks();
@@ -188,7 +199,8 @@ final class Liar {
                     .contentOf(batch, VoteBatch.class)
                     .ifPresent(votes -> echo.addBatches(world.keys().sign(node.site(), votes)));
         }
-        if (echo.getBatchesCount() > 0) {
+        echo.addAllPledges(heard.getPledgesList());
+        if (echo.getBatchesCount() + echo.getPledgesCount() > 0) {
             PeerMessage message = PeerMessage.newBuilder().setVoting(echo).build();
             world.correctNodes().forEach(peer -> world.network().send(node, peer.site(), message));
         }
@@ -221,7 +233,13 @@ final class Liar {
     private VotingMessage withhold(VotingMessage honest) {
         VotingMessage.Builder message = honest.toBuilder();
         if (withheld.contains(Withheld.VOTES)) {
+            message.clearBatches().clearPledges();
+        }
+        if (onlyPledges || onlyOpens) {
             message.clearBatches();
+        }
+        if (onlyPledges) {
+            message.getPledgesBuilderList().forEach(Pledge.Builder::clearNonce);
         }
         if (withheld.contains(Withheld.REVEALS)) {
             message.clearReveals();

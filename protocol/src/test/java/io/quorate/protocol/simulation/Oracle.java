@@ -17,7 +17,9 @@ import io.quorate.protocol.wire.Attempt;
 import io.quorate.protocol.wire.Decision;
 import io.quorate.protocol.wire.FailureStatement;
 import io.quorate.protocol.wire.JobProgress;
+import io.quorate.protocol.wire.NonceSeed;
 import io.quorate.protocol.wire.PeerMessage;
+import io.quorate.protocol.wire.Pledge;
 import io.quorate.protocol.wire.Precommit;
 import io.quorate.protocol.wire.Prevote;
 import io.quorate.protocol.wire.Proposal;
@@ -58,6 +60,9 @@ final class Oracle {
 
     /** Told of all that a correct site signs, as it leaves the site. */
     BiConsumer<Node, Message> onSigning = (node, message) -> {};
+
+    /** Told of each message with pledges that a correct site sends. */
+    BiConsumer<Node, List<Pledge>> onPledging = (node, pledges) -> {};
 
     Oracle(World world) {
         this.world = world;
@@ -151,6 +156,11 @@ final class Oracle {
 
     void sent(Node node, String to, PeerMessage message) {
         resources.sent(node, message);
+        if (message.getVoting().getPledgesCount() > 0) {
+            WorkAudit audit = auditOf(node, message.getVoting().getJobId());
+            message.getVoting().getPledgesList().forEach(pledge -> audit.pledged(node, pledge));
+            onPledging.accept(node, message.getVoting().getPledgesList());
+        }
         if (message.getVoting().getRevealsCount() > 0) {
             WorkAudit audit = auditOf(node, message.getVoting().getJobId());
             message.getVoting().getRevealsList().forEach(reveal -> audit.revealed(node, reveal));
@@ -206,6 +216,10 @@ final class Oracle {
     }
 
     private void signed(Node node, Message message) {
+        if (message instanceof NonceSeed) {
+            // It stays in the site.
+            return;
+        }
         onSigning.accept(node, message);
         if (message instanceof Prevote vote) {
             register.prevoted(node, vote);

@@ -36,6 +36,7 @@ final class SeededRun {
     private final World world;
     private boolean housekeeping;
     private boolean amplifying;
+    private boolean guessing;
 
     SeededRun(long seed) {
         dice = new Dice(seed);
@@ -70,6 +71,12 @@ final class SeededRun {
         return this;
     }
 
+    /** The seed has liars that second every passing error that they can find, and correct sites make many. */
+    SeededRun withGuessers() {
+        guessing = true;
+        return this;
+    }
+
     /** Most sites keep most maps of each job from before it began, and a few of those outputs are wrong. */
     SeededRun withKeptMaps(long seed) {
         Dice preparing = new Dice(~seed);
@@ -90,6 +97,9 @@ final class SeededRun {
             world.nodes().stream()
                     .filter(Node::isByzantine)
                     .forEach(node -> node.turnByzantine().amplificationRate = 0.05);
+        }
+        if (guessing) {
+            Conspiracy.addGuessers(world);
         }
         drawHardware();
         world.start();

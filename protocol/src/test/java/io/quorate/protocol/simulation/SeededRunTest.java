@@ -51,6 +51,19 @@ class SeededRunTest {
     }
 
     @Test
+    void everyPromiseHoldsBesideLiarsThatGuessErrors() {
+        LongStream.range(0, Long.getLong("quorate.guessingSeeds", 300))
+                .parallel()
+                .forEach(index -> {
+                    long seed = index + index % 2 * SeededRun.FIRST_STRIPED_SEED;
+                    SeededRun run = new SeededRun(seed).withGuessers();
+                    assertThatCode((index % 3 == 0 ? run.withKeptMaps(seed) : run)::run)
+                            .as("seed %d", seed)
+                            .doesNotThrowAnyException();
+                });
+    }
+
+    @Test
     void everyPromiseHoldsBesideLiarsThatSendOversizedMessages() {
         LongStream.range(0, Long.getLong("quorate.amplifiedSeeds", 100))
                 .parallel()

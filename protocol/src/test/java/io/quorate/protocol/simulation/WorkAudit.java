@@ -18,6 +18,7 @@ import io.quorate.protocol.model.TaskLayout;
 import io.quorate.protocol.wire.Attempt;
 import io.quorate.protocol.wire.FailureStatement;
 import io.quorate.protocol.wire.JobResult;
+import io.quorate.protocol.wire.Pledge;
 import io.quorate.protocol.wire.ResultStatement;
 import io.quorate.protocol.wire.Reveal;
 import io.quorate.protocol.wire.RunTasks;
@@ -83,10 +84,37 @@ final class WorkAudit {
         }
     }
 
+    /** Only an opened pledge can be checked. */
+    void pledged(Node node, Pledge pledge) {
+        int task = pledge.getTask();
+        require(
+                attemptsOf(node, task).stream()
+                        .anyMatch(attempt -> pledge.getNonce().isEmpty()
+                                || Digests.pledge(pledge.getNonce(), seal(node.site(), task, attempt.getResult()))
+                                        .equals(pledge.getDigest())),
+                VOTES_ONLY_FOR_OWN_WORK,
+                "%s pledged something for task %s of %s that it never computed",
+                node,
+                task,
+                job.id());
+    }
+
     void voted(Node node, VoteBatch batch) {
         for (int index = 0; index < batch.getTasksCount(); index++) {
             int task = batch.getTasks(index);
             ByteString seal = batch.getSeals().substring(index * Digests.BYTES, (index + 1) * Digests.BYTES);
+            if (seal.equals(Digests.concession(node.site(), key, task))) {
+                require(
+                        job.wavers()
+                                || attemptsOf(node, task).stream()
+                                        .anyMatch(each -> !each.getResult().equals(job.truth(task))),
+                        VOTES_ONLY_FOR_OWN_WORK,
+                        "%s concedes task %s of %s, which it never got wrong",
+                        node,
+                        task,
+                        job.id());
+                continue;
+            }
             TaskResult result = attemptsOf(node, task).stream()
                     .map(Attempt::getResult)
                     .filter(each -> seal.equals(seal(node.site(), task, each)))

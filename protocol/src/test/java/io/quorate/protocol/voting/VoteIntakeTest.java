@@ -61,7 +61,7 @@ class VoteIntakeTest {
                 .build();
 
         new Resender(context("b"), job, new Tallies(job.stripes(), List.of(tally)))
-                .answer(request, task -> false, List.of())
+                .answer("c", request, task -> false, List.of())
                 .forEach(page -> intakeAt("c", behind).fromPeer("b", page.build()));
 
         assertThat(behind.mapsAgreed()).isEqualTo(MAPS);

@@ -1,0 +1,144 @@
+package io.quorate.protocol.voting;
+
+import com.google.common.collect.Iterables;
+import io.quorate.protocol.core.Outbox;
+import io.quorate.protocol.core.Recovered;
+import io.quorate.protocol.model.Digests;
+import io.quorate.protocol.wire.ExposureRecord;
+import io.quorate.protocol.wire.TaskResult;
+import io.quorate.protocol.wire.VotingMessage;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.SortedSet;
+import java.util.TreeSet;
+
+/**
+ * What a peer may know of this site's results that a job's own journal does not show. Either that journal was lost, or
+ * another job disclosed the same result: two jobs can reuse one kept map, or meet the same bad machine.
+ */
+final class Exposure {
+    private static final String KEY = "exposure";
+
+    /** One megabyte in the journal, and more than the tasks of the largest job planned for. */
+    private static final int MAX_RESULTS_OF_ENDED_JOBS = 131_072;
+
+    /** A result that was disclosed before it was known to be right. */
+    static final class Mark {
+        /** For every result whose job has ended, since nothing will clear those. */
+        static final Mark FINAL = new Mark(true);
+
+        private final List<String> jobs = new ArrayList<>(1);
+        private boolean isFinal;
+        private boolean isCleared;
+
+        private Mark(boolean isFinal) {
+            this.isFinal = isFinal;
+        }
+
+        /** The result has proved right, so knowing it helps no liar. */
+        boolean isCleared() {
+            return isCleared;
+        }
+
+        boolean isFinal() {
+            return isFinal;
+        }
+    }
+
+    private final Outbox outbox;
+    private final Map<Long, Mark> ofOpenJobs = new HashMap<>();
+    private final Set<Long> ofEndedJobs;
+    private final SortedSet<String> forgottenJobs;
+    private boolean isJournalLost;
+
+    Exposure(Outbox outbox, Recovered journal) {
+        this.outbox = outbox;
+        ExposureRecord record = journal.read(KEY, ExposureRecord.parser()).orElse(ExposureRecord.getDefaultInstance());
+        isJournalLost = record.getJournalLost();
+        forgottenJobs = new TreeSet<>(record.getForgottenJobsList());
+        ofEndedJobs = new LinkedHashSet<>(record.getResultsList());
+    }
+
+    /** The same in every job. Two results that share one cost a run, and nothing else. */
+    static long fingerprint(TaskResult result) {
+        return Digests.sha256(result.getDigest()).asReadOnlyByteBuffer().getLong();
+    }
+
+    void journalLost() {
+        if (!isJournalLost) {
+            isJournalLost = true;
+            save();
+        }
+    }
+
+    /** The site has caught up, so these are all the open jobs that it can have worked on. */
+    void caughtUp(Collection<String> boundJobs) {
+        if (isJournalLost) {
+            isJournalLost = false;
+            forgottenJobs.addAll(boundJobs);
+            save();
+        }
+    }
+
+    /** Whether any of the job's results may have been disclosed to any peer. */
+    boolean isForgotten(String jobId) {
+        return isJournalLost || forgottenJobs.contains(jobId);
+    }
+
+    void disclosed(String jobId, long result) {
+        List<String> jobs = ofOpenJobs.computeIfAbsent(result, any -> new Mark(false)).jobs;
+        if (!jobs.contains(jobId)) {
+            jobs.add(jobId);
+        }
+    }
+
+    /** Takes back one entry of the job's journal, whose reveals are the results that were agreed. */
+    void recall(String jobId, VotingMessage entry) {
+        entry.getDisclosuresList().forEach(disclosure -> disclosed(jobId, disclosure.getResult()));
+        entry.getRevealsList().forEach(reveal -> provedRight(reveal.getResult()));
+    }
+
+    Optional<Mark> inAnotherJob(String jobId, long result) {
+        return ofEndedJobs.contains(result)
+                ? Optional.of(Mark.FINAL)
+                : Optional.ofNullable(ofOpenJobs.get(result)).filter(mark -> !mark.jobs.equals(List.of(jobId)));
+    }
+
+    void provedRight(TaskResult result) {
+        if (!ofOpenJobs.isEmpty() || !ofEndedJobs.isEmpty()) {
+            long fingerprint = fingerprint(result);
+            ofEndedJobs.remove(fingerprint);
+            Optional.ofNullable(ofOpenJobs.remove(fingerprint)).ifPresent(mark -> mark.isCleared = true);
+        }
+    }
+
+    void jobEnded(String jobId) {
+        List<Long> left = ofOpenJobs.keySet().stream()
+                .filter(result -> ofOpenJobs.get(result).jobs.contains(jobId))
+                .sorted()
+                .toList();
+        left.forEach(result -> ofOpenJobs.remove(result).isFinal = true);
+        ofEndedJobs.addAll(left);
+        int excess = Math.max(0, ofEndedJobs.size() - MAX_RESULTS_OF_ENDED_JOBS);
+        Iterables.removeIf(Iterables.limit(ofEndedJobs, excess), oldest -> true);
+        if (forgottenJobs.remove(jobId) || !left.isEmpty()) {
+            save();
+        }
+    }
+
+    private void save() {
+        outbox.save(
+                KEY,
+                ExposureRecord.newBuilder()
+                        .setJournalLost(isJournalLost)
+                        .addAllForgottenJobs(forgottenJobs)
+                        .addAllResults(ofEndedJobs)
+                        .build());
+    }
+}

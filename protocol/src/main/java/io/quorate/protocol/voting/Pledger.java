@@ -1,0 +1,173 @@
+package io.quorate.protocol.voting;
+
+import com.google.protobuf.ByteString;
+import io.quorate.protocol.core.Context;
+import io.quorate.protocol.model.Digests;
+import io.quorate.protocol.wire.Disclosure;
+import io.quorate.protocol.wire.NonceSeed;
+import io.quorate.protocol.wire.Pledge;
+import io.quorate.protocol.wire.TaskResult;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.SortedMap;
+import java.util.TreeMap;
+
+/**
+ * Compares this site's results with its peers', before it votes, in a way that lets no liar second an error.
+ *
+ * <p>A seal lets anyone test a guess at the result. So a site first sends a <em>pledge</em>, which hides the seal behind a
+ * nonce, and opens it to a peer only once it holds a pledge or a vote of that peer. What it held by then is <em>blind</em>:
+ * the peer made it without any way to learn the result. What comes later may be a liar's guess.
+ */
+final class Pledger {
+    /** What the peers' pledges and votes say of one of this site's results. */
+    enum Support {
+        /** Fewer than f peers have it. */
+        TOO_LITTLE,
+        /** So many have it, but some may have learned it from this site. */
+        INFORMED,
+        /** The same, and the job in which they may have learned it has ended. */
+        INFORMED_BY_AN_ENDED_JOB,
+        /** So many have it, and this site has lost the journal that would tell what they were told. */
+        PERHAPS_INFORMED,
+        /** f peers had it blindly. The first liar that was told of an error cannot be one of them, so it is right. */
+        BLIND
+    }
+
+    private final Context context;
+    private final BoundJob job;
+    private final Tally tally;
+    private final Exposure exposure;
+    private final Announcer announcer;
+    private final VoteLog log;
+
+    /** The tasks whose results another job has disclosed too, and will soon know to be right. */
+    private final SortedMap<Integer, Exposure.Mark> awaitingAnotherJob = new TreeMap<>();
+
+    private ByteString secret;
+
+    Pledger(Surroundings site, BoundJob job, Tally tally, Announcer announcer, VoteLog log) {
+        context = site.context();
+        exposure = site.exposure();
+        this.job = job;
+        this.tally = tally;
+        this.announcer = announcer;
+        this.log = log;
+    }
+
+    /** Returns whether the pledge is new. */
+    boolean pledge(int task, TaskResult result) {
+        Pledges.Entry own = entryFor(task, result);
+        boolean isNew = tally.addPledge(task, own);
+        if (isNew) {
+            Pledge pledge = toWire(task, own);
+            log.next().addPledges(pledge);
+            announcer.pledge(pledge.toBuilder().clearNonce().build());
+        }
+        return isNew;
+    }
+
+    /**
+     * Opens the pledge to each peer that has said something new on the task. When two sites have both erred and run a task
+     * again, the quicker thus waits for the other's new pledge, which is then blind too. Returns whether it opened any.
+     *
+     * @param isSure the site votes for the result, so there is nothing left to hide
+     */
+    boolean open(int task, TaskResult result, boolean isSure) {
+        Ballot ballot = tally.ballot(task);
+        Pledges.Entry own = entryFor(task, result);
+        boolean hasOpened = false;
+        for (String peer : ballot.participants()) {
+            if (peer.equals(context.self())
+                    || ballot.pledges().disclosure(own.digest(), peer).isPresent()) {
+                continue;
+            }
+            List<ByteString> held = ballot.digestsOf(peer);
+            if (isSure || !held.stream().allMatch(digest -> ballot.pledges().hasAnswered(peer, digest))) {
+                long fingerprint = Exposure.fingerprint(result);
+                Optional<Exposure.Mark> earlier = exposure.inAnotherJob(job.id(), fingerprint);
+                tally.disclose(task, new Pledges.Disclosure(own.digest(), peer, held, earlier));
+                exposure.disclosed(job.id(), fingerprint);
+                log.next()
+                        .addDisclosures(Disclosure.newBuilder()
+                                .setTask(job.jobTask(task))
+                                .setPledge(own.digest())
+                                .setPeer(peer)
+                                .addAllHeld(earlier.isPresent() ? List.of() : held)
+                                .setResult(fingerprint));
+                announcer.open(peer, toWire(task, own));
+                hasOpened = true;
+            }
+        }
+        return hasOpened;
+    }
+
+    Support supportFor(int task, TaskResult result) {
+        Ballot ballot = tally.ballot(task);
+        ByteString own = entryFor(task, result).digest();
+        int matching = 0;
+        int blind = 0;
+        Support informed = Support.INFORMED;
+        for (String peer : ballot.participants()) {
+            List<ByteString> matches = peer.equals(context.self()) ? List.of() : ballot.matchesOf(peer, result);
+            if (matches.isEmpty()) {
+                continue;
+            }
+            matching++;
+            Optional<Pledges.Disclosure> disclosure = ballot.pledges().disclosure(own, peer);
+            Optional<Exposure.Mark> elsewhere = disclosure
+                    .map(Pledges.Disclosure::earlier)
+                    .orElseGet(() -> exposure.inAnotherJob(job.id(), Exposure.fingerprint(result)))
+                    .filter(mark -> !mark.isCleared());
+            if (elsewhere.isPresent() && elsewhere.get().isFinal()) {
+                informed = Support.INFORMED_BY_AN_ENDED_JOB;
+            } else if (elsewhere.isPresent()) {
+                awaitingAnotherJob.put(task, elsewhere.get());
+            } else if (disclosure.isEmpty()
+                    || matches.stream().anyMatch(disclosure.get().held()::contains)) {
+                blind++;
+            }
+        }
+        int needed = context.federation().faults();
+        if (matching < needed) {
+            return Support.TOO_LITTLE;
+        }
+        if (needed > 0 && exposure.isForgotten(job.id())) {
+            return Support.PERHAPS_INFORMED;
+        }
+        return blind >= needed ? Support.BLIND : informed;
+    }
+
+    /** The tasks whose support has changed because of another job. */
+    List<Integer> takeReleased() {
+        List<Integer> released = new ArrayList<>();
+        awaitingAnotherJob.forEach((task, mark) -> {
+            if (mark.isCleared() || mark.isFinal()) {
+                released.add(task);
+            }
+        });
+        released.forEach(awaitingAnotherJob::remove);
+        return released;
+    }
+
+    /** The nonce follows from the site's key, so a restart makes the same pledge again. Ed25519 has no randomness. */
+    private Pledges.Entry entryFor(int task, TaskResult result) {
+        if (secret == null) {
+            secret = context.signer()
+                    .sign(NonceSeed.newBuilder().setJobKey(job.key()).build())
+                    .getSignature();
+        }
+        ByteString seal = job.seal(context.self(), task, result);
+        ByteString nonce = Digests.nonce(secret, seal);
+        return new Pledges.Entry(context.self(), Digests.pledge(nonce, seal), nonce);
+    }
+
+    private Pledge toWire(int task, Pledges.Entry own) {
+        return Pledge.newBuilder()
+                .setTask(job.jobTask(task))
+                .setDigest(own.digest())
+                .setNonce(own.nonce())
+                .build();
+    }
+}
