@@ -3,10 +3,12 @@ package io.quorate.cli;
 import com.google.gson.JsonObject;
 import io.quorate.client.Client;
 import io.quorate.client.JobStatus;
+import io.quorate.client.QuorateException;
 import io.quorate.protocol.model.Corrections;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Parameters;
 
@@ -15,6 +17,8 @@ import picocli.CommandLine.Parameters;
         description = "Says how far a job is. Exits 0 whenever it can report.",
         footer = {"%nExamples:", "  quorate status settle-0104", "  quorate status settle-0104 --json | jq .state"})
 final class StatusCommand extends Subcommand {
+    private static final Corrections.Standing UNKNOWN = new Corrections.Standing(List.of(), List.of(), List.of());
+
     @Parameters(paramLabel = "ID")
     String id;
 
@@ -22,7 +26,15 @@ final class StatusCommand extends Subcommand {
     int run(Client client, Terminal terminal) {
         CompletableFuture<Corrections.Standing> asked = CompletableFuture.supplyAsync(() -> client.standing(id));
         JobStatus status = client.status(id);
-        Corrections.Standing standing = asked.join();
+        Corrections.Standing standing = UNKNOWN;
+        try {
+            standing = asked.join();
+        } catch (CompletionException failure) {
+            if (!(failure.getCause() instanceof QuorateException noAnswer)) {
+                throw failure;
+            }
+            status = status.withWarning("whether this result is current is unknown: " + noAnswer.getMessage());
+        }
         Table table = StatusReport.table(status);
         if (!standing.supersedes().isEmpty()) {
             table.row("supersedes", String.join(", ", standing.supersedes()));

@@ -100,7 +100,16 @@ final class BoundJobs {
     }
 
     Corrections.Standing standing(String id) {
-        return RelatedJobs.standingOf(id, views(id, false).answers().values(), sites, register);
+        Register.Proof binding = find(id, Patience.after(sites.patience().answer()));
+        Replies<JobView> views = views(id, false);
+        // A site that refuses has not heard of the job, and so of no correction either.
+        if (views.answers().size() + views.refusals().size() < sites.allButFaulty()) {
+            throw views.shortfall("the corrections of job " + id, sites.allButFaulty(), sites.federation());
+        }
+        return new RelatedJobs(sites, register)
+                .standingOf(
+                        Requests.submitOf(binding.value().getJob()),
+                        views.answers().values());
     }
 
     List<Incident> incidents(String id) {
@@ -167,8 +176,6 @@ final class BoundJobs {
     }
 
     Outcome get(String id, Path folder) {
-        Future<?> kept = CompletableFuture.runAsync(
-                () -> requireNotRemoved(id, sites.patience().grace().multipliedBy(3)), sites.threads());
         Deadline deadline = Patience.after(sites.patience().answer());
         Future<Optional<Register.Proof>> ended = sites.meanwhile(() -> register.lookup(Names.OUTCOME + id, deadline));
         Register.Proof binding = find(id, deadline);
@@ -181,7 +188,8 @@ final class BoundJobs {
                     QuorateException.Kind.NO_RESULT,
                     "job " + id + " has no result: " + outcome.reason().orElseThrow());
         }
-        Sites.join(kept);
+        // Only now, so that a slow connection does not use up the time for this look.
+        requireNotRemoved(id, sites.patience().grace().multipliedBy(3));
         Future<Decision> stableBinding = sites.meanwhile(() -> register.stableCopy(binding));
         Future<Decision> stableOutcome = sites.meanwhile(() -> register.stableCopy(proof));
         try (FolderLock unused = FolderLock.take(folder)) {

@@ -248,7 +248,10 @@ public final class Client implements AutoCloseable {
                 : Optional.empty();
     }
 
-    /** What the job supersedes, what has superseded it, and which result is the current one, by proven decisions. */
+    /**
+     * What the job supersedes, what has superseded it, and which result is the current one, by proven decisions. With
+     * fewer than n-f sites there is no answer, since the others may know of a correction.
+     */
     public Corrections.Standing standing(String id) {
         return jobs.standing(jobId(id));
     }

@@ -92,7 +92,7 @@ final class Datasets {
         Deadline soon = Patience.after(sites.patience().answer()).minimum(deadline);
         CompletableFuture<Optional<Proposal>> earlier = sites.meanwhile(() -> earlier(name, deadline));
         CompletableFuture<Optional<Register.Proof>> removal =
-                sites.meanwhile(() -> register.peek(Names.REMOVAL + baseName, soon));
+                sites.meanwhile(() -> register.lookup(Names.REMOVAL + baseName, soon));
         BindDataset base = Requests.datasetOf(find(baseName, soon).getDataset());
         Optional<Dataset> bound = Sites.join(earlier).map(Dataset::of);
         if (bound.isEmpty() && Sites.join(removal).isPresent()) {
@@ -167,7 +167,7 @@ final class Datasets {
 
     Dataset show(String name, Deadline deadline) {
         CompletableFuture<Optional<Register.Proof>> removal =
-                sites.meanwhile(() -> register.survey(Names.REMOVAL + name, deadline));
+                sites.meanwhile(() -> register.lookup(Names.REMOVAL + name, deadline));
         Proposal binding = find(name, deadline);
         if (Sites.join(removal).isPresent()) {
             throw removed(name);
@@ -250,12 +250,12 @@ final class Datasets {
         return QuorateException.refused("dataset " + name + " was removed; put its files under a new name");
     }
 
-    /** Spares an upload that is bound to fail. Should it miss a binding, the register still shows it later. */
+    /** The name's binding, if it has one. An offer cannot stand in for this, since a binding outlives its removal. */
     private Optional<Proposal> earlier(String name, Deadline deadline) {
-        Deadline soon = Patience.after(sites.patience().report()).minimum(deadline);
+        Deadline soon = Patience.after(sites.patience().answer()).minimum(deadline);
         CompletableFuture<Optional<Register.Proof>> removal =
-                sites.meanwhile(() -> register.peek(Names.REMOVAL + name, soon));
-        Optional<Register.Proof> binding = register.peek(Names.DATASET + name, soon);
+                sites.meanwhile(() -> register.lookup(Names.REMOVAL + name, soon));
+        Optional<Register.Proof> binding = register.lookup(Names.DATASET + name, soon);
         if (Sites.join(removal).isPresent()) {
             throw new QuorateException(
                     QuorateException.Kind.CONFLICT,

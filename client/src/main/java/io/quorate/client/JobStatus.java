@@ -3,6 +3,7 @@ package io.quorate.client;
 import java.util.List;
 import java.util.Optional;
 import java.util.SortedMap;
+import java.util.stream.Stream;
 
 /**
  * A job as the sites see it. Only the outcome and the counters are proven. Progress and disputes take the word
@@ -52,6 +53,25 @@ public record JobStatus(
         public List<String> takenOverBy() {
             return activeSites.stream().filter(site -> !owners.contains(site)).toList();
         }
+    }
+
+    public JobStatus withWarning(String warning) {
+        return new JobStatus(
+                id,
+                state,
+                reason,
+                outcome,
+                activeSites,
+                maps,
+                reduces,
+                stripes,
+                attempts,
+                reusedMaps,
+                disputes,
+                intermediateBytes,
+                crossSiteBytes,
+                counters,
+                Stream.concat(warnings.stream(), Stream.of(warning)).toList());
     }
 
     public Optional<String> resultDigest() {

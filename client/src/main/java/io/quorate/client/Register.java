@@ -49,9 +49,13 @@ final class Register {
 
     /** The name's value. Empty only if n-f sites know of none, and none learns of one within a grace. */
     Optional<Proof> lookup(String name, Deadline deadline) {
-        Optional<Proof> proof = recall(name).or(() -> poll(name, Duration.ZERO, deadline));
         // A decision that was just made may have reached one site only.
-        return proof.or(() -> poll(name, sites.patience().grace(), deadline));
+        return lookupOnce(name, deadline).or(() -> poll(name, sites.patience().grace(), deadline));
+    }
+
+    /** The same without the grace, for a name that is expected to be unbound yet. */
+    Optional<Proof> lookupOnce(String name, Deadline deadline) {
+        return recall(name).or(() -> poll(name, Duration.ZERO, deadline));
     }
 
     /** A quick look, for a caller that is put right later. Empty proves nothing. */

@@ -78,30 +78,45 @@ final class Submission {
                 throw conflict(bound.get(), List.of("input"));
             }
             BindDataset dataset = Requests.datasetOf(Sites.join(datasetBinding).getDataset());
-            if (bound.isEmpty() && Sites.join(removal).isPresent()) {
-                bound = Optional.of(register.lookup(Names.JOB + request.id, deadline)
-                        .map(Submission::jobIn)
-                        .orElseThrow(() -> Datasets.removed(request.dataset)));
-            }
             if (bound.isPresent()) {
-                // A repeat needs no manifest, which may be gone.
-                requireSame(bound.get(), program);
-                return new Accepted(bound.get(), true, List.of());
+                return repeatOf(bound.get(), program);
             }
-            Manifest manifest = datasets.manifestOf(dataset, deadline);
-            describeHiddenFiles(manifest).ifPresent(warnings::add);
-            SubmitJob job = reusing(program, views, soon, dataset, manifest)
-                    .orElseGet(() -> describe(program.layoutFor(dataset.getTotalBytes(), manifest), dataset, manifest))
-                    .build();
-            RequestRules.objectionTo(job, sites.federation()).ifPresent(reason -> {
-                throw QuorateException.refused(reason);
-            });
+            SubmitJob job;
+            try {
+                if (Sites.join(removal).isPresent()) {
+                    throw Datasets.removed(request.dataset);
+                }
+                job = plan(program, views, soon, dataset);
+            } catch (QuorateException obstacle) {
+                // The quick look may have missed the binding.
+                Deadline patience = Patience.after(sites.patience().answer()).minimum(deadline);
+                return repeatOf(
+                        jobIn(register.lookup(Names.JOB + request.id, patience).orElseThrow(() -> obstacle)), program);
+            }
             SubmitJob winner =
                     offer(signer.sign(Request.newBuilder().setSubmitJob(job).build()), program, through, missing);
             requireSame(winner, program);
             SitesReport.of(sites.federation(), views.replies()).javaWarning().ifPresent(warnings::add);
             return new Accepted(winner, false, List.copyOf(warnings));
         }
+    }
+
+    /** A repeat needs no manifest, which may be gone. */
+    private Accepted repeatOf(SubmitJob bound, Program program) {
+        requireSame(bound, program);
+        return new Accepted(bound, true, List.of());
+    }
+
+    private SubmitJob plan(Program program, Canvass<SiteView> views, Deadline soon, BindDataset dataset) {
+        Manifest manifest = datasets.manifestOf(dataset, deadline);
+        describeHiddenFiles(manifest).ifPresent(warnings::add);
+        SubmitJob job = reusing(program, views, soon, dataset, manifest)
+                .orElseGet(() -> describe(program.layoutFor(dataset.getTotalBytes(), manifest), dataset, manifest))
+                .build();
+        RequestRules.objectionTo(job, sites.federation()).ifPresent(reason -> {
+            throw QuorateException.refused(reason);
+        });
+        return job;
     }
 
     /** The job with the layout that map outputs are kept for, and at the sites that keep them, if the options allow it. */

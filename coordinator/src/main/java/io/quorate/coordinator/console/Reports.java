@@ -1,7 +1,9 @@
 package io.quorate.coordinator.console;
 
+import io.quorate.protocol.model.Corrections;
 import io.quorate.protocol.model.Federation;
 import io.quorate.protocol.model.Names;
+import io.quorate.protocol.wire.PeerView;
 import io.quorate.protocol.wire.SiteView;
 import java.net.URI;
 import java.time.Duration;
@@ -32,12 +34,13 @@ record Reports(
         List<JobSummary> jobs =
                 new ArrayList<>(open().stream().map(JobReport::job).toList());
         Set<String> listed = jobs.stream().map(JobSummary::id).collect(Collectors.toSet());
+        SiteView site = observer.site(Observer.PATIENCE);
         jobs.addAll(chronicle.newest(
                 Names.OUTCOME,
                 outcome -> chronicle
                         .find(Names.JOB + outcome.subject())
                         .filter(job -> !listed.contains(job.subject()))
-                        .map(job -> summaryOf(job, outcome)),
+                        .map(job -> summaryOf(job, outcome, site)),
                 limit));
         int ended = Stream.of(JobSummary.State.values())
                 .mapToInt(state -> chronicle.endings(state).count())
@@ -69,20 +72,29 @@ record Reports(
         for (Bound job : jobs) {
             Observer.Sighting seen = sightings.get(reports.size());
             Optional<Bound> outcome = outcomeOf(job);
-            JobSummary summary = outcome.map(end -> summaryOf(job, end))
-                    .orElseGet(() -> JobSummary.open(
-                            job, seen, federation, clock.instant(), chronicle.standingOf(job.subject())));
+            JobSummary summary = outcome.map(end -> summaryOf(job, end, site))
+                    .orElseGet(() -> JobSummary.open(job, seen, federation, clock.instant(), standingOf(job, site)));
             reports.add(JobReport.of(summary, job, outcome, seen, site, federation));
         }
         return reports;
     }
 
-    private JobSummary summaryOf(Bound job, Bound outcome) {
+    private JobSummary summaryOf(Bound job, Bound outcome, SiteView site) {
         return JobSummary.ended(
-                job,
-                outcome,
-                chronicle.find(Names.OUTPUT_REMOVAL + job.subject()),
-                chronicle.standingOf(job.subject()));
+                job, outcome, chronicle.find(Names.OUTPUT_REMOVAL + job.subject()), standingOf(job, site));
+    }
+
+    private Corrections.Standing standingOf(Bound job, SiteView site) {
+        return asFarAsKnown(chronicle.standingOf(job.subject()), site, federation);
+    }
+
+    /** A site that is catching up or cut off may have missed a correction, so it calls no result current. */
+    static Corrections.Standing asFarAsKnown(Corrections.Standing standing, SiteView site, Federation federation) {
+        long heard = federation.size()
+                - site.getPeersList().stream().filter(PeerView::getSilent).count();
+        return site.getCaughtUp() && heard >= federation.quorum()
+                ? standing
+                : new Corrections.Standing(standing.supersedes(), standing.supersededBy(), List.of());
     }
 
     private Optional<Bound> outcomeOf(Bound job) {

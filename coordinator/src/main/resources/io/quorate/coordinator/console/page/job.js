@@ -41,7 +41,7 @@ const jobLinks = (ids) => ids.map((id, index) => [index > 0 && ', ', jobLink(id)
 /** Nothing for a job that has nothing to do with a correction. */
 export function standingOf({ id, standing: { supersedes, supersededBy, current } }) {
   if (current.length > 1) return ['No single result is current: ', jobLinks(current), ' are rivals until one job supersedes them all.'];
-  if (supersededBy.length > 0) return ['Superseded by ', jobLinks(current), '.'];
+  if (supersededBy.length > 0) return ['Superseded by ', jobLinks(supersededBy), '.'];
   if (supersedes.length === 0) return false;
   if (current[0] === id) return ['The current result. It supersedes ', jobLinks(supersedes), '.'];
   return ['A correction of ', jobLinks(supersedes), '.', current.length > 0 && [' The current result is ', jobLinks(current), '.']];
