@@ -9,7 +9,9 @@ import java.net.URI;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.SortedSet;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.BlockLocation;
 import org.apache.hadoop.fs.ChecksumException;
@@ -206,6 +208,18 @@ final class HadoopVolume implements Volume {
                 .limit(MAX_HOSTS)
                 .map(Map.Entry::getKey)
                 .toList();
+    }
+
+    @Override
+    public SortedSet<String> foldersOnOneDisk(String folder) throws IOException {
+        return fileSystem instanceof DistributedFileSystem hdfs
+                ? HdfsReplicas.foldersOnOneDisk(hdfs, resolve(folder))
+                : new TreeSet<>();
+    }
+
+    @Override
+    public boolean lacksABlock(String path) throws IOException {
+        return fileSystem instanceof DistributedFileSystem hdfs && HdfsReplicas.lacksABlock(hdfs, resolve(path));
     }
 
     @Override

@@ -3,6 +3,7 @@ package io.quorate.store;
 import com.google.protobuf.ByteString;
 import io.quorate.protocol.model.Digests;
 import io.quorate.protocol.model.Hasher;
+import io.quorate.protocol.model.Names;
 import io.quorate.protocol.wire.Part;
 import java.io.IOException;
 import java.io.InputStream;
@@ -68,7 +69,7 @@ public final class Outputs {
 
     /** Reads the whole copy to find out whether it is what its name claims. */
     public boolean isIntact(Copy copy) throws IOException {
-        return VerifiedStream.isIntact(volume, copy.path(), copy.sha256());
+        return !volume.lacksABlock(copy.path()) && VerifiedStream.isIntact(volume, copy.path(), copy.sha256());
     }
 
     /** Trust nothing that was read until the stream has ended: a damaged copy throws in place of its end. */
@@ -81,6 +82,14 @@ public final class Outputs {
         return volume.read(copy.path(), position, length);
     }
 
+    /** The copies that have this part's name and length. None of them is read. */
+    public List<Copy> find(String jobId, int index, Part part) throws IOException {
+        return list(jobId).stream()
+                .filter(copy ->
+                        copy.index() == index && copy.claimsToBe(part) && copy.lengthBytes() == part.getLengthBytes())
+                .toList();
+    }
+
     /** The first copy that reads as this part. */
     public Optional<Copy> findIntact(String jobId, int index, Part part) throws IOException {
         for (Copy copy : list(jobId)) {
@@ -89,6 +98,18 @@ public final class Outputs {
             }
         }
         return Optional.empty();
+    }
+
+    /** Whether the loss of one disk would take a part that the file system is meant to keep on several. */
+    public boolean hasPartOnOneDisk(String jobId) throws IOException {
+        return !volume.foldersOnOneDisk(StorePaths.outputs(jobId)).isEmpty();
+    }
+
+    /** The same for all jobs. */
+    public List<String> jobsWithPartsOnOneDisk() throws IOException {
+        return volume.foldersOnOneDisk(StorePaths.OUTPUTS).stream()
+                .filter(Names::isValid)
+                .toList();
     }
 
     /** For a job whose output nobody may ever ask for. */

@@ -5,6 +5,8 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.util.List;
+import java.util.SortedSet;
+import java.util.TreeSet;
 
 /** The little that a store needs of a file system. Paths obey {@link StorePaths}. Thread-safe. */
 interface Volume extends Closeable {
@@ -51,6 +53,16 @@ interface Volume extends Closeable {
 
     /** The machines whose disks hold most of this range, best first. Empty if no machine is better than another. */
     List<String> hosts(String path, long offsetBytes, long lengthBytes) throws IOException;
+
+    /** The names of the folders, this one or below, with a file that is meant to have several replicas and has one. */
+    default SortedSet<String> foldersOnOneDisk(String folder) throws IOException {
+        return new TreeSet<>();
+    }
+
+    /** Whether the file system knows, without a read, that some of the file is gone. */
+    default boolean lacksABlock(String path) throws IOException {
+        return false;
+    }
 
     /** Not thread-safe. */
     interface Source extends Closeable {

@@ -21,15 +21,26 @@ import io.quorate.transport.wire.DownloadPiece;
 import io.quorate.transport.wire.DownloadRequest;
 import io.quorate.transport.wire.PartOfJob;
 import java.io.IOException;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicLong;
 
-/** Finds a good copy of the blob or part that a client asks for. Thread-safe. */
+/**
+ * Opens the blob or part that a client asks for. It is checked as it is sent, not before, so that the first byte does
+ * not wait for the last. A damaged copy ends in an error, and the client checks every byte again. Thread-safe.
+ */
 final class Downloads {
     private final StoreWorker worker;
     private final SiteFiles.Host host;
     private final Cache<String, List<Part>> results =
             CacheBuilder.newBuilder().maximumSize(16).build();
+
+    /** When each copy last failed, by its path. It may have only seemed damaged, so it is tried last and not never. */
+    private final Cache<String, Long> failedAt =
+            CacheBuilder.newBuilder().maximumSize(4_096).build();
+
+    private final AtomicLong failures = new AtomicLong();
 
     Downloads(StoreWorker worker, SiteFiles.Host host) {
         this.worker = worker;
@@ -42,7 +53,7 @@ final class Downloads {
 
     private DownloadCall blobCall(ByteString digest, ServerCallStreamObserver<DownloadPiece> reply) throws IOException {
         Blobs blobs = worker.store().blobs();
-        if (!blobs.isIntact(digest)) {
+        if (!blobs.exists(digest)) {
             throw Statuses.notFound("this site has no good copy of blob " + Digests.hex(digest));
         }
         return new DownloadCall(reply, blobs.open(digest), List.of(), () -> {});
@@ -54,14 +65,17 @@ final class Downloads {
         checkArgument(
                 wanted.getIndex() >= 0 && wanted.getIndex() < parts.size(), "job %s has %s parts", jobId, parts.size());
         Outputs outputs = worker.store().outputs();
-        Optional<Outputs.Copy> copy = outputs.findIntact(jobId, wanted.getIndex(), parts.get(wanted.getIndex()));
+        Optional<Outputs.Copy> copy = outputs.find(jobId, wanted.getIndex(), parts.get(wanted.getIndex())).stream()
+                .min(Comparator.comparingLong(each -> failedAt.asMap().getOrDefault(each.path(), 0L)));
         if (copy.isEmpty()) {
             worker.reportBadCopy(jobId);
             throw Statuses.notFound(
                     "this site has no good copy of part %s of job %s".formatted(wanted.getIndex(), jobId));
         }
-        return new DownloadCall(
-                reply, outputs.open(copy.get()), StoreHooks.INSTALLED, () -> worker.reportBadCopy(jobId));
+        return new DownloadCall(reply, outputs.open(copy.get()), StoreHooks.INSTALLED, () -> {
+            failedAt.put(copy.get().path(), failures.incrementAndGet());
+            worker.reportBadCopy(jobId);
+        });
     }
 
     private List<Part> partsOf(String jobId) throws InvalidProtocolBufferException {

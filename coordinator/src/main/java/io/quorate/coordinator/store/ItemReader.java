@@ -21,20 +21,28 @@ import io.quorate.store.WrongBytesException;
 import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicReference;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
- * Reads pieces for peers. It holds no more of an item than the piece that was asked for. A blob or part is verified whole
- * before its first piece and then believed for a minute, since the receiver verifies it again. Thread-safe.
+ * Reads pieces for peers. It holds no more of an item than the piece that was asked for. No piece waits for a check of the
+ * whole item, which takes as long as the item is large: the receiver verifies it. Thread-safe.
  */
 final class ItemReader {
-    // Under 10 MB. With few, a peer that asks for items in turn would have each one verified again for every piece.
-    private static final int MAX_VERIFIED_ITEMS = 8_192;
+    private static final Logger LOG = LoggerFactory.getLogger(ItemReader.class);
+
+    // Under 10 MB. With few, a peer that asks for items in turn would have each one checked again for every piece.
+    private static final int MAX_FOUND_ITEMS = 8_192;
 
     private final Store store;
     private final ManifestCache manifests;
-    private final Cache<StoredItem, Source> verified = CacheBuilder.newBuilder()
-            .maximumSize(MAX_VERIFIED_ITEMS)
+    private final Executor verifying;
+    private final Cache<StoredItem, Source> found = CacheBuilder.newBuilder()
+            .maximumSize(MAX_FOUND_ITEMS)
             .expireAfterAccess(Duration.ofMinutes(1))
             .build();
 
@@ -45,7 +53,8 @@ final class ItemReader {
     /** Where an item's bytes are, never the bytes themselves. */
     private record Source(long lengthBytes, Pieces pieces) {}
 
-    ItemReader(Store store, ManifestCache manifests) {
+    ItemReader(Store store, ManifestCache manifests, Executor verifying) {
+        this.verifying = verifying;
         this.store = store;
         this.manifests = manifests;
     }
@@ -55,10 +64,10 @@ final class ItemReader {
         StoredItem item = command.getItem();
         long offset = command.getOffsetBytes();
         try {
-            Optional<Source> source = Optional.ofNullable(verified.getIfPresent(item));
+            Optional<Source> source = Optional.ofNullable(found.getIfPresent(item));
             if (source.isEmpty()) {
                 source = find(item);
-                source.filter(any -> item.hasBlob() || item.hasPart()).ifPresent(found -> verified.put(item, found));
+                source.filter(any -> item.hasBlob() || item.hasPart()).ifPresent(each -> found.put(item, each));
             }
             if (source.isEmpty()
                     || offset % CHUNK_BYTES != 0
@@ -76,36 +85,49 @@ final class ItemReader {
                         .build();
             });
         } catch (FileNotFoundException | DamagedInputException | WrongBytesException lost) {
-            verified.invalidate(item);
+            found.invalidate(item);
             return Optional.empty();
         }
     }
 
     private Optional<Source> find(StoredItem item) throws IOException {
         return switch (item.getKindCase()) {
-            case BLOB -> verifyBlob(item.getBlob());
-            case PART -> verifyPart(item.getPart());
+            case BLOB -> findBlob(item.getBlob());
+            case PART -> findPart(item.getPart());
             case CHUNK -> findChunk(item.getChunk());
             case CHUNK_DIGESTS -> findDigests(item.getChunkDigests());
             case KIND_NOT_SET -> Optional.empty();
         };
     }
 
-    private Optional<Source> verifyBlob(ByteString digest) throws IOException {
+    private Optional<Source> findBlob(ByteString digest) throws IOException {
         Blobs blobs = store.blobs();
-        return blobs.isIntact(digest)
+        return blobs.exists(digest)
                 ? Optional.of(new Source(
                         blobs.lengthBytes(digest),
                         offset -> Optional.of(blobs.readUnverified(digest, offset, CHUNK_BYTES))))
                 : Optional.empty();
     }
 
-    private Optional<Source> verifyPart(StoredPart part) throws IOException {
+    /** The part is checked meanwhile. If the copy is damaged, later pieces come from a good one, or are refused. */
+    private Optional<Source> findPart(StoredPart part) throws IOException {
         Outputs outputs = store.outputs();
-        return outputs.findIntact(part.getJobId(), part.getIndex(), part.getPart())
-                .map(copy -> new Source(
-                        part.getPart().getLengthBytes(),
-                        offset -> Optional.of(outputs.readUnverified(copy, offset, CHUNK_BYTES))));
+        List<Outputs.Copy> copies = outputs.find(part.getJobId(), part.getIndex(), part.getPart());
+        if (copies.isEmpty()) {
+            return Optional.empty();
+        }
+        AtomicReference<Optional<Outputs.Copy>> best = new AtomicReference<>(Optional.of(copies.get(0)));
+        verifying.execute(() -> {
+            try {
+                best.set(outputs.findIntact(part.getJobId(), part.getIndex(), part.getPart()));
+            } catch (IOException | RuntimeException failure) {
+                LOG.debug("could not check {}: {}", copies.get(0).path(), failure.toString());
+            }
+        });
+        return Optional.of(new Source(part.getPart().getLengthBytes(), offset -> {
+            Outputs.Copy copy = best.get().orElseThrow(() -> new FileNotFoundException("there is no good copy"));
+            return Optional.of(outputs.readUnverified(copy, offset, CHUNK_BYTES));
+        }));
     }
 
     private Optional<Source> findChunk(InputChunk where) throws IOException {

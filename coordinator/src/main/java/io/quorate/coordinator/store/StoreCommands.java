@@ -13,6 +13,7 @@ import java.io.IOException;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.Executor;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -27,12 +28,13 @@ final class StoreCommands {
     private final ItemWriter writer;
     private final Tidying tidying;
 
-    StoreCommands(Store store, ManifestCache manifests, UploadGuard uploads) {
+    /** @param verifying checks a part while a peer reads it */
+    StoreCommands(Store store, ManifestCache manifests, UploadGuard uploads, Executor verifying) {
         this.store = store;
         this.uploads = uploads;
         this.tidying = new Tidying(store, uploads, System::nanoTime);
         this.inputChecker = new InputChecker(store, manifests);
-        this.reader = new ItemReader(store, manifests);
+        this.reader = new ItemReader(store, manifests, verifying);
         this.writer = new ItemWriter(store, manifests);
     }
 

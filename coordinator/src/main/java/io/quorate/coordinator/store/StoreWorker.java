@@ -8,10 +8,15 @@ import java.io.IOException;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.ThreadFactory;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -19,6 +24,9 @@ import org.slf4j.LoggerFactory;
 /** Performs the core's store commands on threads of its own, and answers each with one event, whatever the disk does. */
 public final class StoreWorker implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(StoreWorker.class);
+
+    // Twice the parts that a peer copies at once.
+    private static final int MAX_WAITING_CHECKS = 64;
 
     private final Store store;
     private final Consumer<StoreEvent> events;
@@ -32,6 +40,20 @@ public final class StoreWorker implements AutoCloseable {
     private final ExecutorService writing = pool("store-write", 1);
     private final ExecutorService tidying = pool("store-scrub", 2);
 
+    /** Checks the parts that peers are reading. When it is behind, a part goes unchecked until the next scrub. */
+    private final ExecutorService verifying = new ThreadPoolExecutor(
+            1,
+            1,
+            0,
+            TimeUnit.SECONDS,
+            new ArrayBlockingQueue<>(MAX_WAITING_CHECKS),
+            threads("store-verify"),
+            new ThreadPoolExecutor.DiscardPolicy());
+
+    private final ScheduledExecutorService watching =
+            Executors.newSingleThreadScheduledExecutor(threads("store-replicas"));
+    private final ReplicaWatch replicas;
+
     /** One for each site that asks, so that a peer's costly reads delay only its own. */
     private final Map<String, ExecutorService> reading = new ConcurrentHashMap<>();
 
@@ -40,7 +62,10 @@ public final class StoreWorker implements AutoCloseable {
         this.store = store;
         this.events = events;
         this.manifests = new ManifestCache(store.blobs());
-        this.commands = new StoreCommands(store, manifests, uploads);
+        this.commands = new StoreCommands(store, manifests, uploads, verifying);
+        this.replicas = new ReplicaWatch(store.outputs(), events);
+        var unused = watching.scheduleWithFixedDelay(
+                replicas::tick, ReplicaWatch.TICK_MILLIS, ReplicaWatch.TICK_MILLIS, TimeUnit.MILLISECONDS);
         tidying.execute(this::deleteAbandonedDrafts);
     }
 
@@ -54,15 +79,23 @@ public final class StoreWorker implements AutoCloseable {
             case SCRUB, PURGE, TIDY -> tidying;
         };
         try {
-            pool.execute(() -> events.accept(commands.perform(command)));
+            pool.execute(() -> answer(command));
         } catch (RejectedExecutionException closed) {
             LOG.debug("dropped a store command while shutting down");
         }
     }
 
+    private void answer(StoreCommand command) {
+        StoreEvent answer = commands.perform(command);
+        if (answer.hasIntactParts()) {
+            replicas.check((command.hasScrub() ? command.getScrub() : command.getCheckParts()).getJobId());
+        }
+        events.accept(answer);
+    }
+
     @Override
     public void close() {
-        List.of(checking, vouching, writing, tidying).forEach(ExecutorService::shutdownNow);
+        List.of(checking, vouching, writing, tidying, verifying, watching).forEach(ExecutorService::shutdownNow);
         reading.values().forEach(ExecutorService::shutdownNow);
     }
 
@@ -83,12 +116,14 @@ public final class StoreWorker implements AutoCloseable {
     }
 
     static ExecutorService pool(String name, int threads) {
-        return Executors.newFixedThreadPool(
-                threads,
-                new ThreadFactoryBuilder()
-                        .setNameFormat(name + "-%d")
-                        .setDaemon(true)
-                        .build());
+        return Executors.newFixedThreadPool(threads, threads(name));
+    }
+
+    private static ThreadFactory threads(String name) {
+        return new ThreadFactoryBuilder()
+                .setNameFormat(name + "-%d")
+                .setDaemon(true)
+                .build();
     }
 
     private void deleteAbandonedDrafts() {

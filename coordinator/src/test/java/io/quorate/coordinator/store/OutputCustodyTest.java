@@ -130,6 +130,15 @@ class OutputCustodyTest {
     }
 
     @Test
+    void aSiteIsNotReadyWhileAPartLiesOnOneDisk() throws IOException {
+        commit(MEDIUM);
+        a.custody().onStoreEvent(StoreEvent.newBuilder().setJobOnOneDisk("job").build(), federation.nowMillis);
+        assertThat(a.custody().view().getRestoring()).contains("job job lies on one disk");
+        a.custody().onStoreEvent(StoreEvent.newBuilder().setJobOnOneDisk("").build(), federation.nowMillis);
+        assertThat(a.custody().view().getRestoring()).isEmpty();
+    }
+
+    @Test
     void aFailedDownloadStartsAScrubAndASpentBudgetLeadsToRecomputing() throws IOException {
         commit(MEDIUM);
         for (int loss = 0; loss < 2; loss++) {

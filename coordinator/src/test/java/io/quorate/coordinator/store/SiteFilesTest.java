@@ -28,9 +28,11 @@ import io.quorate.protocol.wire.Part;
 import io.quorate.protocol.wire.PrepareFiles;
 import io.quorate.protocol.wire.Proposal;
 import io.quorate.protocol.wire.Purge;
+import io.quorate.protocol.wire.ReadPiece;
 import io.quorate.protocol.wire.StoreCommand;
 import io.quorate.protocol.wire.StoreEvent;
 import io.quorate.protocol.wire.StoredItem;
+import io.quorate.protocol.wire.StoredPart;
 import io.quorate.protocol.wire.SurveyFiles;
 import io.quorate.protocol.wire.Surveyed;
 import io.quorate.protocol.wire.WritePiece;
@@ -61,6 +63,7 @@ import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Future;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
@@ -97,7 +100,11 @@ class SiteFilesTest implements SiteFiles.Host {
     }
 
     private void serveWithReserve(long reserveBytes) throws IOException {
-        store = Store.open(folder.toString(), Map.of(), StoreKey.of(new byte[32]));
+        serve(Store.open(folder.toString(), Map.of(), StoreKey.of(new byte[32])), reserveBytes);
+    }
+
+    private void serve(Store served, long reserveBytes) throws IOException {
+        store = served;
         worker = new StoreWorker(store, events::add);
         InetAddress loopback = InetAddress.getLoopbackAddress();
         server = NettyServerBuilder.forAddress(new InetSocketAddress(loopback, 0))
@@ -111,6 +118,7 @@ class SiteFilesTest implements SiteFiles.Host {
 
     @AfterEach
     void stop() throws InterruptedException {
+        EndlessDisk.rest.countDown();
         channel.shutdownNow();
         server.shutdownNow().awaitTermination();
         worker.close();
@@ -332,6 +340,60 @@ class SiteFilesTest implements SiteFiles.Host {
                 DownloadRequest.newBuilder().setPart(PartOfJob.newBuilder().setJobId("job"));
         assertFails(() -> download(request), Status.Code.UNAVAILABLE);
 
+        commit(part);
+        assertThat(Digests.sha256(download(request))).isEqualTo(part.getSha256());
+
+        TestSite.flipBit(
+                folder.resolve(
+                        store.outputs().findIntact("job", 0, part).orElseThrow().path()),
+                4_999_999);
+        assertFails(() -> download(request), Status.Code.DATA_LOSS);
+        assertThat(events.take().getBadCopy()).isEqualTo("job");
+
+        storePart(ByteString.copyFrom(bytes));
+        assertThat(Digests.sha256(download(request))).isEqualTo(part.getSha256());
+    }
+
+    @Test
+    void aDownloadBeginsBeforeTheWholeItemHasBeenRead() throws Exception {
+        ByteString bytes = ByteString.copyFrom(new byte[5_000_000]);
+        commit(storePart(bytes));
+        ByteString blob = store.blobs().put(bytes);
+        serveFromEndlessDisk();
+        for (DownloadRequest.Builder request : List.of(
+                DownloadRequest.newBuilder().setPart(PartOfJob.newBuilder().setJobId("job")),
+                DownloadRequest.newBuilder().setBlob(blob))) {
+            assertThat(blocking()
+                            .withDeadlineAfter(30, TimeUnit.SECONDS)
+                            .download(request.build())
+                            .next()
+                            .getData())
+                    .isNotEmpty();
+        }
+    }
+
+    @Test
+    void aPeerGetsAPieceBeforeTheWholeItemHasBeenRead() throws Exception {
+        ByteString bytes = ByteString.copyFrom(new byte[5_000_000]);
+        StoredPart.Builder part = StoredPart.newBuilder().setJobId("job").setPart(storePart(bytes));
+        ByteString blob = store.blobs().put(bytes);
+        serveFromEndlessDisk();
+        for (StoredItem.Builder item : List.of(
+                StoredItem.newBuilder().setPart(part), StoredItem.newBuilder().setBlob(blob))) {
+            worker.perform(StoreCommand.newBuilder()
+                    .setRead(ReadPiece.newBuilder().setPeer("b").setItem(item))
+                    .build());
+            assertThat(events.poll(30, TimeUnit.SECONDS)).isNotNull().matches(StoreEvent::hasPiece);
+        }
+    }
+
+    private void serveFromEndlessDisk() throws Exception {
+        stop();
+        EndlessDisk.rest = new CountDownLatch(1);
+        serve(EndlessDisk.storeAt(folder), 0);
+    }
+
+    private void commit(Part part) {
         Proposal.Builder outcome = Proposal.newBuilder();
         outcome.getCommittedBuilder().addResultsBuilder().addParts(part);
         decisions.put(
@@ -339,14 +401,6 @@ class SiteFilesTest implements SiteFiles.Host {
                 Decision.newBuilder()
                         .setProposal(outcome.build().toByteString())
                         .build());
-        assertThat(Digests.sha256(download(request))).isEqualTo(part.getSha256());
-
-        TestSite.flipBit(
-                folder.resolve(
-                        store.outputs().findIntact("job", 0, part).orElseThrow().path()),
-                4_999_999);
-        assertFails(() -> download(request), Status.Code.NOT_FOUND);
-        assertThat(events.take().getBadCopy()).isEqualTo("job");
     }
 
     @Override

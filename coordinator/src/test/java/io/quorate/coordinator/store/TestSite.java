@@ -81,7 +81,8 @@ final class TestSite implements Custody.Host {
 
     void restart() {
         outbox = new Outbox();
-        commands = new StoreCommands(store, new ManifestCache(store.blobs()), new UploadGuard(System::nanoTime));
+        commands = new StoreCommands(
+                store, new ManifestCache(store.blobs()), new UploadGuard(System::nanoTime), Runnable::run);
         Notary notary = TestFederation.NOTARY;
         Context context = new Context(
                 name,

@@ -67,6 +67,8 @@ public final class HdfsCommands {
         settings.put("dfs.namenode.avoid.write.stale.datanode", "true");
         settings.put("dfs.namenode.stale.datanode.interval", "5000");
         settings.put("dfs.namenode.redundancy.considerLoad", "false");
+        // A copy that was ordered while its target was down is ordered again after this, by default five minutes.
+        settings.put("dfs.namenode.reconstruction.pending.timeout-sec", "10");
         return settings;
     }
 

@@ -28,7 +28,7 @@ import java.util.function.Consumer;
  * announcement, which can only lead to one more copy.
  */
 final class Audit {
-    // Each costs both sites the reading of a whole part. One is enough to catch a site that kept nothing.
+    // Each has both sites check a whole part. One is enough to catch a site that kept nothing.
     private static final int SAMPLES = 2;
 
     private static final int ALLOWANCES_TO_ANSWER = 3;

@@ -55,6 +55,7 @@ public final class Custody {
     private final Recomputer recomputer;
     private final OutputKeeper outputs;
     private final PieceServer server;
+    private String jobOnOneDisk = "";
     private final Tidier tidier;
     private final SortedMap<String, Job> openJobs = new TreeMap<>();
     private final Agenda.Timer watchingBlobs;
@@ -178,6 +179,8 @@ public final class Custody {
         site.agenda().setTime(nowMillis);
         if (event.hasBadCopy()) {
             outputs.find(event.getBadCopy()).ifPresent(StoredOutput::suspect);
+        } else if (event.hasJobOnOneDisk()) {
+            jobOnOneDisk = event.getJobOnOneDisk();
         } else {
             site.answered(event);
         }
@@ -278,6 +281,10 @@ public final class Custody {
         inputs.describe(view);
         outputs.describe(view);
         server.describe(view);
+        if (!jobOnOneDisk.isEmpty() && view.getRestoring().isEmpty()) {
+            view.setRestoring("output of job " + jobOnOneDisk + " lies on one disk, until HDFS has copied it to another"
+                    + " DataNode. Bring a second one up; a site that has only one needs dfs.replication = 1");
+        }
         return view.build();
     }
 

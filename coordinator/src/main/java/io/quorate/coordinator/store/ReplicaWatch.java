@@ -1,0 +1,81 @@
+package io.quorate.coordinator.store;
+
+import io.quorate.protocol.wire.StoreEvent;
+import io.quorate.store.Outputs;
+import java.io.IOException;
+import java.util.List;
+import java.util.NavigableSet;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Tells the core which jobs have a part on one disk, in a store that is meant to keep it on several. The store adds the
+ * missing replicas by itself, and until it has, the site is not ready. Thread-safe.
+ */
+final class ReplicaWatch {
+    private static final Logger LOG = LoggerFactory.getLogger(ReplicaWatch.class);
+
+    static final long TICK_MILLIS = 2_000;
+
+    /** So listing all output takes 2% of the time at most, however much there is. */
+    private static final int PAUSE_FOR_EACH_LISTING = 50;
+
+    private final Outputs outputs;
+    private final Consumer<StoreEvent> events;
+    private final NavigableSet<String> jobs = new TreeSet<>();
+    private String reported = "";
+    private long nextListingNanos = System.nanoTime();
+
+    ReplicaWatch(Outputs outputs, Consumer<StoreEvent> events) {
+        this.outputs = outputs;
+        this.events = events;
+    }
+
+    /** Before the core is told that the job's parts are there. A store that fails changes nothing that was known. */
+    void check(String jobId) {
+        try {
+            note(jobId, outputs.hasPartOnOneDisk(jobId));
+        } catch (IOException | RuntimeException failure) {
+            LOG.debug("could not count the replicas of job {}: {}", jobId, failure.toString());
+        }
+    }
+
+    /** From one thread. A machine can lose its disk at any time, so now and then it looks at every job. */
+    void tick() {
+        long startNanos = System.nanoTime();
+        if (startNanos - nextListingNanos >= 0) {
+            try {
+                outputs.jobsWithPartsOnOneDisk().forEach(jobId -> note(jobId, true));
+                nextListingNanos = startNanos + PAUSE_FOR_EACH_LISTING * (System.nanoTime() - startNanos);
+            } catch (IOException | RuntimeException failure) {
+                LOG.debug("could not count replicas: {}", failure.toString());
+            }
+        }
+        // One that is still short is enough to keep the site from being ready.
+        for (String jobId : watched()) {
+            check(jobId);
+            if (watched().contains(jobId)) {
+                return;
+            }
+        }
+    }
+
+    private synchronized List<String> watched() {
+        return List.copyOf(jobs);
+    }
+
+    private synchronized void note(String jobId, boolean onOneDisk) {
+        if (onOneDisk) {
+            jobs.add(jobId);
+        } else {
+            jobs.remove(jobId);
+        }
+        String first = jobs.isEmpty() ? "" : jobs.first();
+        if (!first.equals(reported)) {
+            reported = first;
+            events.accept(StoreEvent.newBuilder().setJobOnOneDisk(first).build());
+        }
+    }
+}

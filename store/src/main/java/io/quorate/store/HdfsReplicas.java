@@ -1,0 +1,52 @@
+package io.quorate.store;
+
+import java.io.FileNotFoundException;
+import java.io.IOException;
+import java.util.SortedSet;
+import java.util.TreeSet;
+import org.apache.hadoop.fs.BlockLocation;
+import org.apache.hadoop.fs.LocatedFileStatus;
+import org.apache.hadoop.fs.Path;
+import org.apache.hadoop.fs.RemoteIterator;
+import org.apache.hadoop.hdfs.DistributedFileSystem;
+
+/** What a NameNode knows of the replicas of blocks. */
+final class HdfsReplicas {
+    private HdfsReplicas() {}
+
+    /** See {@link Volume#foldersOnOneDisk}. A file that has lost a block is not among them: waiting would not mend it. */
+    static SortedSet<String> foldersOnOneDisk(DistributedFileSystem hdfs, Path folder) throws IOException {
+        SortedSet<String> folders = new TreeSet<>();
+        try {
+            RemoteIterator<LocatedFileStatus> entries = hdfs.listLocatedStatus(folder);
+            while (entries.hasNext()) {
+                LocatedFileStatus entry = entries.next();
+                if (entry.isDirectory()) {
+                    folders.addAll(foldersOnOneDisk(hdfs, entry.getPath()));
+                } else if (entry.getReplication() > 1 && fewestReplicas(entry.getBlockLocations()) == 1) {
+                    folders.add(folder.getName());
+                }
+            }
+        } catch (FileNotFoundException deleted) {
+            folders.clear();
+        }
+        return folders;
+    }
+
+    /** Reading such a file would say the same, but only after many seconds of retries for each block. */
+    static boolean lacksABlock(DistributedFileSystem hdfs, Path file) throws IOException {
+        try {
+            return fewestReplicas(hdfs.getFileBlockLocations(file, 0, Long.MAX_VALUE)) == 0;
+        } catch (FileNotFoundException deleted) {
+            return true;
+        }
+    }
+
+    private static int fewestReplicas(BlockLocation[] blocks) throws IOException {
+        int fewest = Integer.MAX_VALUE;
+        for (BlockLocation block : blocks) {
+            fewest = Math.min(fewest, block.isCorrupt() ? 0 : block.getHosts().length);
+        }
+        return fewest;
+    }
+}
