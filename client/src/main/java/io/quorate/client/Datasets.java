@@ -34,7 +34,8 @@ import java.util.function.Supplier;
 
 /** Binds, finds and removes datasets. */
 final class Datasets {
-    /** Up to some 100 KB, a manifest is asked of all sites at once, so that a dark one costs nothing. */
+    /** Up to some 100 KB, a manifest is asked of all sites at once, so that a dark one costs nothing. A larger one
+     * is asked of f+1, so that a liar which sends garbage slowly costs nothing either. */
     private static final long FILES_OF_A_SMALL_MANIFEST = 2_000;
 
     private record Known(ByteString digest, Manifest manifest) {}
@@ -232,7 +233,9 @@ final class Datasets {
                 digest,
                 dataset.getFiles() * ManifestAtSite.MAX_BYTES_PER_FILE * (dataset.getBaseRootsCount() > 0 ? 2 : 1));
         List<String> order = sites.federation().sites();
-        int atOnce = dataset.getFiles() <= FILES_OF_A_SMALL_MANIFEST ? order.size() : 1;
+        int atOnce = dataset.getFiles() <= FILES_OF_A_SMALL_MANIFEST
+                ? order.size()
+                : sites.federation().witnesses();
         try {
             Path file = Files.createTempFile("quorate-manifest", "");
             try (Download download = new Download(sites, wanted, file, passedOver -> {}, lastTurn)) {

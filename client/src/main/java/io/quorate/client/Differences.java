@@ -9,8 +9,6 @@ import java.time.Duration;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.Comparator;
-import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -64,18 +62,18 @@ record Differences(Manifest right, Manifest copy) {
 
     /** Of the right manifest's files that the copy lacks, or has with other bytes. */
     BitSet positions() {
-        Set<ManifestFile> held = new HashSet<>(copy.getFilesList());
+        Map<String, ManifestFile> held = filesOfCopy();
         BitSet positions = new BitSet();
         for (int index = 0; index < right.getFilesCount(); index++) {
-            positions.set(index, !held.contains(right.getFiles(index)));
+            ManifestFile file = right.getFiles(index);
+            positions.set(index, !file.equals(held.get(file.getPath())));
         }
         return positions;
     }
 
     /** Whether the copy has each of the right manifest's files, and none of them shorter. */
     boolean lostNothing() {
-        Map<String, Long> lengths = new HashMap<>();
-        copy.getFilesList().forEach(file -> lengths.put(file.getPath(), file.getLengthBytes()));
+        Map<String, Long> lengths = Datasets.lengthsIn(copy);
         return right.getFilesList().stream()
                 .allMatch(file -> lengths.getOrDefault(file.getPath(), -1L) >= file.getLengthBytes());
     }
@@ -92,6 +90,13 @@ record Differences(Manifest right, Manifest copy) {
                         name("has in addition", List.copyOf(Sets.difference(theirs, pathsOf(right)))))
                 .flatMap(Optional::stream)
                 .collect(Collectors.joining("; "));
+    }
+
+    /** Sorted, since a liar could choose files that all have one hash code. */
+    private Map<String, ManifestFile> filesOfCopy() {
+        Map<String, ManifestFile> files = new TreeMap<>();
+        copy.getFilesList().forEach(file -> files.put(file.getPath(), file));
+        return files;
     }
 
     private static Set<String> pathsOf(Manifest manifest) {

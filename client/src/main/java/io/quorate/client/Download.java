@@ -59,7 +59,7 @@ final class Download implements AutoCloseable {
         return Patience.after(sites.patience().answer().multipliedBy(PATIENCES_FOR_A_TURN));
     }
 
-    /** Puts the verified file at the target. The first {@code atOnce} sites race from the start. */
+    /** Puts the verified file at the target. So many sites race at a time: one that fails or stalls is replaced by the next. */
     void run(List<String> order, int atOnce, String subject) throws IOException {
         try (WaitReporter unused = WaitReporter.start(sites, subject, () -> waitsFor)) {
             fetch(order, atOnce, subject);
@@ -79,13 +79,15 @@ final class Download implements AutoCloseable {
                     .or(() -> order.stream()
                             .filter(site -> !lastStart.isExpired() && mayRetry(site))
                             .findFirst());
-            boolean stalled = running.values().stream().noneMatch(each -> each.isBrisk(slack));
-            if (stalled && next.isEmpty()) {
+            long brisk = running.values().stream()
+                    .filter(each -> each.isBrisk(slack))
+                    .count();
+            if (brisk == 0 && next.isEmpty()) {
                 SortedMap<String, String> reasons = new TreeMap<>(complaints);
                 running.keySet().forEach(site -> reasons.putIfAbsent(site, "sends little or nothing"));
                 waitsFor = reasons;
             }
-            if (next.isPresent() && stalled) {
+            if (next.isPresent() && brisk < atOnce) {
                 start(next.get());
             } else if (running.isEmpty() && (lastStart.isExpired() || wrong.size() == order.size())) {
                 throw failure(subject, order.size());

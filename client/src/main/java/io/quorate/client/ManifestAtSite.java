@@ -1,15 +1,20 @@
 package io.quorate.client;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
 import com.google.protobuf.ByteString;
-import com.google.protobuf.InvalidProtocolBufferException;
 import io.grpc.Context;
 import io.grpc.StatusRuntimeException;
 import io.quorate.protocol.model.Digests;
+import io.quorate.protocol.model.Manifests;
 import io.quorate.protocol.wire.Manifest;
 import io.quorate.transport.wire.DownloadPiece;
 import io.quorate.transport.wire.DownloadRequest;
+import java.io.IOException;
 import java.util.Iterator;
 import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
 
 /** Reads the manifest that one site has signed for, which no other site need have. */
 final class ManifestAtSite {
@@ -24,7 +29,7 @@ final class ManifestAtSite {
 
     private ManifestAtSite() {}
 
-    /** Empty if the site does not deliver it soon, or it is far larger than one of so many files. */
+    /** Empty if the site does not deliver it soon, or it is no list of files, or it is far larger than one of so many files. */
     static Optional<Manifest> read(Site site, ByteString digest, long expectedFiles) {
         long maxBytes = Math.min(MAX_BYTES, SPARE_BYTES + Math.min(expectedFiles, MAX_BYTES) * MAX_BYTES_PER_FILE);
         try (Context.CancellableContext call = Context.current().withCancellation()) {
@@ -34,13 +39,12 @@ final class ManifestAtSite {
             } finally {
                 call.detach(outer);
             }
-        } catch (StatusRuntimeException | InvalidProtocolBufferException unavailable) {
+        } catch (StatusRuntimeException | IOException | IllegalArgumentException unusable) {
             return Optional.empty();
         }
     }
 
-    private static Optional<Manifest> download(Site site, ByteString digest, long maxBytes)
-            throws InvalidProtocolBufferException {
+    private static Optional<Manifest> download(Site site, ByteString digest, long maxBytes) throws IOException {
         Iterator<DownloadPiece> pieces = site.files()
                 .withDeadline(Patience.after(site.patience().answer()))
                 .download(DownloadRequest.newBuilder().setBlob(digest).build());
@@ -51,6 +55,8 @@ final class ManifestAtSite {
         if (!Digests.sha256(bytes).equals(digest)) {
             return Optional.empty();
         }
-        return Optional.of(Manifest.parseFrom(bytes));
+        Set<String> paths = new TreeSet<>();
+        return Optional.of(
+                Manifests.parse(bytes, file -> checkArgument(paths.add(file.getPath()), "a file is listed twice")));
     }
 }

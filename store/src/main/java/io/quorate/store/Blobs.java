@@ -3,12 +3,9 @@ package io.quorate.store;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.protobuf.ByteString;
-import com.google.protobuf.CodedInputStream;
-import com.google.protobuf.DiscardUnknownFieldsParser;
-import com.google.protobuf.Parser;
-import com.google.protobuf.WireFormat;
 import io.quorate.protocol.model.Digests;
 import io.quorate.protocol.model.Hasher;
+import io.quorate.protocol.model.Manifests;
 import io.quorate.protocol.wire.Manifest;
 import io.quorate.protocol.wire.ManifestFile;
 import java.io.FileNotFoundException;
@@ -25,11 +22,6 @@ public final class Blobs {
 
     /** A million files with paths of 80 bytes. */
     private static final long MAX_MANIFEST_BYTES = 128 << 20;
-
-    /** Each takes a map, and a job has at most so many tasks. */
-    private static final int MAX_FILES = 1 << 20;
-
-    private static final int FILE_TAG = Manifest.FILES_FIELD_NUMBER << 3 | WireFormat.WIRETYPE_LENGTH_DELIMITED;
 
     private final Volume volume;
 
@@ -94,27 +86,19 @@ public final class Blobs {
         return manifest;
     }
 
-    /** File by file, because two bytes can stand for an empty one, and a blob of those would fill the heap. */
     private Manifest parseManifest(ByteString digest, FileListLimit limit) throws IOException {
-        CodedInputStream in;
+        ByteString bytes;
         try (InputStream blob = open(digest)) {
             checkArgument(
                     lengthBytes(digest) <= MAX_MANIFEST_BYTES,
                     "a manifest takes at most %s MiB; put the files in several datasets",
                     MAX_MANIFEST_BYTES >> 20);
             limit.requireRoomFor(lengthBytes(digest));
-            in = ByteString.readFrom(blob).newCodedInput();
+            bytes = ByteString.readFrom(blob);
         }
-        Parser<ManifestFile> parser = DiscardUnknownFieldsParser.wrap(ManifestFile.parser());
-        Manifest.Builder manifest = Manifest.newBuilder();
-        while (!in.isAtEnd()) {
-            checkArgument(in.readTag() == FILE_TAG, "the manifest holds something other than files");
-            checkArgument(manifest.getFilesCount() < MAX_FILES, "the manifest lists more files than a job can read");
-            ManifestFile file = parser.parseFrom(in.readBytes());
-            limit.addFile(file.getPath().length() + file.getRoot().length());
-            manifest.addFiles(file);
-        }
-        return manifest.build();
+        return Manifests.parse(
+                bytes,
+                file -> limit.addFile(file.getPath().length() + file.getRoot().length()));
     }
 
     /** Returns the blob's digest, once it is synced. */

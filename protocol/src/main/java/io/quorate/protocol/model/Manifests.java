@@ -1,8 +1,15 @@
 package io.quorate.protocol.model;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
 import com.google.protobuf.ByteString;
+import com.google.protobuf.CodedInputStream;
+import com.google.protobuf.DiscardUnknownFieldsParser;
+import com.google.protobuf.Parser;
+import com.google.protobuf.WireFormat;
 import io.quorate.protocol.wire.Manifest;
 import io.quorate.protocol.wire.ManifestFile;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
@@ -19,7 +26,35 @@ public final class Manifests {
     /** The lines that start within these bytes of one of the manifest's files. */
     public record Split(int file, long offsetBytes, long lengthBytes) {}
 
+    /** Each takes a map, and a job has at most so many tasks. */
+    private static final int MAX_FILES = 1 << 20;
+
+    private static final int FILE_TAG = Manifest.FILES_FIELD_NUMBER << 3 | WireFormat.WIRETYPE_LENGTH_DELIMITED;
+
+    /** Sees each file as it is parsed, and throws to end the parsing. */
+    public interface FileCheck {
+        void accept(ManifestFile file) throws IOException;
+    }
+
     private Manifests() {}
+
+    /**
+     * For bytes from outside. It goes file by file, because two bytes can stand for an empty one, and a blob of those would
+     * fill the heap. Anything but a bounded list of files is an {@link IllegalArgumentException}.
+     */
+    public static Manifest parse(ByteString bytes, FileCheck check) throws IOException {
+        CodedInputStream in = bytes.newCodedInput();
+        Parser<ManifestFile> parser = DiscardUnknownFieldsParser.wrap(ManifestFile.parser());
+        Manifest.Builder manifest = Manifest.newBuilder();
+        while (!in.isAtEnd()) {
+            checkArgument(in.readTag() == FILE_TAG, "the manifest holds something other than files");
+            checkArgument(manifest.getFilesCount() < MAX_FILES, "the manifest lists more files than a job can read");
+            ManifestFile file = parser.parseFrom(in.readBytes());
+            check.accept(file);
+            manifest.addFiles(file);
+        }
+        return manifest.build();
+    }
 
     /**
      * Sorts the files. The result's {@code toByteString()} is the manifest's blob: it has no maps or

@@ -1,0 +1,21 @@
+# A liar stopped every submit by trickling a manifest
+
+## How it showed
+
+With a dataset of 4,000 files, site a sent garbage at 288 KiB/s in place of the manifest. `submit` used up its time, exited 4 and blamed the correct sites. So did every repeat.
+
+## The cause
+
+A large manifest was asked of one site at a time, in order of name. That rate counts as brisk, and a manifest's length is known only within a wide bound.
+
+## The fix
+
+f+1 sites are asked at once, and one that fails or stalls is replaced while the others go on. So a correct site is always among them.
+
+## The test
+
+`LiarsCostTest.garbageThatComesSteadilyDoesNotHoldUpALargeManifest`.
+
+## What it costs
+
+The client downloads a large manifest up to f+1 times. Parts still come from one site at a time, so a liar can delay `get` by a part's length at 256 KiB/s, once for each of its eight downloads.
