@@ -24,6 +24,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalInt;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.DoubleUnaryOperator;
@@ -57,6 +58,8 @@ final class FakeEngine {
     boolean pairsReduces;
     /** Whether the job with the fewest running tasks goes first, as in Spark's fair pools, and not the oldest. */
     boolean sharesFairly;
+    /** The scratch disks hold so many tasks' intermediate outputs, of all open jobs together. Empty if there is no end. */
+    OptionalInt scratchOutputs = OptionalInt.empty();
     /** The next so many attempts that succeed lose their machine's JVM instead. */
     int jvmDeaths;
     /** A task's time at full pace. For a map, that of a job with one stripe. */
@@ -381,7 +384,7 @@ final class FakeEngine {
                             DamagedInput.newBuilder().setFile(job.indexOf(task)).setChunk(chunk.getAsLong()))
                     .build();
         }
-        if (defect == Defect.FULL_DISK || (job.isLast(task) && store.full)) {
+        if (defect == Defect.FULL_DISK || (job.isLast(task) ? store.full : isScratchFull())) {
             return Trouble.newBuilder()
                     .setDescription("no space left on device")
                     .build();
@@ -393,6 +396,11 @@ final class FakeEngine {
                     .build();
         }
         return null;
+    }
+
+    private boolean isScratchFull() {
+        return scratchOutputs.isPresent()
+                && jobs.values().stream().mapToLong(OpenedJob::outputsInScratch).sum() >= scratchOutputs.getAsInt();
     }
 
     private TaskResult failureOf(FakeJob job, int task, Machine machine, Defect defect, long inputError) {

@@ -157,6 +157,11 @@ final class OpenedJob {
                 : lineages.computeIfAbsent(inputOf(task).first(), any -> lineageOf(inputOf(task)));
     }
 
+    /** The last round's outputs are in the store. */
+    long outputsInScratch() {
+        return held.stream().filter(task -> !job.isLast(task)).count();
+    }
+
     boolean hasWaitingMaps() {
         return IntStream.range(0, stripes.count())
                 .anyMatch(stripe -> round(stripe, 0).anyIn(waiting));
