@@ -13,6 +13,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class FaultFreeScenarioTest {
     private final Scenario scenario = new Scenario();
@@ -58,6 +59,25 @@ class FaultFreeScenarioTest {
                 .taking(17_000));
 
         assertThat(wide.tasksRunAt("c")).isEmpty();
+    }
+
+    /** Site b votes steadily and rightly, and needs half as long again as its peers. */
+    @Test
+    @ExpectedToFail(
+            value = "a site that needs over 40% longer than its peer is replaced, though no vote differs or is missing",
+            withExceptions = AssertionError.class)
+    void aSiteWithTwoCoresBesideOneWithThreeCausesNoTakeover() {
+        Scenario unlike = new Scenario(World.Shape.of(1, 1), 600);
+        for (Node node : unlike.world.nodes()) {
+            node.engine().machines().get(0).slots = node.site().equals("b") ? 2 : 3;
+        }
+        FakeJob job = unlike.job("night");
+
+        unlike.run(job);
+
+        assertThat(unlike.tasksRunAt("c").size())
+                .as("tasks at the standby, which says: %s", unlike.explanation("c", job))
+                .isZero();
     }
 
     @Test

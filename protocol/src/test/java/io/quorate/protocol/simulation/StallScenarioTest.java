@@ -13,6 +13,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class StallScenarioTest {
     private static final long TEN_MINUTES_MILLIS = 600_000;
@@ -85,6 +86,22 @@ class StallScenarioTest {
         stalled.awaitCommit(job);
 
         assertThat(stalled.nowMillis() - repairedAtMillis).isLessThan(30_000 + faultFreeMillis * 3 / 2);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "a task that has no vote at all starts no standby, and is never given as a reason",
+            withExceptions = AssertionError.class)
+    void withTwoSitesThatHangOnOneTaskTheJobEndsOrSaysWhyNot() {
+        Stream.of("a", "b")
+                .forEach(site -> Setting.afflict(scenario, site, Defect.NEVER_FINISHES, task -> task == FIRST_FINAL));
+        FakeJob job = scenario.submit(scenario.job("night"));
+        scenario.pass(6 * TEN_MINUTES_MILLIS);
+
+        assertThat(scenario.world.federation().sites())
+                .as("sites that give a reason, an hour after the job's last progress")
+                .anyMatch(site -> scenario.hasEnded(job)
+                        || !scenario.view(site, job).getStallReason().isEmpty());
     }
 
     @Test

@@ -1,0 +1,55 @@
+package io.quorate.protocol.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.quorate.protocol.model.TrafficBound;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** Jobs whose control messages are many beside their data. */
+class TrafficScenarioTest {
+    private static final long HOUR_MILLIS = 3_600_000;
+
+    /** As a settlement of 260 MB in splits of 256 KB, which has 80 MB of intermediate data. */
+    @Test
+    @ExpectedToFail(
+            value = "each task costs some hundred bytes of votes, however little it writes",
+            withExceptions = AssertionError.class)
+    void aJobOfSmallTasksSendsUnderOnePercentOfItsIntermediateData() {
+        Scenario scenario = new Scenario(World.Shape.of(1, 2), 1_040);
+        FakeJob job = scenario.stripedJob("night", 6, List.of(1, 1))
+                .writing(13_000, 1_000)
+                .taking(20);
+
+        scenario.run(job);
+
+        assertThat(scenario.world.oracle().traffic().bytesOf(job.id()))
+                .as("bytes sent for %,d bytes of intermediate data", job.intermediateBytes())
+                .isLessThan(job.intermediateBytes() / 100);
+    }
+
+    /** It counts all that an idle federation would not have sent, so also the claims that heartbeats repeat. */
+    @Test
+    @ExpectedToFail(
+            value = "a stalled job votes anew every 30 s, and every heartbeat repeats its claims",
+            withExceptions = AssertionError.class)
+    void aJobThatIsStalledForAnHourKeepsToTheFloor() {
+        Scenario idle = new Scenario();
+        idle.pass(HOUR_MILLIS);
+        Scenario stalled = new Scenario();
+        FakeJob job = stalled.submit(stalled.job("night").writing(1_000, 1_000).nondeterministicAt(3));
+
+        stalled.pass(HOUR_MILLIS);
+
+        assertThat(totalBytes(stalled) - totalBytes(idle))
+                .as(
+                        "bytes sent for a job of which site a says: %s",
+                        stalled.view("a", job).getStallReason())
+                .isLessThan(TrafficBound.bytes(4, Scenario.TASKS, job.intermediateBytes()));
+    }
+
+    private static long totalBytes(Scenario scenario) {
+        return scenario.world.oracle().traffic().totalBytes();
+    }
+}
