@@ -1,5 +1,6 @@
 package io.quorate.acceptance;
 
+import static com.google.common.base.Preconditions.checkState;
 import static io.grpc.Status.Code.INVALID_ARGUMENT;
 import static io.grpc.Status.Code.PERMISSION_DENIED;
 import static io.grpc.Status.Code.UNAVAILABLE;
@@ -13,6 +14,7 @@ import com.google.gson.JsonParser;
 import com.google.protobuf.ByteString;
 import io.grpc.MethodDescriptor;
 import io.grpc.Status;
+import io.quorate.acceptance.harness.Finished;
 import io.quorate.acceptance.harness.Footprint;
 import io.quorate.acceptance.harness.Intruder;
 import io.quorate.acceptance.harness.JobJar;
@@ -46,6 +48,7 @@ import java.net.URI;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.UserPrincipal;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
@@ -60,6 +63,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Attacks site a of a running lab. docs/security.md says what each test stands for. */
 @Order(32)
@@ -191,6 +195,58 @@ class SecurityIT {
 
         assertThat(drill.release().expectRightResult().activeSites()).containsExactly("a", "b");
         assertThat(enginesSparkPorts()).containsExactlyInAnyOrderElementsOf(ports);
+    }
+
+    @Test
+    @ExpectedToFail(value = "Spark logs every refusal with a stack trace", withExceptions = AssertionError.class)
+    void refusalsAtSparksPortsDoNotFillTheLogs() throws IOException {
+        long before = bytesInSparksLogs();
+        for (InetSocketAddress port : enginesSparkPorts()) {
+            for (int count = 0; count < 50; count++) {
+                exchange(port, sparkCall());
+            }
+        }
+
+        assertThat(bytesInSparksLogs() - before)
+                .as("bytes logged for 50 refusals at each port")
+                .isLessThan(50_000);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "Spark buffers a stranger's request of up to 2 GB before it asks for the secret",
+            withExceptions = AssertionError.class)
+    void theEnginesSparkPortsHangUpOnAStrangersHugeRequest() throws IOException {
+        List<InetSocketAddress> buffering = new ArrayList<>();
+        for (InetSocketAddress port : enginesSparkPorts()) {
+            if (takesTheStartOfAHugeRequest(port)) {
+                buffering.add(port);
+            }
+        }
+
+        assertThat(buffering).as("ports that took 32 MiB from a stranger").isEmpty();
+    }
+
+    /** The doctor's warning that a site has no sandbox does not count: a sandbox would not hold the executors. */
+    @Test
+    @ExpectedToFail(
+            value = "nothing checks whether an executor can read the site's signing key",
+            withExceptions = AssertionError.class)
+    void theDoctorNamesAMachineWhoseExecutorCanReadTheSigningKey() throws IOException {
+        UserPrincipal owner = Files.getOwner(folder.resolve("identity").resolve(Identity.FILE));
+        List<ProcessHandle> executors = processes().stream()
+                .filter(process -> Lab.commandLine(process).contains("ExecutorBackend"))
+                .toList();
+        checkState(!executors.isEmpty(), "site a has no executor");
+        for (ProcessHandle executor : executors) {
+            checkState(Files.getOwner(Path.of("/proc/" + executor.pid())).equals(owner), "it has another user");
+        }
+
+        Finished doctor = lab.run("doctor");
+
+        assertThat((doctor.out() + doctor.err()).lines().filter(line -> line.matches(".*\\ba1\\b.*")))
+                .as("what the doctor says of machine a1")
+                .anyMatch(line -> line.matches(".*\\bkeys?\\b.*"));
     }
 
     @Test
@@ -486,6 +542,25 @@ class SecurityIT {
             assertThat(answer.text()).doesNotContain(Files.readString(folder.resolve("spark.secret")), storeKey());
             return answer.text();
         }
+    }
+
+    /** It sends far more than the sockets' own buffers hold, and too little to harm the process. */
+    private static boolean takesTheStartOfAHugeRequest(InetSocketAddress port) throws IOException {
+        byte[] start =
+                ByteBuffer.allocate(32 << 20).putLong(1 << 30).put(SPARKS_CALL).array();
+        Socket socket = connect(port);
+        try (socket) {
+            socket.getOutputStream().write(start);
+            return true;
+        } catch (SocketException reset) {
+            return false;
+        }
+    }
+
+    private static long bytesInSparksLogs() {
+        return filesNamed("engine\\.log.*|stderr").stream()
+                .mapToLong(log -> log.toFile().length())
+                .sum();
     }
 
     private static long loggedOneWayRefusals() {
