@@ -123,7 +123,7 @@ final class Job {
         message.getDisputedList().stream()
                 .filter(numbers::contains)
                 .forEach(task -> stripes.get(numbers.stripeOf(task)).onDispute(from, numbers.taskInStripe(task)));
-        stripe(message.getStripe()).ifPresent(stripe -> stripe.onStatements(message));
+        stripe(message.getStripe()).ifPresent(stripe -> stripe.onStatements(from, message));
     }
 
     void onProgress(String from, JobProgress claim) {

@@ -107,9 +107,12 @@ final class Stripe {
         return lineup.disputesOf(self).get(task);
     }
 
-    void onStatements(VotingMessage message) {
-        statementsChanged |= message.hasResultStatement() && statements.addResult(message.getResultStatement());
-        statementsChanged |= message.hasFailureStatement() && statements.addFailure(message.getFailureStatement());
+    /** A statement counts only from its signer. A site that was handed its own would think that it had sent it. */
+    void onStatements(String from, VotingMessage message) {
+        statementsChanged |= message.getResultStatement().getSigner().equals(from)
+                && statements.addResult(message.getResultStatement());
+        statementsChanged |= message.getFailureStatement().getSigner().equals(from)
+                && statements.addFailure(message.getFailureStatement());
         if (statements.addCertificate(message.getCertificate())) {
             onCertified();
         }
