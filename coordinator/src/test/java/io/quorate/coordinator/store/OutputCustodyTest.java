@@ -235,13 +235,14 @@ class OutputCustodyTest {
     }
 
     @Test
-    void outputThatNobodyCanRestoreIsReportedAndNotWaitedFor() throws IOException {
+    void outputThatNobodyCanRestoreIsReportedAndKeepsTheSiteUnready() throws IOException {
         commit(LARGE);
         federation.remove("night");
+        federation.run(20_000);
         a.wipe();
         b.wipe();
         federation.run(10_000);
-        assertThat(a.custody().view().getRestoring()).isEmpty();
+        assertThat(a.custody().view().getRestoring()).contains("too few copies");
         assertThat(a.custody().view().getGivenUpList())
                 .singleElement()
                 .asString()
@@ -249,7 +250,7 @@ class OutputCustodyTest {
     }
 
     @Test
-    void aClaimToHoldWhatIsLostDoesNotKeepASiteWaitingForEver() throws IOException {
+    void aRestorationThatMakesNoProgressIsReportedAndKeepsTheSiteUnready() throws IOException {
         commit(LARGE);
         federation.remove("night");
         b.lie = message -> Optional.empty();
@@ -258,11 +259,11 @@ class OutputCustodyTest {
         assertThat(a.custody().view().getRestoring()).contains("too few copies");
 
         federation.run(2 * TIMING.scrubMillis());
-        assertThat(a.custody().view().getRestoring()).isEmpty();
+        assertThat(a.custody().view().getRestoring()).contains("too few copies");
         assertThat(a.custody().view().getGivenUpList())
                 .singleElement()
                 .asString()
-                .contains("no longer waits");
+                .contains("nobody restores");
     }
 
     @Test

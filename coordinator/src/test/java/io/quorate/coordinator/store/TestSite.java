@@ -15,6 +15,7 @@ import io.quorate.protocol.wire.EngineCommand;
 import io.quorate.protocol.wire.ManifestFile;
 import io.quorate.protocol.wire.Part;
 import io.quorate.protocol.wire.Proposal;
+import io.quorate.protocol.wire.Signed;
 import io.quorate.protocol.wire.StoreCommand;
 import io.quorate.protocol.wire.Surveyed;
 import io.quorate.protocol.wire.TaskResult;
@@ -29,6 +30,7 @@ import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -221,6 +223,21 @@ final class TestSite implements Custody.Host {
     @Override
     public void inputRepaired(String jobId) {
         repairedJobs.add(jobId);
+    }
+
+    @Override
+    public List<Signed> statementsOn(String jobId) {
+        return List.of();
+    }
+
+    @Override
+    public long stripesVotedToTheEnd(String jobId) {
+        return 0;
+    }
+
+    @Override
+    public boolean recomputeSigned(String jobId, BitSet parts) {
+        return false;
     }
 
     @Override

@@ -98,6 +98,15 @@ final class Copies {
         return stored.get(holder).get(part);
     }
 
+    boolean hasSigned(int part) {
+        return signed.get(site.self()).get(part);
+    }
+
+    /** Whether the peer has been silent for so long that its copies are not counted. */
+    boolean isGone(String peer) {
+        return isGone.test(peer);
+    }
+
     boolean isAsSigned() {
         return stored.get(site.self()).equals(signed.get(site.self()));
     }

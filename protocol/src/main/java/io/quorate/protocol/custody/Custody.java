@@ -6,6 +6,7 @@ import com.google.protobuf.ByteString;
 import io.quorate.protocol.core.Context;
 import io.quorate.protocol.core.Recovered;
 import io.quorate.protocol.evidence.JobOutput;
+import io.quorate.protocol.evidence.Limits;
 import io.quorate.protocol.model.Names;
 import io.quorate.protocol.wire.Announcement;
 import io.quorate.protocol.wire.Attempt;
@@ -16,6 +17,7 @@ import io.quorate.protocol.wire.JobBinding;
 import io.quorate.protocol.wire.Ledger;
 import io.quorate.protocol.wire.Proposal;
 import io.quorate.protocol.wire.Scrub;
+import io.quorate.protocol.wire.Signed;
 import io.quorate.protocol.wire.StoreCommand;
 import io.quorate.protocol.wire.StoreEvent;
 import io.quorate.protocol.wire.Surveyed;
@@ -44,6 +46,9 @@ public final class Custody {
      */
     public static final int RECENT_JOBS = 32;
 
+    /** For each stripe: a site's best statement, the one in its certificate, and those in two proposed outcomes. */
+    public static final int MAX_STATEMENTS_PER_REPORT = 4 * Limits.MAX_STRIPES;
+
     /** Present from when the journal is known to be lost until every ledger says so. */
     private static final String LEDGERS_LOST = "custody/ledgers-lost";
 
@@ -53,6 +58,8 @@ public final class Custody {
     private final BlobKeeper blobs;
     private final InputKeeper inputs;
     private final Recomputer recomputer;
+    private final Readiness readiness;
+    private final OpenOutputs openOutputs;
     private final OutputKeeper outputs;
     private final PieceServer server;
     private final Tidier tidier;
@@ -77,6 +84,15 @@ public final class Custody {
         /** The tasks that met damaged input are worth running again. */
         void inputRepaired(String jobId);
 
+        /** Every statement on the running job's result that this site has, from any signer. */
+        List<Signed> statementsOn(String jobId);
+
+        /** A bit for each stripe of the running job whose last task this site has voted on, or knows to be agreed. */
+        long stripesVotedToTheEnd(String jobId);
+
+        /** Has the running job compute these parts again, even in a certified stripe. False if it has not begun here. */
+        boolean recomputeSigned(String jobId, BitSet parts);
+
         /** The job may have ended. */
         void incident(String jobId, String plainWords);
     }
@@ -96,7 +112,9 @@ public final class Custody {
                 new Turns(this::turnGranted));
         inputs = new InputKeeper(services, journal);
         recomputer = new Recomputer(site, blobs, inputs);
-        outputs = new OutputKeeper(services, inputs, recomputer, recentJobs, journal);
+        readiness = new Readiness(site, journal);
+        openOutputs = new OpenOutputs(site, readiness, journal);
+        outputs = new OutputKeeper(services, inputs, recomputer, recentJobs, readiness);
         server = new PieceServer(site, this::job, outputs);
         tidier = new Tidier(site, blobs, inputs, outputs, openJobs.values());
         ledgersLost = journal.entries().containsKey(LEDGERS_LOST);
@@ -105,6 +123,7 @@ public final class Custody {
 
     /** Before the start: the journal is empty or old, so what the site has sent for each job is unknown. */
     public void journalLost() {
+        readiness.journalLost();
         if (!ledgersLost) {
             ledgersLost = true;
             site.outbox().save(LEDGERS_LOST, Ledger.getDefaultInstance());
@@ -129,7 +148,7 @@ public final class Custody {
                 take(site.host().decidedValue(Names.OUTCOME + id));
             }
         }
-        subjects(decided, Names.REMOVAL).forEach(name -> inputs.removed(name, true));
+        subjects(decided, Names.REMOVAL).forEach(this::removeDataset);
         if (ledgersLost) {
             site.outbox().erase(LEDGERS_LOST);
             ledgersLost = false;
@@ -138,7 +157,7 @@ public final class Custody {
         subjects(decided, Names.DATASET)
                 .forEach(name -> inputs.find(name).orElseThrow().check());
         announcer.start();
-        outputs.start();
+        readiness.start();
         watchBlobs();
         tidier.start();
     }
@@ -170,6 +189,8 @@ public final class Custody {
             case PROOF ->
                 outputs.find(message.getProof().getJobId())
                         .ifPresent(output -> output.audit().onProof(from, message.getProof()));
+            case STATEMENT_REQUEST -> openOutputs.onRequest(from, message.getStatementRequest());
+            case STATEMENT_REPORT -> openOutputs.onReport(from, message.getStatementReport());
             case KIND_NOT_SET -> {}
         }
     }
@@ -195,15 +216,22 @@ public final class Custody {
         return blobs.require(digests);
     }
 
-    /** For a running job's statement. The answer is empty if the store failed. */
-    public void checkParts(Scrub parts, Consumer<Optional<BitSet>> then) {
-        site.call(
-                StoreCommand.newBuilder().setCheckParts(parts),
-                event -> then.accept(
-                        event.hasIntactParts()
-                                ? Optional.of(
-                                        BitSet.valueOf(event.getIntactParts().toByteArray()))
-                                : Optional.empty()));
+    /**
+     * For a running job's statement. The answer is empty if the store failed.
+     *
+     * @param toSign the stripe's parts that the site will sign for if the store has them, and answers for from then on
+     */
+    public void checkParts(Scrub parts, BitSet toSign, Consumer<Optional<BitSet>> then) {
+        site.call(StoreCommand.newBuilder().setCheckParts(parts), event -> {
+            if (!event.hasIntactParts()) {
+                then.accept(Optional.empty());
+                return;
+            }
+            BitSet intact = BitSet.valueOf(event.getIntactParts().toByteArray());
+            intact.and(toSign);
+            openOutputs.aboutToSign(parts, intact);
+            then.accept(Optional.of(intact));
+        });
     }
 
     public void blobStored(ByteString digest) {
@@ -277,6 +305,7 @@ public final class Custody {
         CustodyView.Builder view = CustodyView.newBuilder();
         inputs.describe(view);
         outputs.describe(view);
+        readiness.describe(view);
         server.describe(view);
         return view.build();
     }
@@ -306,8 +335,9 @@ public final class Custody {
         String subject = Names.subjectOf(proposal.getName());
         switch (proposal.getValueCase()) {
             case DATASET ->
-                inputs.bound(new Dataset(proposal.getDataset(), () -> outputs.inputChanged(subject)), !started);
-            case REMOVAL -> inputs.removed(subject, !started);
+                inputs.bound(
+                        new Dataset(site.self(), proposal.getDataset(), () -> outputs.inputChanged(subject)), !started);
+            case REMOVAL -> removeDataset(subject);
             case OUTPUT_REMOVAL -> outputs.remove(subject);
             case JOB -> open(subject, proposal.getJob());
             case COMMITTED, FAILED, CANCELLED -> end(subject, proposal);
@@ -315,10 +345,16 @@ public final class Custody {
         }
     }
 
+    private void removeDataset(String name) {
+        inputs.removed(name, !started);
+        outputs.inputRemoved(name);
+    }
+
     private void open(String id, JobBinding binding) {
         Job job = Job.of(site, inputs, id, binding);
         openJobs.put(id, job);
         job.dataset().opened(job);
+        openOutputs.opened(job, !started);
     }
 
     private void end(String id, Proposal outcome) {
@@ -330,7 +366,8 @@ public final class Custody {
             job.budget().save();
         }
         inputs.jobEnded(job, outcome.hasCommitted());
-        outputs.ended(job, outcome, !started);
+        boolean inDoubt = openOutputs.ended(id);
+        outputs.ended(job, outcome, !started, inDoubt || !started);
     }
 
     /** A listing is cheap, and finds a missing file before any task does, also at a standby. */

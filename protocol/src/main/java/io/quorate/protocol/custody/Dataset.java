@@ -9,6 +9,7 @@ import io.quorate.protocol.wire.DatasetBinding;
 import io.quorate.protocol.wire.InputChunk;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.SortedSet;
@@ -23,10 +24,13 @@ final class Dataset {
     private final SortedMap<String, Job> openJobs = new TreeMap<>();
     private final Set<String> signers;
     private final Runnable onChange;
+    private final String self;
+    private final Set<String> unconfirmedOutputs = new HashSet<>();
     private boolean removed;
 
     /** @param onChange run when a site gains or loses the dataset, and when it is removed */
-    Dataset(DatasetBinding binding, Runnable onChange) {
+    Dataset(String self, DatasetBinding binding, Runnable onChange) {
+        this.self = self;
         this.onChange = onChange;
         this.binding = Requests.datasetOf(binding);
         binding.getStatementsList().forEach(statement -> holders.add(statement.getSigner()));
@@ -119,6 +123,25 @@ final class Dataset {
     void remove() {
         removed = true;
         onChange.run();
+    }
+
+    /** Whether it is removed, and this site still has its files. */
+    boolean awaitsDeletion() {
+        return removed && isHeldBy(self);
+    }
+
+    /** @param isUnconfirmed the committed job's output has not been seen to have f+1 copies */
+    void keepFor(String jobId, boolean isUnconfirmed) {
+        if (isUnconfirmed && awaitsDeletion()) {
+            unconfirmedOutputs.add(jobId);
+        } else {
+            unconfirmedOutputs.remove(jobId);
+        }
+    }
+
+    /** Whether its files may be all that is left to make some output from. */
+    boolean backsUnconfirmedOutput() {
+        return !unconfirmedOutputs.isEmpty();
     }
 
     /** Files stay while a job needs them. */

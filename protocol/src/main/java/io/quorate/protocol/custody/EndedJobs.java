@@ -198,6 +198,11 @@ final class EndedJobs {
             }
         }
 
+        /** Until a review finds that the output has its copies. */
+        void keepInput() {
+            dataset.keepFor(id, hasOutput);
+        }
+
         void reviewSoon() {
             toReview.add(this);
         }

@@ -149,7 +149,7 @@ final class HeldInput {
     }
 
     void check() {
-        if (!dataset.isNeeded() || repair.isPresent()) {
+        if (!(dataset.isNeeded() || dataset.backsUnconfirmedOutput()) || repair.isPresent()) {
             return;
         }
         if (checking) {

@@ -170,7 +170,7 @@ final class InputKeeper {
             if (dataset.isNeeded()) {
                 return;
             }
-            if (dataset.isUploaded() && mayBeWanted(dataset)) {
+            if (dataset.backsUnconfirmedOutput() || (dataset.isUploaded() && mayBeWanted(dataset))) {
                 timer.after(retries.nextMillis());
                 return;
             }

@@ -12,15 +12,18 @@ import java.util.Set;
  *
  * <p>A site that starts cannot know what it held before, so it answers for every part that it lacks.
  * Nor can it go by the receipt, whose signers may have lost their copies long ago. It asks them.
+ *
+ * <p>No time limit ends the wait. The site goes by the receipt only for as many unheard peers as may be faulty beside it.
  */
 final class Loss {
-    // A liar holds up a restoration for one scrub period and a rescue for two. After three, it will not come.
+    // A liar holds up a restoration for one scrub period and a rescue for two. After three, an operator is told.
     private static final int SCRUB_PERIODS_WITHOUT_PROGRESS = 3;
 
     enum State {
         MADE_UP,
         UNCHECKED,
         UNCONFIRMED,
+        MISSING_BEFORE_COMMIT,
         RESTORING,
         UNRECOVERABLE,
         OVERDUE
@@ -29,21 +32,22 @@ final class Loss {
     private final Surroundings site;
     private final Copies copies;
     private final Agenda.Timer reviewing;
-    private final boolean journalWasLost;
+    private final Readiness readiness;
     private final Set<String> unheard = new HashSet<>();
     private final BitSet parts = new BitSet();
     private boolean unchecked;
     private boolean asking;
-    private long answersDueMillis;
+    private long knownSinceMillis;
     private long progressMillis;
 
     /** @param reviewing leads to {@link #assess} */
-    Loss(Surroundings site, Copies copies, Agenda.Timer reviewing, boolean journalWasLost) {
+    Loss(Surroundings site, Copies copies, Agenda.Timer reviewing, Readiness readiness) {
         this.site = site;
         this.copies = copies;
         this.reviewing = reviewing;
-        this.journalWasLost = journalWasLost;
-        this.answersDueMillis = answersDue(site.nowMillis());
+        this.readiness = readiness;
+        this.knownSinceMillis = site.nowMillis();
+        unheard.addAll(site.peers());
     }
 
     /** After {@link Copies#rest}, which lists the holders. */
@@ -62,24 +66,21 @@ final class Loss {
         asking = resting.getAsking();
         parts.or(copies.partsIn(resting.getLostParts()));
         progressMillis = resting.getLossProgressMillis();
-        answersDueMillis = answersDue(resting.getKnownSinceMillis());
-        site.peers().stream()
-                .filter(peer -> resting.getHolders(site.federation().sites().indexOf(peer))
-                        .getUnheard())
-                .forEach(unheard::add);
+        knownSinceMillis = resting.getKnownSinceMillis();
+        unheard.removeIf(peer ->
+                !resting.getHolders(site.federation().sites().indexOf(peer)).getUnheard());
     }
 
-    /** The job was committed before this site started. */
+    /** The job was committed before this site started, or before it had made up for a loss. */
     void doubtEverything() {
         unchecked = true;
-        unheard.addAll(site.peers());
     }
 
     /** @param lost the parts among {@code lacking} that the site took itself to hold */
     void scrubbed(BitSet lacking, BitSet lost) {
         BitSet more = unchecked ? lacking : lost;
         if (!more.isEmpty()) {
-            asking |= unchecked;
+            asking = true;
             parts.or(more);
             progressMillis = site.nowMillis();
         }
@@ -93,14 +94,31 @@ final class Loss {
 
     /** Returns whether this is news. */
     boolean heardFrom(String peer) {
-        return unheard.remove(peer) && !parts.isEmpty();
+        return unheard.remove(peer) && asking;
+    }
+
+    /**
+     * Whether these parts have f+1 copies by the word of holders that have read them since the commit. Asks for that word.
+     * A liar that never gives it holds up the deletion of the input for three scrub periods.
+     */
+    boolean confirm(BitSet all) {
+        asking = true;
+        long leftMillis = knownSinceMillis + overdueMillis() - site.nowMillis();
+        boolean countsUnheard = leftMillis <= 0 && !hasTooFewAnswers(false);
+        boolean confirmed =
+                all.stream().noneMatch(part -> copies.isShortWithout(part, peer -> !countsUnheard && isUnheard(peer)));
+        if (!confirmed && leftMillis > 0) {
+            reviewing.within(leftMillis);
+        }
+        return confirmed;
     }
 
     /** @param underWay this site is itself receiving or recomputing parts */
     State assess(boolean underWay) {
         int before = parts.cardinality();
+        boolean awaitsAll = hasTooFewAnswers(parts.stream().anyMatch(this::mayHaveHeld));
         for (int part : parts.stream().toArray()) {
-            parts.set(part, copies.isShortWithout(part, this::isAwaited));
+            parts.set(part, copies.isShortWithout(part, peer -> isUnheard(peer) && (awaitsAll || isAwaited(peer))));
         }
         if (parts.isEmpty()) {
             return State.MADE_UP;
@@ -112,11 +130,13 @@ final class Loss {
             reviewing.within(2 * site.timing().heartbeatMillis());
             return State.UNCONFIRMED;
         }
-        if (parts.stream().allMatch(copies::isUnrecoverable)) {
+        if (awaitsAll && parts.stream().noneMatch(copies::isShort)) {
+            return State.UNCONFIRMED;
+        }
+        if (!underWay && parts.stream().allMatch(copies::isUnrecoverable)) {
             return State.UNRECOVERABLE;
         }
-        long leftMillis =
-                progressMillis + SCRUB_PERIODS_WITHOUT_PROGRESS * site.timing().scrubMillis() - site.nowMillis();
+        long leftMillis = progressMillis + overdueMillis() - site.nowMillis();
         if (leftMillis <= 0) {
             return State.OVERDUE;
         }
@@ -127,11 +147,23 @@ final class Loss {
     /** A mere restart does not wait for a peer that is down, but takes it at its signature as the others do. */
     private boolean isAwaited(String peer) {
         return unheard.contains(peer)
-                && site.nowMillis() < answersDueMillis
-                && (journalWasLost || !site.host().isSilent(peer));
+                && site.nowMillis() < knownSinceMillis + site.allowances(OutputKeeper.ALLOWANCES_UNTIL_GONE)
+                && (readiness.journalWasLost() || !site.host().isSilent(peer));
     }
 
-    private long answersDue(long knownSinceMillis) {
-        return knownSinceMillis + site.allowances(OutputKeeper.ALLOWANCES_UNTIL_GONE);
+    private boolean isUnheard(String peer) {
+        return unheard.contains(peer) && !copies.isGone(peer);
+    }
+
+    private boolean hasTooFewAnswers(boolean hasLostData) {
+        return unheard.stream().filter(this::isUnheard).count() > site.otherFaults(hasLostData);
+    }
+
+    private boolean mayHaveHeld(int part) {
+        return !copies.holds(site.self(), part) && (readiness.isJournalKnownLost() || copies.hasSigned(part));
+    }
+
+    private long overdueMillis() {
+        return SCRUB_PERIODS_WITHOUT_PROGRESS * site.timing().scrubMillis();
     }
 }

@@ -1,7 +1,6 @@
 package io.quorate.protocol.custody;
 
 import com.google.protobuf.ByteString;
-import io.quorate.protocol.core.Recovered;
 import io.quorate.protocol.evidence.JobOutput;
 import io.quorate.protocol.wire.Committed;
 import io.quorate.protocol.wire.CustodyView;
@@ -35,16 +34,12 @@ final class OutputKeeper {
     private final Set<String> removed = new HashSet<>();
     private final Set<String> gone = new HashSet<>();
 
-    OutputKeeper(Services services, InputKeeper inputs, Recomputer recomputer, int recentJobs, Recovered journal) {
+    OutputKeeper(Services services, InputKeeper inputs, Recomputer recomputer, int recentJobs, Readiness readiness) {
         this.services = services;
         this.site = services.site();
         this.jobs = new EndedJobs(site, inputs, this::build, recentJobs);
         this.recomputer = recomputer;
-        this.readiness = new Readiness(site, journal);
-    }
-
-    void start() {
-        readiness.start();
+        this.readiness = readiness;
     }
 
     /** Wakes it, if it rests. */
@@ -64,11 +59,20 @@ final class OutputKeeper {
         return jobs.find(jobId);
     }
 
-    /** All of its parts go if the job failed or was cancelled, or if its output was removed. */
-    void ended(Job job, Proposal outcome, boolean atStart) {
+    /**
+     * All of its parts go if the job failed or was cancelled, or if its output was removed.
+     *
+     * @param inDoubt the site may have lost some of them already
+     */
+    void ended(Job job, Proposal outcome, boolean atStart, boolean inDoubt) {
         boolean kept = outcome.hasCommitted() && !isRemoved(job.id());
         EndedJobs.Entry entry = jobs.add(job, kept ? Optional.of(outcome.getCommitted()) : Optional.empty(), atStart);
+        readiness.report(job.id(), kept && inDoubt ? Loss.State.UNCHECKED : Loss.State.MADE_UP);
+        if (kept && inDoubt) {
+            entry.output().orElseThrow().doubtEverything();
+        }
         if (kept) {
+            job.dataset().keepFor(job.id(), true);
             byDataset
                     .computeIfAbsent(job.dataset().name(), name -> new ArrayList<>())
                     .add(entry);
@@ -106,6 +110,11 @@ final class OutputKeeper {
         return jobs.withOutput().filter(job -> !job.dataset().isRemoved()).flatMap(job -> job.blobs().stream());
     }
 
+    /** The dataset's files stay until each output that came from them is seen to have its copies. */
+    void inputRemoved(String dataset) {
+        byDataset.getOrDefault(dataset, List.of()).forEach(EndedJobs.Entry::keepInput);
+    }
+
     /** Who could recompute has changed. */
     void inputChanged(String dataset) {
         byDataset.getOrDefault(dataset, List.of()).forEach(EndedJobs.Entry::reconsider);
@@ -132,6 +141,5 @@ final class OutputKeeper {
 
     void describe(CustodyView.Builder view) {
         view.addAllShortOutputs(shortOutputs.values());
-        readiness.describe(view);
     }
 }

@@ -5,6 +5,7 @@ import io.quorate.protocol.wire.CustodyView;
 import io.quorate.protocol.wire.LossesMadeUp;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 
@@ -13,15 +14,17 @@ final class Readiness {
     private static final String KEY = "custody/made-up";
 
     private final Surroundings site;
-    private final boolean journalWasLost;
     private final SortedMap<String, Loss.State> awaited = new TreeMap<>();
-    private final SortedMap<String, Loss.State> givenUp = new TreeMap<>();
+    private boolean journalWasLost;
+    private boolean journalKnownLost;
     private boolean started;
     private boolean saved;
 
     Readiness(Surroundings site, Recovered journal) {
         this.site = site;
-        this.saved = journal.read(KEY, LossesMadeUp.parser()).isPresent();
+        Optional<LossesMadeUp> entry = journal.read(KEY, LossesMadeUp.parser());
+        this.journalKnownLost = entry.filter(LossesMadeUp::getPending).isPresent();
+        this.saved = entry.isPresent() && !journalKnownLost;
         this.journalWasLost = !saved;
     }
 
@@ -30,48 +33,62 @@ final class Readiness {
         return journalWasLost;
     }
 
-    /** Every job that was committed before the start has been reported. */
+    /** Whether the register has shown it, which it does not for a new site's first journal. False again once made up. */
+    boolean isJournalKnownLost() {
+        return journalKnownLost;
+    }
+
+    void journalLost() {
+        if (!journalKnownLost) {
+            journalKnownLost = true;
+            journalWasLost = true;
+            saved = false;
+            site.outbox().save(KEY, LossesMadeUp.newBuilder().setPending(true).build());
+        }
+    }
+
+    /** Every job that was bound before the start has been reported. */
     void start() {
         started = true;
         saveOnceMadeUp();
     }
 
     void report(String jobId, Loss.State state) {
-        awaited.remove(jobId);
-        givenUp.remove(jobId);
-        switch (state) {
-            case UNCHECKED, UNCONFIRMED, RESTORING -> awaited.put(jobId, state);
-            case UNRECOVERABLE, OVERDUE -> givenUp.put(jobId, state);
-            case MADE_UP -> {}
+        if (state == Loss.State.MADE_UP) {
+            awaited.remove(jobId);
+        } else {
+            awaited.put(jobId, state);
         }
         saveOnceMadeUp();
     }
 
     void describe(CustodyView.Builder view) {
         List<String> waits = new ArrayList<>();
-        describe(awaited, Loss.State.UNCHECKED, "it is checking its copy of the output of %s", waits);
-        describe(awaited, Loss.State.UNCONFIRMED, "it is asking its peers who holds the output of %s", waits);
-        describe(awaited, Loss.State.RESTORING, "the output of %s has too few copies", waits);
+        describe("it is checking its copy of the output of %s", waits, Loss.State.UNCHECKED);
+        describe("it is asking its peers who holds the output of %s", waits, Loss.State.UNCONFIRMED);
+        describe(
+                "it lacks output of running %s that it may have signed for, until it has the input and has computed"
+                        + " that again, or the job ends",
+                waits, Loss.State.MISSING_BEFORE_COMMIT);
+        describe(
+                "the output of %s has too few copies",
+                waits, Loss.State.RESTORING, Loss.State.UNRECOVERABLE, Loss.State.OVERDUE);
         view.setRestoring(String.join("; ", waits));
 
         List<String> losses = new ArrayList<>();
         describe(
-                givenUp,
-                Loss.State.UNRECOVERABLE,
-                "output of %s is lost: no site that answers has a copy, or the input to recompute it from",
-                losses);
-        describe(
-                givenUp,
-                Loss.State.OVERDUE,
-                "no longer waits for the output of %s, which nobody restores; take no other site down",
-                losses);
+                "output of %s is lost: no site that answers has a copy, or the input to recompute it from;"
+                        + " bring back a site that has, or give it up with `quorate output rm`",
+                losses, Loss.State.UNRECOVERABLE);
+        describe("nobody restores the output of %s; take no other site down", losses, Loss.State.OVERDUE);
         view.addAllGivenUp(losses);
     }
 
-    private static void describe(
-            SortedMap<String, Loss.State> jobs, Loss.State state, String sentence, List<String> sentences) {
-        List<String> ids =
-                jobs.keySet().stream().filter(id -> jobs.get(id) == state).toList();
+    private void describe(String sentence, List<String> sentences, Loss.State... states) {
+        List<Loss.State> wanted = List.of(states);
+        List<String> ids = awaited.keySet().stream()
+                .filter(id -> wanted.contains(awaited.get(id)))
+                .toList();
         if (!ids.isEmpty()) {
             String others = ids.size() > 1 ? " and " + (ids.size() - 1) + " more" : "";
             sentences.add(sentence.replace("%s", "job " + ids.get(0) + others));
@@ -81,6 +98,7 @@ final class Readiness {
     private void saveOnceMadeUp() {
         if (started && !saved && awaited.isEmpty()) {
             saved = true;
+            journalKnownLost = false;
             site.outbox().save(KEY, LossesMadeUp.getDefaultInstance());
         }
     }

@@ -84,6 +84,9 @@ final class Recomputer {
         }
         Run next = queue.values().iterator().next();
         HeldInput input = inputs.of(next.job);
+        if (!input.isChecked() && next.job.dataset().isRemoved()) {
+            input.check();
+        }
         if (input.isChecked() && input.problem().isEmpty() && blobs.require(next.job.blobs())) {
             open = Optional.of(next);
             site.incident(

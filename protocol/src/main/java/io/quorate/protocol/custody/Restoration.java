@@ -44,6 +44,7 @@ final class Restoration {
     private final SortedMap<Integer, Fetcher.Errand> copying = new TreeMap<>();
     private BitSet toCopy = new BitSet();
     private boolean needed;
+    private boolean isLastResort;
     private boolean recomputing;
     private boolean awaitingScrub;
     private boolean overBudget;
@@ -93,7 +94,10 @@ final class Restoration {
 
     /** Whether other sites may wait for this one. */
     boolean isPromising() {
-        return needed && (canRecompute() || (failedPasses == 0 && !holdingBack) || isFlowing());
+        return needed
+                && ((canRecompute() && !job.dataset().isRemoved())
+                        || (failedPasses == 0 && !holdingBack)
+                        || isFlowing());
     }
 
     boolean isUnderWay() {
@@ -166,6 +170,7 @@ final class Restoration {
             neededSinceMillis = site.nowMillis();
         }
         needed = !neededParts.isEmpty();
+        isLastResort = neededParts.stream().anyMatch(part -> copies.count(part) == 0);
         BitSet wanted = needed ? neededParts : slackParts;
         if (recomputing && !(needed && canRecompute())) {
             recomputer.cancel(job.id());
@@ -231,10 +236,13 @@ final class Restoration {
         }
     }
 
+    /** A removed dataset's files, if the site still has them, serve only for a part that cannot be copied. */
     private boolean canRecompute() {
         boolean rested = failedRuns < FAILED_RUNS_TO_REST
                 || site.nowMillis() - failedRunMillis >= site.timing().scrubMillis();
-        return rested && !job.dataset().isRemoved() && job.dataset().isHeldBy(site.self());
+        return rested
+                && (isLastResort || !job.dataset().isRemoved())
+                && job.dataset().isHeldBy(site.self());
     }
 
     private boolean isWorthCopying(BitSet parts) {

@@ -75,7 +75,7 @@ final class StoredOutput implements Scrubber.Subject {
         this.restoration = new Restoration(services, recomputer, job, result, copies, this, reviewing);
         this.audit = new Audit(services, job, copies, this);
         this.readiness = readiness;
-        this.loss = new Loss(site, copies, reviewing, readiness.journalWasLost());
+        this.loss = new Loss(site, copies, reviewing, readiness);
         this.costOfAll =
                 where(part -> true).stream().mapToLong(restoration::costOf).sum();
         this.knownSinceMillis = site.nowMillis();
@@ -84,12 +84,14 @@ final class StoredOutput implements Scrubber.Subject {
     void start(boolean atStart) {
         mustAnnounce = atStart;
         scrubs.start(!atStart);
-        if (atStart) {
-            loss.doubtEverything();
-            readiness.report(job.id(), Loss.State.UNCHECKED);
-        } else {
+        if (!atStart) {
             audit.challenge(copies.fellowSigners());
         }
+    }
+
+    /** Before the first scrub has ended. */
+    void doubtEverything() {
+        loss.doubtEverything();
     }
 
     /** Whether nothing is under way that would call this object, and {@link #rest} would leave nothing out. */
@@ -153,6 +155,7 @@ final class StoredOutput implements Scrubber.Subject {
         scrubs.stop();
         audit.stop();
         restoration.pursue(new BitSet(), new BitSet());
+        job.dataset().keepFor(job.id(), false);
         reportShortage.accept(Optional.empty());
         readiness.report(job.id(), Loss.State.MADE_UP);
     }
@@ -301,6 +304,7 @@ final class StoredOutput implements Scrubber.Subject {
         // A store that cannot be read would waste its peers' budget on copies that it cannot keep.
         boolean able = failedScrubs == 0;
         restoration.pursue(able ? needed : new BitSet(), able && needed.isEmpty() ? slack() : new BitSet());
+        job.dataset().keepFor(job.id(), job.dataset().awaitsDeletion() && !loss.confirm(where(part -> true)));
         announce();
         reportShortage.accept(shortage());
         readiness.report(job.id(), loss.assess(restoration.isUnderWay()));
@@ -351,6 +355,7 @@ final class StoredOutput implements Scrubber.Subject {
         boolean restoring = restoration.isPromising();
         if (mustAnnounce
                 || restoring
+                || loss.isAsking()
                 || !audit.accused().isEmpty()
                 || !copies.isAsSigned()
                 || services.announcer().hasAnnounced(name)) {

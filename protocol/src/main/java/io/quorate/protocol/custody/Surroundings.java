@@ -11,6 +11,7 @@ import io.quorate.protocol.core.Timing;
 import io.quorate.protocol.model.Digests;
 import io.quorate.protocol.model.Federation;
 import io.quorate.protocol.model.Hasher;
+import io.quorate.protocol.model.Notary;
 import io.quorate.protocol.wire.Challenge;
 import io.quorate.protocol.wire.CustodyMessage;
 import io.quorate.protocol.wire.PeerMessage;
@@ -56,6 +57,15 @@ final class Surroundings {
 
     Federation federation() {
         return context.federation();
+    }
+
+    Notary notary() {
+        return context.notary();
+    }
+
+    /** How many peers may be faulty. A site that has lost data is itself among the f. */
+    int otherFaults(boolean hasLostData) {
+        return Math.max(0, federation().faults() - (hasLostData ? 1 : 0));
     }
 
     Timing timing() {

@@ -7,6 +7,7 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.Descriptors.Descriptor;
 import com.google.protobuf.Descriptors.FieldDescriptor;
 import com.google.protobuf.Message;
+import io.quorate.protocol.custody.Custody;
 import io.quorate.protocol.evidence.Limits;
 import io.quorate.protocol.model.Digests;
 import io.quorate.protocol.model.Federation;
@@ -73,6 +74,9 @@ public final class MessageLimits {
             .put("Fetch.job_id", NAME)
             .put("Fetch.blob", Digests.BYTES)
             .put("FetchedPiece.data", Manifests.CHUNK_BYTES)
+            .put("StatementRequest.job_id", NAME)
+            .put("StatementReport.job_id", NAME)
+            .put("StatementReport.stored_parts", Limits.MAX_PARTITIONS / Byte.SIZE)
             .put("Challenge.job_id", NAME)
             .put("Challenge.nonce", Digests.BYTES)
             .put("StorageProof.job_id", NAME)
@@ -106,6 +110,7 @@ public final class MessageLimits {
             // A page of 64 KiB, with the shortest names.
             .put("Announcements.items", 8_192)
             .put("Announcement.accused", Federation.MAX_SITES)
+            .put("StatementReport.statements", Custody.MAX_STATEMENTS_PER_REPORT)
             .put("Challenge.parts", 2)
             .buildOrThrow();
 

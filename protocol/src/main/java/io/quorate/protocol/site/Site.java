@@ -28,6 +28,7 @@ import io.quorate.protocol.wire.PeerMessage;
 import io.quorate.protocol.wire.PeerView;
 import io.quorate.protocol.wire.Proposal;
 import io.quorate.protocol.wire.Scrub;
+import io.quorate.protocol.wire.Signed;
 import io.quorate.protocol.wire.SiteView;
 import java.util.BitSet;
 import java.util.List;
@@ -386,8 +387,23 @@ public final class Site implements SiteCore {
         }
 
         @Override
-        public void checkParts(Scrub parts, Consumer<Optional<BitSet>> then) {
-            custody.checkParts(parts, then);
+        public void checkParts(Scrub parts, BitSet toSign, Consumer<Optional<BitSet>> then) {
+            custody.checkParts(parts, toSign, then);
+        }
+
+        @Override
+        public List<Signed> statementsOn(String jobId) {
+            return jobs.statementsOn(jobId);
+        }
+
+        @Override
+        public long stripesVotedToTheEnd(String jobId) {
+            return jobs.stripesVotedToTheEnd(jobId);
+        }
+
+        @Override
+        public boolean recomputeSigned(String jobId, BitSet parts) {
+            return jobs.recomputeSigned(jobId, parts);
         }
 
         @Override

@@ -1,5 +1,6 @@
 package io.quorate.protocol.voting;
 
+import io.quorate.protocol.wire.Signed;
 import io.quorate.protocol.wire.VotingMessage;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -32,6 +33,16 @@ final class EarlyMessages {
         return waiting.keySet().stream()
                 .filter(peer -> waiting.get(peer).stream()
                         .anyMatch(message -> message.getJobId().equals(jobId)))
+                .toList();
+    }
+
+    /** Those on the result that came from their signers. */
+    List<Signed> statementsOn(String jobId) {
+        return waiting.keySet().stream()
+                .flatMap(peer -> waiting.get(peer).stream()
+                        .filter(message -> message.getJobId().equals(jobId))
+                        .map(VotingMessage::getResultStatement)
+                        .filter(statement -> statement.getSigner().equals(peer)))
                 .toList();
     }
 

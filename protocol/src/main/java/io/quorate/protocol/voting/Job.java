@@ -18,8 +18,10 @@ import io.quorate.protocol.wire.KeepOutputs;
 import io.quorate.protocol.wire.Mended;
 import io.quorate.protocol.wire.OpenJob;
 import io.quorate.protocol.wire.Proposal;
+import io.quorate.protocol.wire.Signed;
 import io.quorate.protocol.wire.VotingMessage;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
@@ -165,6 +167,22 @@ final class Job {
 
     void inputRepaired() {
         stripes.forEach(Stripe::inputRepaired);
+    }
+
+    List<Signed> statements() {
+        return stripes.stream().flatMap(Stripe::statements).toList();
+    }
+
+    long stripesVotedToTheEnd() {
+        return stripes.stream()
+                .filter(Stripe::isVotedToTheEnd)
+                .mapToLong(stripe -> 1L << stripe.number())
+                .sum();
+    }
+
+    void recomputeSigned(BitSet parts) {
+        int each = numbers.partsInEachStripe();
+        parts.stream().forEach(part -> stripes.get(part / each).recomputeSigned(part % each));
     }
 
     void note(String sentence) {

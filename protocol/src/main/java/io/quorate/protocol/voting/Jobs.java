@@ -20,6 +20,7 @@ import io.quorate.protocol.wire.Mended;
 import io.quorate.protocol.wire.OpenJob;
 import io.quorate.protocol.wire.Proposal;
 import io.quorate.protocol.wire.Scrub;
+import io.quorate.protocol.wire.Signed;
 import io.quorate.protocol.wire.Specification;
 import io.quorate.protocol.wire.VotingMessage;
 import java.util.ArrayList;
@@ -73,8 +74,8 @@ public final class Jobs {
         /** The ended jobs that the engine is running to restore their output. */
         Set<String> recomputingJobs();
 
-        /** Answers later with the parts of which the store has a good copy, or with nothing if the store failed. */
-        void checkParts(Scrub parts, Consumer<Optional<BitSet>> then);
+        /** Answers later with those parts to sign of which the store has a good copy, or with nothing if it failed. */
+        void checkParts(Scrub parts, BitSet toSign, Consumer<Optional<BitSet>> then);
 
         void offerOutcome(Proposal outcome);
     }
@@ -217,6 +218,22 @@ public final class Jobs {
 
     public void inputRepaired(String jobId) {
         find(jobId).ifPresent(Job::inputRepaired);
+    }
+
+    /** Every statement on the job's result that this site has. Those for a job in the queue are not checked yet. */
+    public List<Signed> statementsOn(String jobId) {
+        return find(jobId).map(Job::statements).orElseGet(() -> early.statementsOn(jobId));
+    }
+
+    /** A bit for each stripe whose last task this site has voted on, or knows to be agreed. */
+    public long stripesVotedToTheEnd(String jobId) {
+        return find(jobId).map(Job::stripesVotedToTheEnd).orElse(0L);
+    }
+
+    /** The site has signed for these parts and lost them. False if the job has not begun here. */
+    public boolean recomputeSigned(String jobId, BitSet parts) {
+        find(jobId).ifPresent(job -> job.recomputeSigned(parts));
+        return isOpen(jobId);
     }
 
     /** Adds to what {@code quorate explain} tells of the job. */

@@ -77,6 +77,7 @@ final class PartCheck {
                         .addAllParts(parts)
                         .setTrustedParts(ByteString.copyFrom(unread.toByteArray()))
                         .build(),
+                tasks.get(firstPart, firstPart + parts.size()),
                 intact -> answered(tasks, intact));
     }
 

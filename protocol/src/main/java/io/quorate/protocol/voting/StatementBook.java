@@ -27,6 +27,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /** Each site's best statement on one stripe, and the certificate or the failure that they add up to. */
 final class StatementBook {
@@ -171,6 +172,13 @@ final class StatementBook {
                 .stream()
                 .max(comparingInt(List::size))
                 .orElse(List.of());
+    }
+
+    /** All that could become part of an outcome through this site. */
+    Stream<Signed> onResult() {
+        return Stream.concat(
+                certificate.stream().flatMap(each -> each.getStatementsList().stream()),
+                onResult.values().stream().map(OnResult::signed));
     }
 
     boolean hasStated(String site) {

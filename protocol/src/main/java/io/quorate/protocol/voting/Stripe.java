@@ -11,12 +11,15 @@ import io.quorate.protocol.wire.JobRecord;
 import io.quorate.protocol.wire.JobView;
 import io.quorate.protocol.wire.Mended;
 import io.quorate.protocol.wire.Reveal;
+import io.quorate.protocol.wire.Signed;
 import io.quorate.protocol.wire.TaskResult;
 import io.quorate.protocol.wire.Trouble;
 import io.quorate.protocol.wire.VotingMessage;
+import java.util.BitSet;
 import java.util.Optional;
 import java.util.SortedSet;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * One stripe of a running job at one site. It holds no rule of its own, but passes each event to the parts that
@@ -47,6 +50,9 @@ final class Stripe {
     private final Disputes disputes;
     private final Claims claims;
     private final Chart chart;
+    /** The tasks whose parts this site has signed for and lost. */
+    private final BitSet owed = new BitSet();
+
     private boolean statementsChanged = true;
     private boolean hasBegun;
     private Optional<Failed> failure = Optional.empty();
@@ -192,6 +198,33 @@ final class Stripe {
         recovery.releaseStuck();
     }
 
+    /** The engine may have lost what came before the part too, so the whole stripe is wanted. */
+    void recomputeSigned(int part) {
+        int task = layout.first(layout.lastRound()) + part;
+        if (owed.isEmpty()) {
+            BitSet all = new BitSet();
+            all.set(0, layout.tasks());
+            recovery.want(all);
+        }
+        owed.set(task);
+        voter.forget(task);
+        if (results.confirmed().get(task)) {
+            results.partLost(task);
+        }
+        recovery.review(task);
+    }
+
+    Stream<Signed> statements() {
+        return statements.onResult();
+    }
+
+    boolean isVotedToTheEnd() {
+        int last = layout.tasks() - 1;
+        return isCertified()
+                || tally.agreed(last).isPresent()
+                || !tally.ballot(last).votesOf(self).isEmpty();
+    }
+
     /** Called when this site's result for the task, or what is agreed about its input, may have changed. */
     private void takeStance(int task) {
         voter.vote(task);
@@ -309,9 +342,9 @@ final class Stripe {
         }
     }
 
-    /** A certified stripe is never run again, even if a signer goes dark or this site's engine is replaced. */
+    /** A certified stripe is run again only by a signer that has lost a part: not if one goes dark or loses its engine. */
     boolean wantsAnything() {
-        return recovery.wantsAnything() && !isCertified();
+        return recovery.wantsAnything() && (!isCertified() || !owed.isEmpty());
     }
 
     void act(boolean mayAskEngine) {
@@ -323,6 +356,7 @@ final class Stripe {
     }
 
     private void onPartsChecked(PartCheck.Answer answer) {
+        answer.asked().stream().filter(task -> !answer.lost().get(task)).forEach(owed::clear);
         answer.lost().stream().forEach(task -> {
             results.partLost(task);
             recovery.review(task);

@@ -104,6 +104,11 @@ final class Voter {
         return signed.isPresent();
     }
 
+    /** The task's part is lost, so the store must be asked for it again. */
+    void forget(int task) {
+        stated.clear(task);
+    }
+
     private boolean stateFailure() {
         var signed = tally.failures().entrySet().stream()
                 .flatMap(

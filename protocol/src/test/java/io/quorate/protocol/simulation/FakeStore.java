@@ -21,6 +21,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /** A store that does what custody.proto says. Pieces have their true length, but only their first bytes differ. */
 final class FakeStore {
@@ -39,12 +40,16 @@ final class FakeStore {
     private final Set<StoredPart> rotten = new HashSet<>();
 
     private final Set<StoredPart> everWritten = new HashSet<>();
+    private final Set<StoredPart> everLost = new HashSet<>();
     private final Map<Long, Transfer> transfers = new HashMap<>();
     private long lastWriteAtMillis;
     private int readsPending;
 
     /** How many reads it was asked for. */
     int reads;
+
+    /** How many removed datasets it was told to delete. */
+    int purges;
 
     /** Every write fails. */
     boolean full;
@@ -105,19 +110,33 @@ final class FakeStore {
         return everWritten.contains(part);
     }
 
+    boolean hasEverLost(StoredPart part) {
+        return everLost.contains(part);
+    }
+
+    boolean hasEverLostAnything() {
+        return !everLost.isEmpty();
+    }
+
+    /** Those that have no good copy beside them. */
+    Stream<StoredPart> rottenParts() {
+        return rotten.stream().filter(part -> !parts.contains(part));
+    }
+
     void rotParts() {
         rotten.addAll(parts);
-        parts.clear();
+        loseParts();
     }
 
     void loseParts() {
+        everLost.addAll(parts);
         parts.clear();
     }
 
     void wipe() {
         input.wipe();
         blobs.clear();
-        parts.clear();
+        loseParts();
         rotten.clear();
     }
 
@@ -168,7 +187,10 @@ final class FakeStore {
                 transfers.remove(command.getAbandon());
                 yield event.setIntact(true);
             }
-            case PURGE -> event.setIntact(true);
+            case PURGE -> {
+                purges++;
+                yield event.setIntact(true);
+            }
             case TIDY -> {
                 tidy(command.getTidy());
                 yield event.setIntact(true);

@@ -1,6 +1,7 @@
 package io.quorate.protocol.simulation;
 
 import com.google.protobuf.ByteString;
+import io.quorate.protocol.model.Names;
 import io.quorate.protocol.simulation.Machine.Defect;
 import io.quorate.protocol.wire.PeerMessage.KindCase;
 import io.quorate.protocol.wire.StoredPart;
@@ -44,6 +45,9 @@ final class Nemesis {
         ROTTEN_PARTS
     }
 
+    private static final List<Fault> LOSSES_OF_DATA =
+            List.of(Fault.EMPTY_JOURNAL, Fault.OLD_JOURNAL, Fault.EMPTY_SITE, Fault.ROTTEN_PARTS);
+
     private final World world;
     private final Dice dice;
     private final Workload workload;
@@ -56,6 +60,7 @@ final class Nemesis {
     private final List<Node> mayBeWeak;
     private final List<Node> lostAJvm = new ArrayList<>();
     private boolean healed;
+    private boolean replacesDisks;
 
     Nemesis(World world, Workload workload, int chaosMillis) {
         this.world = world;
@@ -85,6 +90,16 @@ final class Nemesis {
                 world.timeline().after(dice.below(2 * Network.ONE_WAY_MILLIS), () -> strike(node));
             }
         };
+    }
+
+    /** From now on sites lose their journals and their output only to a {@link DiskReplacer}. */
+    void replaceDisksInTurn() {
+        replacesDisks = true;
+        new DiskReplacer(world, workload, budget, this).replaceNext();
+    }
+
+    boolean isHealed() {
+        return healed;
     }
 
     /** Ends every fault but the Byzantine sites and lone bad machines. Returns the sites that go dark for good instead. */
@@ -134,6 +149,9 @@ final class Nemesis {
             return;
         }
         Fault fault = dice.pick(mix);
+        if (replacesDisks && LOSSES_OF_DATA.contains(fault)) {
+            return;
+        }
         world.timeline().note("fault", () -> fault + " at " + node);
         if (mix.contains(Fault.OLD_JOURNAL)) {
             world.nodes().forEach(this::backUp);
@@ -214,7 +232,7 @@ final class Nemesis {
             }
             case DAMAGED_INPUT -> damageInput(node);
             case ROTTEN_PARTS -> {
-                if (budget.charge(node, this::isOutputSafe)) {
+                if (budget.charge(node, () -> isOutputSafe() && !maySignForRot(node))) {
                     node.store().rotParts();
                 }
             }
@@ -313,11 +331,20 @@ final class Nemesis {
         }
     }
 
-    /** Whether every job has ended, and each acknowledged part is back at f+1 sites. */
+    /** Whether each site holds what it has signed for in running jobs, and each acknowledged part is back at f+1 sites. */
     private boolean isOutputSafe() {
-        return world.client().awaited().stream()
-                        .allMatch(name -> world.oracle().valueOf(name).isPresent())
+        return world.correctNodes().stream()
+                        .allMatch(node ->
+                                world.oracle().signedInOpenJobs(node).stream().allMatch(node.store()::holds))
                 && world.oracle().acknowledgedParts().stream().allMatch(this::hasEnoughCopies);
+    }
+
+    /** A site trusts a part that it has just written, so it may sign for one that has rotted since. */
+    private boolean maySignForRot(Node node) {
+        return node.store()
+                .rottenParts()
+                .anyMatch(part ->
+                        world.oracle().valueOf(Names.OUTCOME + part.getJobId()).isEmpty());
     }
 
     boolean hasEnoughCopies(StoredPart part) {

@@ -109,6 +109,14 @@ final class Oracle {
         return parts;
     }
 
+    /** What the site has signed for in jobs that have no outcome yet. */
+    List<StoredPart> signedInOpenJobs(Node node) {
+        return audits.values().stream()
+                .filter(audit -> valueOf(Names.OUTCOME + audit.job().id()).isEmpty())
+                .flatMap(audit -> audit.signedBy(node).stream())
+                .toList();
+    }
+
     void starting(Node node) {
         Set<String> names = new TreeSet<>(bindings.keySet());
         world.correctNodes().stream().filter(peer -> peer != node).forEach(peer -> names.retainAll(knownTo(peer)));

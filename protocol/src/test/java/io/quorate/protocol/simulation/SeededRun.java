@@ -36,6 +36,7 @@ final class SeededRun {
     private final World world;
     private boolean housekeeping;
     private boolean amplifying;
+    private boolean replacingDisks;
 
     SeededRun(long seed) {
         dice = new Dice(seed);
@@ -77,6 +78,12 @@ final class SeededRun {
         return this;
     }
 
+    /** An operator replaces one disk after another while the jobs run, as far as the liars leave room among the f. */
+    SeededRun withDiskReplacements() {
+        replacingDisks = true;
+        return this;
+    }
+
     World world() {
         return world;
     }
@@ -104,6 +111,9 @@ final class SeededRun {
         }
         Nemesis nemesis = new Nemesis(world, workload, chaosMillis);
         nemesis.start();
+        if (replacingDisks) {
+            nemesis.replaceDisksInTurn();
+        }
         world.timeline().runFor(chaosMillis);
         world.oracle().resources().checkWhatIsKept();
 

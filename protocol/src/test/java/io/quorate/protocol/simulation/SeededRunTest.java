@@ -31,6 +31,13 @@ class SeededRunTest {
     }
 
     @Test
+    void everyPromiseHoldsWhileDisksAreReplacedInTurn() {
+        assertThat(Seeds.replacingDisks().run(SeededRun.FIRST_STRIPED_SEED, 300, failure -> true))
+                .as("replay one with `scripts/simulate --disks SEED`")
+                .isEmpty();
+    }
+
+    @Test
     void everyPromiseHoldsWithJobsLargeEnoughForAHeadStart() {
         LongStream.range(0, Long.getLong("quorate.largeSeeds", 300)).parallel().forEach(seed -> {
             SeededRun run = new SeededRun(seed).withLargeInput();

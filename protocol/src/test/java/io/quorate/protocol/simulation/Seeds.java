@@ -48,10 +48,15 @@ public final class Seeds {
         return seed % 2 == 0 ? run : run.withLargeInput();
     }
 
+    static Seeds replacingDisks() {
+        return new Seeds(seed -> new SeededRun(seed).withDiskReplacements());
+    }
+
     public static void main(String[] words) {
         boolean isFull = words[0].equals("--full");
-        String[] arguments = Arrays.copyOfRange(words, isFull ? 1 : 0, words.length);
-        Seeds seeds = isFull ? new Seeds(Seeds::fullRun) : new Seeds();
+        boolean replacesDisks = words[0].equals("--disks");
+        String[] arguments = Arrays.copyOfRange(words, isFull || replacesDisks ? 1 : 0, words.length);
+        Seeds seeds = isFull ? new Seeds(Seeds::fullRun) : replacesDisks ? replacingDisks() : new Seeds();
         if (arguments.length == 1) {
             seeds.runs
                     .apply(Long.parseLong(arguments[0]))

@@ -29,6 +29,7 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.IntStream;
 
 /** Holds what correct sites say about one job against what their engines really did. */
@@ -45,6 +46,11 @@ final class WorkAudit {
 
     private final Map<Work, List<Attempt>> attempts = new HashMap<>();
     private final SetMultimap<Node, Integer> certified = HashMultimap.create();
+
+    /** For each site, the parts that it has signed for, and the stripes of those that it had when it lost its journal. */
+    private final SetMultimap<Node, StoredPart> signedFor = HashMultimap.create();
+
+    private final SetMultimap<Node, Integer> forgotten = HashMultimap.create();
 
     WorkAudit(World world, FakeJob job) {
         this.world = world;
@@ -118,6 +124,8 @@ final class WorkAudit {
     }
 
     void stated(Node node, ResultStatement statement) {
+        BitSet.valueOf(statement.getStored().toByteArray()).stream()
+                .forEach(part -> signedFor.put(node, part(stripes.jobPart(statement.getStripe(), part))));
         if (job.wavers()) {
             return;
         }
@@ -157,12 +165,31 @@ final class WorkAudit {
 
     void lostDisk(Node node) {
         certified.removeAll(node);
+        signedFor.get(node).forEach(part -> forgotten.put(node, stripeOf(part)));
+    }
+
+    /** The parts that the site has signed for. Those of a job that wavers are not known before it is committed. */
+    Set<StoredPart> signedBy(Node node) {
+        return job.wavers() ? Set.of() : signedFor.get(node);
+    }
+
+    private boolean hasLostPartOf(Node node, int stripe) {
+        return forgotten.containsEntry(node, stripe)
+                || (job.wavers() && node.store().hasEverLostAnything())
+                || parts().stream()
+                        .anyMatch(
+                                part -> stripeOf(part) == stripe && node.store().hasEverLost(part));
+    }
+
+    private int stripeOf(StoredPart part) {
+        return part.getIndex() / stripes.partsInEachStripe();
     }
 
     void asked(Node node, RunTasks command) {
         command.getTasksList()
                 .forEach(task -> require(
-                        !certified.containsEntry(node, stripes.stripeOf(task)),
+                        !certified.containsEntry(node, stripes.stripeOf(task))
+                                || hasLostPartOf(node, stripes.stripeOf(task)),
                         CERTIFIED_STRIPE_IS_FINAL,
                         "%s runs %s of %s, which it has called certified",
                         node,

@@ -1,0 +1,153 @@
+package io.quorate.protocol.custody;
+
+import com.google.protobuf.ByteString;
+import io.quorate.protocol.core.Backoff;
+import io.quorate.protocol.evidence.Statements;
+import io.quorate.protocol.model.Stripes;
+import io.quorate.protocol.wire.CustodyMessage;
+import io.quorate.protocol.wire.Scrub;
+import io.quorate.protocol.wire.StatementReport;
+import io.quorate.protocol.wire.StatementRequest;
+import java.util.BitSet;
+import java.util.Collection;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+
+/**
+ * One running job's output at this site. A statement cannot be taken back, and may enter the receipt at any time. So the
+ * site computes again each part that it has signed for and lost, and is not ready until it has it.
+ *
+ * <p>A journal may be older than it seems, so a site that starts asks its peers for its own statements. If the journal is
+ * known to be lost, a statement may also be where no correct peer has seen it. That site therefore waits as well for f+1
+ * copies of each stripe in which a peer has voted on the last task, as one must have before anything can be signed.
+ */
+final class OpenOutput {
+    private final Surroundings site;
+    private final Job job;
+    private final Stripes stripes;
+    private final Readiness readiness;
+    private final SignedParts parts;
+    private final Agenda.Timer asking;
+    private final Backoff retries;
+    private final long answersDueMillis;
+    private final List<String> asked;
+    private final SortedMap<String, BitSet> storedAtPeers = new TreeMap<>();
+    private final BitSet perhapsSigned = new BitSet();
+    private final BitSet recomputing = new BitSet();
+    private Loss.State state = Loss.State.MADE_UP;
+
+    /** @param atStart the job was bound before this site started */
+    OpenOutput(Surroundings site, Job job, Readiness readiness, Collection<Scrub> recovered, boolean atStart) {
+        this.site = site;
+        this.job = job;
+        this.stripes = new Stripes(job.specification());
+        this.readiness = readiness;
+        this.parts = new SignedParts(site, job, recovered, this::review);
+        this.asking = site.agenda().timer(this::ask);
+        this.retries = new Backoff(2 * site.timing().heartbeatMillis(), site.allowances(1));
+        this.answersDueMillis = site.nowMillis() + site.allowances(OutputKeeper.ALLOWANCES_UNTIL_GONE);
+        this.asked = atStart ? site.peers() : List.of();
+        if (atStart) {
+            asking.within(0);
+            review();
+        }
+    }
+
+    SignedParts parts() {
+        return parts;
+    }
+
+    /** Returns whether the site may have lost something, which the ended job's {@link Loss} must then look into. */
+    boolean end() {
+        asking.cancel();
+        parts.end();
+        return state != Loss.State.MADE_UP;
+    }
+
+    void onReport(String peer, StatementReport report) {
+        if (!asked.contains(peer) || report.getIncarnation() != site.incarnation()) {
+            return;
+        }
+        // One answer from each peer is enough to learn of the past, and checking signatures takes time.
+        if (!storedAtPeers.containsKey(peer)) {
+            report.getStatementsList().stream()
+                    .filter(signed -> signed.getSigner().equals(site.self()))
+                    .flatMap(signed ->
+                            Statements.openResult(site.notary(), signed, job.id(), job.specification()).stream())
+                    .forEach(statement -> parts.add(stripes.jobPart(statement.getStripe(), 0), statement.getStored()));
+            if (readiness.isJournalKnownLost()) {
+                BitSet.valueOf(new long[] {report.getVotedStripes()}).get(0, stripes.count()).stream()
+                        .map(stripe -> stripes.jobPart(stripe, 0))
+                        .forEach(first -> perhapsSigned.set(first, first + stripes.partsInEachStripe()));
+            }
+        }
+        storedAtPeers.put(peer, BitSet.valueOf(report.getStoredParts().toByteArray()));
+        asking.within(site.allowances(1));
+        review();
+    }
+
+    ByteString storedParts() {
+        return ByteString.copyFrom(parts.intact().toByteArray());
+    }
+
+    private void ask() {
+        review();
+        List<String> peers = asked.stream()
+                .filter(peer -> !storedAtPeers.containsKey(peer) || !perhapsSigned.isEmpty())
+                .toList();
+        StatementRequest.Builder request =
+                StatementRequest.newBuilder().setJobId(job.id()).setIncarnation(site.incarnation());
+        peers.stream()
+                .filter(peer -> !site.host().isSilent(peer))
+                .forEach(peer -> site.send(peer, CustodyMessage.newBuilder().setStatementRequest(request)));
+        if (!peers.isEmpty() || state != Loss.State.MADE_UP) {
+            asking.after(retries.nextMillis());
+        }
+    }
+
+    private void review() {
+        BitSet intact = parts.intact();
+        for (int part : perhapsSigned.stream().toArray()) {
+            long copies = storedAtPeers.values().stream()
+                    .filter(held -> held.get(part))
+                    .count();
+            perhapsSigned.set(
+                    part, !intact.get(part) && copies < site.federation().witnesses());
+        }
+        BitSet missing = parts.missing();
+        if (parts.isChecked()) {
+            recompute(missing);
+        }
+        if (!parts.isChecked()) {
+            state = Loss.State.UNCHECKED;
+        } else if (!missing.isEmpty() || !perhapsSigned.isEmpty()) {
+            state = Loss.State.MISSING_BEFORE_COMMIT;
+            asking.within(site.allowances(1));
+        } else {
+            state = awaitsAnswers() ? Loss.State.UNCONFIRMED : Loss.State.MADE_UP;
+        }
+        readiness.report(job.id(), state);
+    }
+
+    private void recompute(BitSet missing) {
+        recomputing.and(missing);
+        BitSet added = (BitSet) missing.clone();
+        added.andNot(recomputing);
+        if (!added.isEmpty() && site.host().recomputeSigned(job.id(), added)) {
+            recomputing.or(added);
+            site.incident(
+                    job,
+                    "has lost %s of the output, which it had signed for, and computes it again"
+                            .formatted(StoredOutput.describe(added)));
+        }
+    }
+
+    /** Only the faulty sites need never answer, and a site that has lost its journal is one of them. */
+    private boolean awaitsAnswers() {
+        List<String> unheard =
+                asked.stream().filter(peer -> !storedAtPeers.containsKey(peer)).toList();
+        return unheard.size() > site.otherFaults(readiness.isJournalKnownLost())
+                || (site.nowMillis() < answersDueMillis && !unheard.stream().allMatch(site.host()::isSilent));
+    }
+}

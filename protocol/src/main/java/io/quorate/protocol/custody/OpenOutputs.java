@@ -1,0 +1,90 @@
+package io.quorate.protocol.custody;
+
+import io.quorate.protocol.core.Recovered;
+import io.quorate.protocol.model.Names;
+import io.quorate.protocol.wire.CustodyMessage;
+import io.quorate.protocol.wire.Scrub;
+import io.quorate.protocol.wire.Signed;
+import io.quorate.protocol.wire.StatementReport;
+import io.quorate.protocol.wire.StatementRequest;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.SortedMap;
+import java.util.stream.Stream;
+
+/** The output of the jobs that have no outcome yet. It also tells a peer that has started what that peer had signed. */
+final class OpenOutputs {
+    // Each report is charged so much more for the work of making it.
+    private static final int BYTES_PER_REPORT = 256;
+    // Four rounds of questions on a thousand open jobs.
+    private static final int REPORT_BYTES_PER_PERIOD = 2 << 20;
+
+    private final Surroundings site;
+    private final Readiness readiness;
+    private final SortedMap<String, Scrub> recovered;
+    private final Map<String, OpenOutput> byJob = new HashMap<>();
+    private final Map<String, Ration> rations = new HashMap<>();
+
+    OpenOutputs(Surroundings site, Readiness readiness, Recovered journal) {
+        this.site = site;
+        this.readiness = readiness;
+        this.recovered = journal.readAll(SignedParts.KEY, Scrub.parser());
+    }
+
+    void opened(Job job, boolean atStart) {
+        Map<String, Scrub> records = recovered.subMap(job.id() + "/", job.id() + "/" + Character.MAX_VALUE);
+        byJob.put(job.id(), new OpenOutput(site, job, readiness, List.copyOf(records.values()), atStart));
+        records.clear();
+    }
+
+    /** See {@link OpenOutput#end}. */
+    boolean ended(String jobId) {
+        return byJob.remove(jobId).end();
+    }
+
+    void aboutToSign(Scrub stripe, BitSet parts) {
+        find(stripe.getJobId()).ifPresent(output -> output.parts().aboutToSign(stripe, parts));
+    }
+
+    void onReport(String from, StatementReport report) {
+        find(report.getJobId()).ifPresent(output -> output.onReport(from, report));
+    }
+
+    /** A request on a job that is not open here gets no answer. The peer asks again, or learns of the outcome. */
+    void onRequest(String from, StatementRequest request) {
+        String jobId = request.getJobId();
+        Ration ration = rations.computeIfAbsent(from, peer -> new Ration(site));
+        if (!byJob.containsKey(jobId) || !ration.take(BYTES_PER_REPORT, REPORT_BYTES_PER_PERIOD)) {
+            return;
+        }
+        StatementReport report = StatementReport.newBuilder()
+                .setJobId(jobId)
+                .setIncarnation(request.getIncarnation())
+                .addAllStatements(statementsOf(from, jobId))
+                .setVotedStripes(site.host().stripesVotedToTheEnd(jobId))
+                .setStoredParts(byJob.get(jobId).storedParts())
+                .build();
+        if (ration.take(report.getSerializedSize(), REPORT_BYTES_PER_PERIOD)) {
+            site.send(from, CustodyMessage.newBuilder().setStatementReport(report));
+        }
+    }
+
+    /** An outcome that the register has seen outlives a restart, which the statements of a running job need not. */
+    private List<Signed> statementsOf(String signer, String jobId) {
+        Stream<Signed> proposed = site.host().undecidedValues().stream()
+                .filter(value -> value.getName().equals(Names.OUTCOME + jobId))
+                .flatMap(value -> value.getCommitted().getStatementsList().stream());
+        return Stream.concat(site.host().statementsOn(jobId).stream(), proposed)
+                .filter(statement -> statement.getSigner().equals(signer))
+                .distinct()
+                .limit(Custody.MAX_STATEMENTS_PER_REPORT)
+                .toList();
+    }
+
+    private Optional<OpenOutput> find(String jobId) {
+        return Optional.ofNullable(byJob.get(jobId));
+    }
+}

@@ -1,0 +1,78 @@
+package io.quorate.protocol.simulation;
+
+import static io.quorate.protocol.simulation.Violation.Promise.OUTPUT_IS_STORED;
+
+import java.util.List;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+
+/**
+ * An operator who replaces one site's disk after another while jobs run, and goes on as soon as the last site calls itself
+ * ready. At that moment the site must have made up for all that it had signed for.
+ */
+final class DiskReplacer {
+    private static final long LOOK_EVERY_MILLIS = 50;
+
+    private final World world;
+    private final Workload workload;
+    private final FaultBudget budget;
+    private final Nemesis nemesis;
+    private final List<Node> turns;
+    private int replaced;
+    private boolean isWaiting;
+
+    DiskReplacer(World world, Workload workload, FaultBudget budget, Nemesis nemesis) {
+        this.world = world;
+        this.workload = workload;
+        this.budget = budget;
+        this.nemesis = nemesis;
+        turns = world.dice().shuffled(world.correctNodes());
+    }
+
+    /** Begins when the first part has been signed for, since an empty disk loses nothing. */
+    void replaceNext() {
+        if (nemesis.isHealed()) {
+            return;
+        }
+        Node node = turns.get(replaced % turns.size());
+        boolean isAnythingSigned = !world.oracle().acknowledgedParts().isEmpty()
+                || turns.stream()
+                        .anyMatch(each -> !world.oracle().signedInOpenJobs(each).isEmpty());
+        if (!isAnythingSigned || !budget.charge(node, () -> !isWaiting)) {
+            world.timeline().after(LOOK_EVERY_MILLIS, this::replaceNext);
+            return;
+        }
+        world.timeline().note("fault", () -> "the disk of " + node + " is replaced");
+        replaced++;
+        isWaiting = true;
+        world.oracle().traffic().someInputIsMissing = true;
+        node.crash();
+        node.replaceJournal(new TreeMap<>());
+        node.engine().forgetEverything();
+        node.store().wipe();
+        if (workload.holders().contains(node.site())) {
+            node.store().deliver(workload.dataset());
+        }
+        node.start();
+        awaitReady(node);
+    }
+
+    private void awaitReady(Node node) {
+        if (!node.isReady()) {
+            world.timeline().after(LOOK_EVERY_MILLIS, () -> awaitReady(node));
+            return;
+        }
+        Stream.concat(
+                        world.oracle().signedInOpenJobs(node).stream(),
+                        world.oracle().acknowledgedParts().stream().filter(node.store()::hasEverLost))
+                .forEach(part -> Violation.require(
+                        node.store().holds(part) || nemesis.hasEnoughCopies(part),
+                        OUTPUT_IS_STORED,
+                        "%s calls itself ready, and has not made up for part %s of %s",
+                        node,
+                        part.getIndex(),
+                        part.getJobId()));
+        isWaiting = false;
+        replaceNext();
+    }
+}

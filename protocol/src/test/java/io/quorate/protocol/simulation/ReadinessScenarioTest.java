@@ -1,0 +1,82 @@
+package io.quorate.protocol.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.quorate.protocol.wire.PeerMessage;
+import java.util.List;
+import java.util.TreeMap;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** An operator takes "ready" as leave to take down the next site. Sites a and b have signed for output too large to copy. */
+class ReadinessScenarioTest {
+    private final Scenario scenario = new Scenario();
+
+    @BeforeEach
+    void commitAJob() {
+        scenario.run(scenario.job("night").writing(1_000_000, 1_000_000_000));
+        scenario.world.oracle().traffic().someInputIsMissing = true;
+    }
+
+    @Test
+    void aWipedSiteDoesNotCountTheCopyOfASignerThatNeverAnswers() {
+        scenario.await(wipe("a")::isReady);
+        scenario.pass(10_000);
+        // Site c has the second copy now. It does not learn that site a has none, and site d is slow to make another.
+        scenario.site("a").turnByzantine().lastWord =
+                message -> message.hasCustody() ? PeerMessage.getDefaultInstance() : message;
+        scenario.engine("d").pacePercent = 6_000;
+        scenario.await(wipe("c")::isReady);
+
+        assertThat(scenario.fewestCopies()).isEqualTo(2);
+    }
+
+    @Test
+    void aSignerThatNeverAnswersDoesNotKeepARestartedSiteWaiting() {
+        scenario.site("a").turnByzantine().withheld.add(Liar.Withheld.CUSTODY);
+        scenario.site("d").crash();
+        scenario.site("d").start();
+
+        scenario.await(scenario.site("d")::isReady);
+    }
+
+    @Test
+    void outputThatIsLostKeepsItsSignersUnreadyUntilItIsRemoved() {
+        scenario.world.client().remove(scenario.dataset);
+        scenario.pass(60_000);
+        List<Node> signers = List.of(wipe("a"), wipe("b"));
+        scenario.pass(600_000);
+        assertThat(signers).allMatch(Node::isCaughtUp).noneMatch(Node::isReady);
+
+        scenario.world.client().removeOutput("night");
+        scenario.await(() -> signers.stream().allMatch(Node::isReady));
+    }
+
+    @Test
+    @ExpectedToFail(
+            value =
+                    "a wiped site is ready without its input, so disks replaced in turn can leave a dataset too few holders",
+            withExceptions = AssertionError.class)
+    void aDatasetKeepsEnoughHoldersWhenEachDiskIsReplacedOnceTheLastSiteIsReady() {
+        for (String site : List.of("a", "b", "c")) {
+            if (!scenario.world.timeline().runUntil(wipe(site)::isReady, 600_000)) {
+                break;
+            }
+        }
+
+        assertThat(scenario.world.nodes())
+                .filteredOn(node -> node.store().input().isWhole(scenario.dataset))
+                .hasSizeGreaterThanOrEqualTo(2);
+    }
+
+    private Node wipe(String site) {
+        Node node = scenario.site(site);
+        node.crash();
+        node.replaceJournal(new TreeMap<>());
+        node.store().wipe();
+        node.engine().forgetEverything();
+        node.start();
+        return node;
+    }
+}
