@@ -84,11 +84,15 @@ final class Surveys {
         return open(site, site.files().survey(request(reading).build()));
     }
 
-    /** After its first answer, a site hashes only the files that have changed, and nothing if none has. */
+    /**
+     * A site's first answer is on the files that it had when it was asked. After that it hashes only the files that have
+     * changed, and nothing if none has.
+     */
     private Survey askAgain(Site site) {
         Survey last = lastSurveys.get(site.name());
         if (last == null) {
-            return ask(site);
+            return open(
+                    site, site.files().survey(request(reading).setAsListed(true).build()));
         }
         SurveyReply reply = site.files()
                 .survey(request(Reading.NEW_FILES)

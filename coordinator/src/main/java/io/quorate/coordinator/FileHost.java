@@ -13,19 +13,24 @@ import io.quorate.protocol.wire.Kept;
 import io.quorate.protocol.wire.Prepared;
 import io.quorate.protocol.wire.SurveyFiles;
 import io.quorate.protocol.wire.Surveyed;
+import java.security.SecureRandom;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
 
 /** What the clients' file service needs of the core and the engine. */
 final class FileHost implements SiteFiles.Host {
     private static final String NO_ENGINE = "the site's engine is not running";
 
-    private final Map<SurveyFiles, CompletableFuture<Surveyed>> surveys = new ConcurrentHashMap<>();
+    private final Map<Long, CompletableFuture<Surveyed>> surveys = new ConcurrentHashMap<>();
     private final Map<Long, CompletableFuture<EngineEvent>> preparations = new ConcurrentHashMap<>();
+    /** The engine outlives a coordinator, and may still answer the last one's surveys. */
+    private final AtomicLong surveyNumbers = new AtomicLong(new SecureRandom().nextLong());
+
     private final CoreLoop loop;
     private final Predicate<EngineCommand> engine;
     private volatile Kept kept = Kept.getDefaultInstance();
@@ -51,10 +56,14 @@ final class FileHost implements SiteFiles.Host {
 
     @Override
     public CompletableFuture<Surveyed> survey(SurveyFiles request) {
-        CompletableFuture<Surveyed> survey = surveys.computeIfAbsent(request, unused -> new CompletableFuture<>());
-        EngineCommand command = EngineCommand.newBuilder().setSurvey(request).build();
+        long number = surveyNumbers.incrementAndGet();
+        CompletableFuture<Surveyed> survey = new CompletableFuture<>();
+        surveys.put(number, survey);
+        EngineCommand command = EngineCommand.newBuilder()
+                .setSurvey(request.toBuilder().setRequest(number))
+                .build();
         if (!engine.test(command)) {
-            fail(surveys, request, NO_ENGINE);
+            fail(surveys, number, NO_ENGINE);
         }
         return survey;
     }
@@ -78,12 +87,8 @@ final class FileHost implements SiteFiles.Host {
     CompletableFuture<Void> relay(Event event) {
         if (event instanceof Event.FromEngine from && from.event().hasSurveyed()) {
             Surveyed surveyed = from.event().getSurveyed();
-            SurveyFiles request = SurveyFiles.newBuilder()
-                    .setRoot(surveyed.getRoot())
-                    .setOnlyNewFiles(surveyed.getOnlyNewFiles())
-                    .build();
             return loop.postAndPerform(event)
-                    .thenRun(() -> take(surveys, request).ifPresent(survey -> survey.complete(surveyed)));
+                    .thenRun(() -> take(surveys, surveyed.getRequest()).ifPresent(survey -> survey.complete(surveyed)));
         }
         if (event instanceof Event.FromEngine from && from.event().hasPrepared()) {
             Prepared prepared = from.event().getPrepared();

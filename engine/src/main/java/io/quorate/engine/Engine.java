@@ -20,7 +20,6 @@ import io.quorate.protocol.wire.SurveyFiles;
 import io.quorate.protocol.wire.Surveyed;
 import java.io.IOException;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -48,7 +47,6 @@ final class Engine implements ControlServer.Listener, SparkDriver.Owner {
     private final SplitLocator locator;
     private final Preparer preparer;
     private final Map<Long, Assignment> markedRuns = new HashMap<>();
-    private final Set<SurveyFiles> surveys = new HashSet<>();
 
     /** Null while Spark starts, when executors may call already. */
     private final SparkDriver spark;
@@ -262,15 +260,11 @@ final class Engine implements ControlServer.Listener, SparkDriver.Owner {
     }
 
     private void survey(SurveyFiles request) {
-        if (surveys.add(request)) {
-            survey(
-                    request,
-                    listed -> listed,
-                    answer -> act(() -> {
-                        surveys.remove(request);
-                        send(EngineEvent.newBuilder().setSurveyed(answer).build());
-                    }));
-        }
+        survey(
+                request,
+                listed -> listed,
+                answer -> act(
+                        () -> send(EngineEvent.newBuilder().setSurveyed(answer).build())));
     }
 
     void survey(SurveyFiles request, UnaryOperator<HashingResult.Listed> afterListing, Consumer<Surveyed> answer) {

@@ -116,7 +116,9 @@ final class Night {
     Run open(Consumer<OpenJob.Builder> changes) throws IOException {
         rig.send(EngineCommand.newBuilder()
                 .setSurvey(SurveyFiles.newBuilder().setRoot(root).setOnlyNewFiles(true)));
-        ByteString manifest = rig.await(EngineEvent::hasSurveyed).getSurveyed().getManifestDigest();
+        ByteString manifest = rig.await(event -> event.getSurveyed().getRoot().equals(root))
+                .getSurveyed()
+                .getManifestDigest();
         OpenJob.Builder opening = OpenJob.newBuilder()
                 .setJobId(name + "-" + ++jobs)
                 .setDatasetRoot(root)

@@ -188,7 +188,7 @@ final class Rig implements Closeable {
 
     Surveyed survey(String root) {
         send(EngineCommand.newBuilder().setSurvey(SurveyFiles.newBuilder().setRoot(root)));
-        return await(EngineEvent::hasSurveyed).getSurveyed();
+        return await(event -> event.getSurveyed().getRoot().equals(root)).getSurveyed();
     }
 
     ByteString blob(ByteString bytes) throws IOException {

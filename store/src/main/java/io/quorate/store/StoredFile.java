@@ -1,6 +1,9 @@
 package io.quorate.store;
 
+import com.google.protobuf.ByteString;
+import io.quorate.protocol.model.Hasher;
 import java.io.Serializable;
+import java.util.List;
 
 /**
  * A file as a listing shows it.
@@ -12,4 +15,13 @@ public record StoredFile(String path, long lengthBytes, long modifiedEpochMillis
         implements Serializable {
     /** The file system offers nothing of the kind. */
     static final String NO_STAMP = "";
+
+    /** Leaves the stamps out, since two machines of one site may see different ones. */
+    public static ByteString digestOf(List<StoredFile> listing) {
+        Hasher hasher = new Hasher("quorate listed files");
+        for (StoredFile file : listing) {
+            hasher.add(file.path()).add(file.lengthBytes()).add(file.modifiedEpochMillis());
+        }
+        return hasher.finish();
+    }
 }

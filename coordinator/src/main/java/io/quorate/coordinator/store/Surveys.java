@@ -33,7 +33,8 @@ final class Surveys {
     /** A listing is kept as digests only, since it can be large and a survey can take hours. */
     private record Listing(ByteString digest, ByteString digestWithAges) {}
 
-    private record Survey(long version, ByteString listing, CompletableFuture<Surveyed> answer) {}
+    /** Its turn comes when the survey before it has ended. Until then the engine has not heard of it. */
+    private record Survey(CompletableFuture<?> turn, CompletableFuture<Surveyed> answer) {}
 
     Surveys(StoreWorker worker, Signer signer, SiteFiles.Host host, Executor syncing) {
         this.worker = worker;
@@ -54,7 +55,15 @@ final class Surveys {
                 .setRoot(root)
                 .setOnlyNewFiles(request.getOnlyNewFiles())
                 .build();
-        return surveyOf(files, listing.digest()).thenApply(surveyed -> replyTo(surveyed, listingDigest));
+        return surveyOf(files).thenApply(surveyed -> {
+            if (request.getAsListed()
+                    && surveyed.getError().isEmpty()
+                    && !surveyed.getListingDigest().equals(listing.digest())) {
+                throw Statuses.invalid("the files under " + root
+                        + " changed before they were hashed; once the delivery is complete, repeat this");
+            }
+            return replyTo(surveyed, listingDigest);
+        });
     }
 
     static String checkRoot(String root) {
@@ -77,38 +86,31 @@ final class Surveys {
     private Listing list(String root, long maxBytes) throws IOException {
         long listedMillis = System.currentTimeMillis();
         List<StoredFile> files = filesUnder(root, maxBytes);
-        Hasher plain = new Hasher("quorate listing");
         Hasher withAges = new Hasher("quorate listing");
         for (StoredFile file : files) {
-            plain.add(file.toString());
             withAges.add(file + " " + HashMemory.isSettled(file, listedMillis));
         }
-        return new Listing(plain.finish(), withAges.finish());
+        return new Listing(StoredFile.digestOf(files), withAges.finish());
     }
 
     /**
-     * A call shares the survey that is running only if the folder still lists as it did when that one began. Otherwise
-     * an {@code adopt} at the close could be answered by a survey that never saw the last files.
+     * A call shares only a survey that has not begun. One that has may have listed or read what is no longer there, and
+     * no later listing can show that. So a root has at most one survey of each kind running, and one waiting.
      */
-    private CompletableFuture<Surveyed> surveyOf(SurveyFiles request, ByteString listing) {
+    private CompletableFuture<Surveyed> surveyOf(SurveyFiles request) {
         String root = request.getRoot();
         worker.uploads().touch(StorePaths.hashed(root));
         worker.uploads().enter(root);
         Survey survey;
         synchronized (surveys) {
-            long version = worker.uploads().version(root);
             Survey last = surveys.get(request);
-            if (last != null
-                    && !last.answer().isDone()
-                    && last.version() == version
-                    && last.listing().equals(listing)) {
+            if (last != null && !last.turn().isDone()) {
                 survey = last;
             } else {
-                CompletableFuture<?> before = last == null
+                CompletableFuture<?> turn = last == null
                         ? CompletableFuture.completedFuture(root)
                         : last.answer().handle((surveyed, failure) -> root);
-                survey =
-                        new Survey(version, listing, before.thenComposeAsync(ignored -> host.survey(request), syncing));
+                survey = new Survey(turn, turn.thenComposeAsync(ignored -> host.survey(request), syncing));
                 surveys.put(request, survey);
             }
         }

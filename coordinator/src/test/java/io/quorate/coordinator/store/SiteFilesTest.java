@@ -38,6 +38,7 @@ import io.quorate.store.Outputs;
 import io.quorate.store.Store;
 import io.quorate.store.StoreKey;
 import io.quorate.store.StorePaths;
+import io.quorate.store.StoredFile;
 import io.quorate.transport.wire.BlobDigests;
 import io.quorate.transport.wire.DatasetFile;
 import io.quorate.transport.wire.DownloadRequest;
@@ -263,6 +264,48 @@ class SiteFilesTest implements SiteFiles.Host {
         assertThat(second).isNotNull();
         second.complete(Surveyed.newBuilder().setManifestDigest(KEY).setFiles(2).build());
         assertThat(answers.take()).isEqualTo(2);
+    }
+
+    @Test
+    void aSurveyThatHasBegunAnswersNoLaterCallThoughTheFolderListsAsBefore() throws Exception {
+        Surveys calls = new Surveys(worker, NOTARY.signer("a", KEY), this, Runnable::run);
+        SurveyRequest request = SurveyRequest.newBuilder().setRoot("inbox").build();
+        Files.createFile(Files.createDirectories(folder.resolve("inbox")).resolve("bank"));
+        List<CompletableFuture<SurveyReply>> replies =
+                List.of(calls.answer(request), calls.answer(request), calls.answer(request));
+
+        surveys.remove()
+                .complete(
+                        Surveyed.newBuilder().setManifestDigest(KEY).setFiles(6).build());
+        assertThat(surveys).hasSize(1);
+        surveys.remove()
+                .complete(
+                        Surveyed.newBuilder().setManifestDigest(KEY).setFiles(7).build());
+
+        assertThat(replies).extracting(reply -> reply.join().getFiles()).containsExactly(6L, 7L, 7L);
+        assertThat(surveys).isEmpty();
+    }
+
+    @Test
+    void aSiteSignsForAnAdoptionOnlyWhatTheFolderHadWhenTheCallArrived() throws Exception {
+        Surveys calls = new Surveys(worker, NOTARY.signer("a", KEY), this, Runnable::run);
+        SurveyRequest request =
+                SurveyRequest.newBuilder().setRoot("inbox").setAsListed(true).build();
+        Files.createFile(Files.createDirectories(folder.resolve("inbox")).resolve("early"));
+        Files.createFile(folder.resolve("inbox/moved-aside"));
+        List<StoredFile> both = store.inputs().list("inbox");
+        Surveyed.Builder found = Surveyed.newBuilder().setManifestDigest(KEY);
+
+        CompletableFuture<SurveyReply> lacking = calls.answer(request);
+        surveys.remove()
+                .complete(found.setListingDigest(StoredFile.digestOf(both.subList(0, 1)))
+                        .build());
+        CompletableFuture<SurveyReply> whole = calls.answer(request);
+        surveys.remove()
+                .complete(found.setListingDigest(StoredFile.digestOf(both)).build());
+
+        assertFails(lacking::join, Status.Code.INVALID_ARGUMENT);
+        assertThat(whole.join().hasStatement()).isTrue();
     }
 
     @Test

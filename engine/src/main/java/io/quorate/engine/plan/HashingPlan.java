@@ -1,5 +1,6 @@
 package io.quorate.engine.plan;
 
+import com.google.protobuf.ByteString;
 import io.quorate.engine.model.HashingResult;
 import io.quorate.engine.model.HashingStep;
 import io.quorate.engine.model.HashingStep.Range;
@@ -28,7 +29,7 @@ public final class HashingPlan {
     private static final long BYTES_PER_FILE = 2 << 20;
 
     private final String root;
-    private final boolean onlyNewFiles;
+    private final long requestNumber;
     private final Consumer<Surveyed> answer;
     private final Deque<HashingStep> steps = new ArrayDeque<>();
     private final List<ManifestFile> hashed = new ArrayList<>();
@@ -36,15 +37,16 @@ public final class HashingPlan {
     private final Map<String, SortedMap<Long, ChunkSums>> ranges = new HashMap<>();
 
     private final Map<String, String> stamps = new HashMap<>();
+    private ByteString listingDigest = ByteString.EMPTY;
     private long rememberedBytes;
     private int files;
     private boolean answered;
 
     public HashingPlan(SurveyFiles request, Consumer<Surveyed> answer) {
         this.root = request.getRoot();
-        this.onlyNewFiles = request.getOnlyNewFiles();
+        this.requestNumber = request.getRequest();
         this.answer = answer;
-        steps.add(new HashingStep.ListFiles(root, onlyNewFiles));
+        steps.add(new HashingStep.ListFiles(root, request.getOnlyNewFiles()));
     }
 
     public boolean isAnswered() {
@@ -71,6 +73,7 @@ public final class HashingPlan {
         } else if (report instanceof HashingResult.ManifestStored stored) {
             finish(Surveyed.newBuilder()
                     .setManifestDigest(stored.digest())
+                    .setListingDigest(listingDigest)
                     .setFiles(files)
                     .setRememberedBytes(rememberedBytes)
                     .setTotalBytes(hashed.stream()
@@ -87,6 +90,7 @@ public final class HashingPlan {
             finish(Surveyed.newBuilder().setError("the store has no files under " + root));
             return;
         }
+        listingDigest = StoredFile.digestOf(listing.files());
         stamps.putAll(HashMemory.stampsOf(root, listing.files(), listing.epochMillis()));
         List<StoredFile> unknown = new ArrayList<>();
         for (StoredFile file : listing.files()) {
@@ -147,6 +151,6 @@ public final class HashingPlan {
     private void finish(Surveyed.Builder surveyed) {
         answered = true;
         steps.clear();
-        answer.accept(surveyed.setRoot(root).setOnlyNewFiles(onlyNewFiles).build());
+        answer.accept(surveyed.setRoot(root).setRequest(requestNumber).build());
     }
 }

@@ -1,0 +1,52 @@
+package io.quorate.engine;
+
+import static io.quorate.engine.Night.lines;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.quorate.protocol.wire.EngineCommand;
+import io.quorate.protocol.wire.SurveyFiles;
+import io.quorate.protocol.wire.Surveyed;
+import io.quorate.store.StoredFile;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A survey finds the files that are there, whatever was hashed or prepared before it or beside it. */
+class SurveysEngineTest {
+    private static Rig rig;
+
+    @BeforeAll
+    static void start(@TempDir Path folder) throws Exception {
+        rig = new Rig(folder, List.of("-Xmx512m"), "cores=2", "machine=a1").start();
+        rig.awaitMachines("a1");
+    }
+
+    @AfterAll
+    static void stop() throws IOException {
+        rig.close();
+    }
+
+    @Test
+    void aSurveyOfAnEarlierCoordinatorAnswersNoLaterOne() throws Exception {
+        Night night = new Night(rig, "restarted").deliver("early", lines("early", 9));
+        SurveyFiles.Builder survey = SurveyFiles.newBuilder().setRoot(night.root);
+        Path slowWrite = Files.createFile(rig.folder.resolve("faults/slow-store"));
+        rig.send(EngineCommand.newBuilder().setSurvey(survey.setRequest(1)));
+        Rig.eventually(() -> !Files.exists(slowWrite));
+        night.deliver("late", lines("late", 9));
+        rig.connect();
+
+        rig.send(EngineCommand.newBuilder().setSurvey(survey.setRequest(2)));
+        Surveyed answer =
+                rig.await(event -> event.getSurveyed().getRequest() == 2).getSurveyed();
+
+        assertThat(answer.getFiles()).isEqualTo(2);
+        assertThat(answer.getListingDigest())
+                .isEqualTo(StoredFile.digestOf(rig.store.inputs().list(night.root)));
+    }
+}
