@@ -5,6 +5,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 import com.google.common.collect.Interner;
 import com.google.common.collect.Interners;
 import com.google.common.collect.Lists;
+import com.google.common.collect.Maps;
 import com.google.common.util.concurrent.ThreadFactoryBuilder;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.quorate.engine.model.HashingResult;
@@ -23,16 +24,19 @@ import io.quorate.protocol.wire.StripesCut;
 import io.quorate.protocol.wire.SurveyFiles;
 import io.quorate.protocol.wire.Surveyed;
 import io.quorate.store.HashMemory;
+import io.quorate.store.Stamp;
+import io.quorate.store.StoredFile;
 import io.quorate.store.UnhashedFile;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import java.util.function.Consumer;
+import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
 
@@ -89,8 +93,16 @@ final class Preparer {
             Manifest files = Manifests.of(Lists.transform(
                     listed.files(),
                     file -> known.getOrDefault(file.path(), unhashed(file.path(), file.lengthBytes()))));
-            answer.mergeFrom(run(id, request, files, 1, file -> known.put(file.getPath(), file), Preparation::finish)
-                    .build());
+            Map<String, StoredFile> byPath = Maps.uniqueIndex(listed.files(), StoredFile::path);
+            BiConsumer<ManifestFile, Set<Stamp>> hashed = (file, read) -> {
+                // Otherwise the survey reads the file again. The maps are kept under the digest of what they read.
+                Stamp stamp = Stamp.parse(byPath.get(file.getPath()).stamp());
+                if (!stamp.isTrusted() || read.stream().allMatch(stamp::isConfirmedBy)) {
+                    known.put(file.getPath(), file);
+                }
+            };
+            answer.mergeFrom(
+                    run(id, request, files, 1, hashed, Preparation::finish).build());
             if (known.size() < listed.files().size()) {
                 // The survey fails if one of the other files has been renamed meanwhile, and this work should not be
                 // lost.
@@ -131,7 +143,7 @@ final class Preparer {
                         .addStripes(0)
                         .build();
                 if (request.getSpecification().getStripes() > 1) {
-                    answer = run(id, sample, Manifests.of(files), files.size(), file -> {}, Preparation::cut);
+                    answer = run(id, sample, Manifests.of(files), files.size(), (file, read) -> {}, Preparation::cut);
                 }
             } catch (IOException | RuntimeException e) {
                 answer.setError(describe(e));
@@ -156,7 +168,7 @@ final class Preparer {
             PrepareFiles request,
             Manifest files,
             int splitsPerMap,
-            Consumer<ManifestFile> hashed,
+            BiConsumer<ManifestFile, Set<Stamp>> hashed,
             Function<Preparation, T> finish)
             throws IOException {
         Specification.Builder job = request.getSpecification().toBuilder();
@@ -183,7 +195,7 @@ final class Preparer {
                     ManifestFile indexed =
                             locator.store().inputs().index(file.path(), file.lengthBytes(), List.of(file.sums()));
                     engine.act(() -> preparation.indexed(file.file(), indexed));
-                    hashed.accept(indexed);
+                    hashed.accept(indexed, file.stamps());
                 }
                 Uninterruptibles.sleepUninterruptibly(running ? POLL_INTERVAL : Duration.ZERO);
             }

@@ -4,6 +4,7 @@ import static io.quorate.engine.Night.lines;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.quorate.protocol.wire.EngineCommand;
+import io.quorate.protocol.wire.EngineEvent;
 import io.quorate.protocol.wire.SurveyFiles;
 import io.quorate.protocol.wire.Surveyed;
 import io.quorate.store.StoredFile;
@@ -29,6 +30,38 @@ class SurveysEngineTest {
     @AfterAll
     static void stop() throws IOException {
         rig.close();
+    }
+
+    /** Renaming a folder leaves its files' stamps alone, as renaming a file does on HDFS. */
+    @Test
+    void aCorrectionThatIsTakenBackWhileItsPreparationRunsIsNotBound() throws Exception {
+        Night night = new Night(rig, "withdrawn");
+        Files.createDirectory(night.file("bank"));
+        Files.createDirectory(night.file("../correction"));
+        night.deliver("bank/day", lines("b", 100)).deliver("../correction/day", lines("B", 100));
+        night.deliver("x", lines("x", 9)).deliver("y", lines("y", 9));
+        for (int map = 0; map < 3; map++) {
+            Files.createFile(night.faultOfPreparation(map, "HOLD"));
+        }
+
+        night.startPreparing();
+        Rig.eventually(() -> Files.exists(night.faultOfPreparation(0, "HELD")));
+        swap(night.file("bank"), night.file("../correction"));
+        Files.delete(night.faultOfPreparation(0, "HOLD"));
+        // With two cores, the third map starts only when the first has ended.
+        Rig.eventually(() -> Files.exists(night.faultOfPreparation(2, "HELD")));
+        swap(night.file("bank"), night.file("../correction"));
+        Files.delete(night.faultOfPreparation(1, "HOLD"));
+        Files.delete(night.faultOfPreparation(2, "HOLD"));
+        rig.await(EngineEvent::hasPrepared);
+
+        assertThat(night.run().reused()).containsExactly(1, 2);
+    }
+
+    private static void swap(Path one, Path other) throws IOException {
+        Path aside = Files.move(one, rig.folder.resolve("aside"));
+        Files.move(other, one);
+        Files.move(aside, other);
     }
 
     @Test

@@ -12,6 +12,7 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.SecureDirectoryStream;
+import java.nio.file.attribute.BasicFileAttributeView;
 import java.util.Set;
 
 /**
@@ -19,6 +20,12 @@ import java.util.Set;
  * but can leave a link to them in the store at any moment. The site would then serve the keys as a part, or hash them as input.
  */
 record Fence(Path base) {
+    /**
+     * Java cannot ask a channel for its inode, so the key is read in the open folder just before. Only a rename or a
+     * deletion of the file with that key can come between, and either moves its time of change.
+     */
+    record Opened(FileChannel channel, Object fileKey) {}
+
     /** Returns the path without links. Its end need not exist yet. What lies outside counts as missing. */
     @CanIgnoreReturnValue
     Path check(Path path) throws IOException {
@@ -30,7 +37,7 @@ record Fence(Path base) {
     }
 
     /** Goes down name by name and follows no link, so one that is swapped in after the check makes it fail. */
-    FileChannel open(Path file) throws IOException {
+    Opened open(Path file) throws IOException {
         Path real = check(file);
         Path top = base.toRealPath();
         try (DirectoryStream<Path> folder = Files.newDirectoryStream(top)) {
@@ -41,9 +48,12 @@ record Fence(Path base) {
         }
     }
 
-    private static FileChannel open(SecureDirectoryStream<Path> folder, Path rest) throws IOException {
+    private static Opened open(SecureDirectoryStream<Path> folder, Path rest) throws IOException {
         if (rest.getNameCount() == 1) {
-            return (FileChannel) folder.newByteChannel(rest, Set.of(READ, NOFOLLOW_LINKS));
+            Object fileKey = folder.getFileAttributeView(rest, BasicFileAttributeView.class, NOFOLLOW_LINKS)
+                    .readAttributes()
+                    .fileKey();
+            return new Opened((FileChannel) folder.newByteChannel(rest, Set.of(READ, NOFOLLOW_LINKS)), fileKey);
         }
         try (SecureDirectoryStream<Path> inner = folder.newDirectoryStream(rest.getName(0), NOFOLLOW_LINKS)) {
             return open(inner, rest.subpath(1, rest.getNameCount()));

@@ -3,7 +3,9 @@ package io.quorate.store;
 import io.quorate.protocol.model.Manifests;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.HashSet;
 import java.util.Optional;
+import java.util.Set;
 
 /**
  * Joins the chunks that several tasks have read of one file. Neighbouring splits read the chunks at their border twice,
@@ -13,6 +15,7 @@ import java.util.Optional;
 public final class FileSums {
     private final byte[] sums;
     private final BitSet present = new BitSet();
+    private final Set<Stamp> stamps = new HashSet<>();
     private boolean conflicting;
 
     public FileSums(long lengthBytes) {
@@ -20,6 +23,7 @@ public final class FileSums {
     }
 
     public void add(ChunksRead read) {
+        stamps.addAll(read.stamps);
         read.sums.forEach((chunk, sum) -> {
             int at = chunk.intValue() * ChunkSums.BYTES;
             conflicting |=
@@ -27,6 +31,11 @@ public final class FileSums {
             present.set(chunk.intValue());
             System.arraycopy(sum, 0, sums, at, sum.length);
         });
+    }
+
+    /** Of the open files that the chunks came from. */
+    public Set<Stamp> stamps() {
+        return stamps;
     }
 
     /** Empty if a chunk was not read, or was read with different bytes. */

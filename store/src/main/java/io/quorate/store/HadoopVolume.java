@@ -24,8 +24,10 @@ import org.apache.hadoop.fs.StreamCapabilities;
 import org.apache.hadoop.hdfs.BlockMissingException;
 import org.apache.hadoop.hdfs.DistributedFileSystem;
 import org.apache.hadoop.hdfs.client.HdfsDataInputStream;
+import org.apache.hadoop.hdfs.protocol.HdfsFileStatus;
 import org.apache.hadoop.hdfs.protocol.HdfsLocatedFileStatus;
 import org.apache.hadoop.hdfs.protocol.LocatedBlock;
+import org.apache.hadoop.util.functional.FutureIO;
 
 /** A store on HDFS, an object store, or anything else that Hadoop can open. */
 final class HadoopVolume implements Volume {
@@ -60,7 +62,32 @@ final class HadoopVolume implements Volume {
 
     @Override
     public Source open(String path) throws IOException {
-        return new HadoopSource(fileSystem.open(resolve(path)));
+        return new HadoopSource(fileSystem.open(resolve(path)), "");
+    }
+
+    /** A stream on HDFS looks its blocks up by path again and again, so it is given the inode's path. */
+    @Override
+    public Source openToHash(String path) throws IOException {
+        FileStatus status = fileSystem.getFileStatus(resolve(path));
+        // A file in a snapshot has the ID of the current one.
+        if (status instanceof HdfsFileStatus file
+                && !status.getPath().toString().contains("/.snapshot/")) {
+            Path inode = new Path(base.getScheme(), base.getAuthority(), "/.reserved/.inodes/" + file.getFileId());
+            try {
+                return new HadoopSource(fileSystem.open(inode), identityOf(status));
+            } catch (IOException noPathsOfInodes) {
+                // A router has none. The file is then read by name, and not remembered.
+            }
+        } else if (status instanceof EtagSource) {
+            // The stream then fails rather than read an object with another tag.
+            return new HadoopSource(
+                    FutureIO.awaitFuture(fileSystem
+                            .openFile(status.getPath())
+                            .withFileStatus(status)
+                            .build()),
+                    identityOf(status));
+        }
+        return open(path);
     }
 
     @Override
@@ -149,7 +176,11 @@ final class HadoopVolume implements Volume {
             } else {
                 limit.addFile(path.length());
                 long lengthBytes = isDelivery ? readableBytes(status) : status.getLen();
-                found.add(new StoredFile(path, lengthBytes, status.getModificationTime(), stampOf(status)));
+                found.add(new StoredFile(
+                        path,
+                        lengthBytes,
+                        status.getModificationTime(),
+                        stampOf(status).text()));
             }
         }
     }
@@ -176,14 +207,23 @@ final class HadoopVolume implements Volume {
      * A delivery may keep the sender's time of modification, so that alone is no stamp. HDFS changes a file only at
      * its end, which gives the last block a new ID or generation. An object's tag changes with its bytes.
      */
-    private static String stampOf(FileStatus status) {
+    private static Stamp stampOf(FileStatus status) {
+        String modified = Long.toString(status.getModificationTime());
         if (status instanceof HdfsLocatedFileStatus file && file.getLocatedBlocks() != null) {
             LocatedBlock last = file.getLocatedBlocks().getLastLocatedBlock();
-            return status.getModificationTime() + " " + file.getFileId() + (last == null ? "" : " " + last.getBlock());
+            return new Stamp(identityOf(status), modified + (last == null ? "" : " " + last.getBlock()));
         }
-        return status instanceof EtagSource tagged && !Strings.isNullOrEmpty(tagged.getEtag())
-                ? status.getModificationTime() + " " + tagged.getEtag()
-                : StoredFile.NO_STAMP;
+        return new Stamp(status instanceof EtagSource ? identityOf(status) : "", modified);
+    }
+
+    private static String identityOf(FileStatus status) {
+        if (status instanceof HdfsFileStatus file) {
+            return Long.toString(file.getFileId());
+        }
+        // Some stores quote a tag in one kind of answer, and not in another.
+        return status instanceof EtagSource tagged
+                ? Strings.nullToEmpty(tagged.getEtag()).replaceAll("[\" ]", "")
+                : "";
     }
 
     @Override
@@ -221,11 +261,18 @@ final class HadoopVolume implements Volume {
         private static final long STREAM_AFTER_BYTES = 256 * 1024;
 
         private final FSDataInputStream in;
+        private final String identity;
         private long runStart;
         private long runEnd;
 
-        HadoopSource(FSDataInputStream in) {
+        HadoopSource(FSDataInputStream in, String identity) {
             this.in = in;
+            this.identity = identity;
+        }
+
+        @Override
+        public Stamp stamp() {
+            return new Stamp(identity, "");
         }
 
         @Override

@@ -63,7 +63,7 @@ public final class HashMemory {
         for (StoredFile file : listing) {
             HashedFile then = remembered.get(file.path());
             if (then != null
-                    && !file.stamp().equals(StoredFile.NO_STAMP)
+                    && Stamp.parse(file.stamp()).isTrusted()
                     && then.getStamp().equals(file.stamp())
                     && then.getFile().getLengthBytes() == file.lengthBytes()) {
                 unchanged.put(file.path(), then.getFile());
@@ -73,10 +73,10 @@ public final class HashMemory {
     }
 
     /**
-     * Replaces what is remembered of the root. It lists the root again, since another file may have been read in place of
-     * a listed one. That could later be moved back with its stamp, for example when a correction is withdrawn.
+     * Replaces what is remembered of the root, but for files that have changed since they were listed.
      *
-     * @param stamps by path, as listed before the files were read; a file without one is not remembered
+     * @param stamps by path, as listed before the files were read, and {@linkplain Stamp#isConfirmedBy confirmed} by every
+     *     read. Another file can take a listed one's name for a while and leave no trace. A file without one is not remembered
      */
     public void remember(String root, Manifest manifest, Map<String, String> stamps) throws IOException {
         Set<String> unchanged = new Inputs(volume, key)

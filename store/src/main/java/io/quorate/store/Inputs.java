@@ -67,8 +67,8 @@ public final class Inputs {
     }
 
     /** Only the file's path and length count. */
-    public UnhashedFile openUnhashed(String root, ManifestFile file, Optional<ReadAhead> readAhead) throws IOException {
-        return new UnhashedFile(volume, key, root, file, readAhead);
+    public UnhashedFile openUnhashed(String root, ManifestFile file) throws IOException {
+        return new UnhashedFile(volume, key, root, file);
     }
 
     /** The machines whose disks hold most of this range, best first. Empty if that makes no difference. */
@@ -82,10 +82,17 @@ public final class Inputs {
 
     /** Hashes a range that starts at a multiple of the chunk size, and ends at one or at the end of the file. */
     public ChunkSums hash(String root, String path, long offsetBytes, long lengthBytes) throws IOException {
+        return hashWithStamp(root, path, offsetBytes, lengthBytes).sums();
+    }
+
+    /** The stamp is that of the file which was really read, once it had been. */
+    public record Stamped(ChunkSums sums, Stamp stamp) {}
+
+    public Stamped hashWithStamp(String root, String path, long offsetBytes, long lengthBytes) throws IOException {
         checkArgument(offsetBytes % CHUNK_BYTES == 0, "a range cannot start inside a chunk, at %s", offsetBytes);
         ChunkSums sums = new ChunkSums();
         byte[] chunk = new byte[(int) Math.min(CHUNK_BYTES, lengthBytes)];
-        try (Volume.Source source = volume.open(StorePaths.input(root, path))) {
+        try (Volume.Source source = volume.openToHash(StorePaths.input(root, path))) {
             if (offsetBytes == 0) {
                 // The site is about to promise that it holds this file, and whoever delivered it may not have synced.
                 source.sync();
@@ -97,8 +104,8 @@ public final class Inputs {
                 }
                 sums.addChunk(key, chunk, 0, length);
             }
+            return new Stamped(sums, source.stamp());
         }
-        return sums;
     }
 
     /** Stores the index of a file whose ranges were hashed, in order, and returns the file's line in a manifest. */

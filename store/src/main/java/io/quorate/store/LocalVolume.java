@@ -20,8 +20,6 @@ import java.nio.file.Path;
 import java.nio.file.SimpleFileVisitor;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.BasicFileAttributes;
-import java.nio.file.attribute.FileTime;
-import java.time.Instant;
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
@@ -37,6 +35,7 @@ final class LocalVolume implements Volume {
 
     private final Path base;
     private final Fence fence;
+    private final LocalStamps stamps = new LocalStamps();
     private volatile boolean baseIsSynced;
 
     LocalVolume(Path base) {
@@ -52,7 +51,7 @@ final class LocalVolume implements Volume {
     }
 
     @Override
-    public Source open(String path) throws IOException {
+    public LocalSource open(String path) throws IOException {
         Path file = base.resolve(path);
         if (!Files.isRegularFile(file)) {
             throw new FileNotFoundException(file + " is missing");
@@ -61,6 +60,20 @@ final class LocalVolume implements Volume {
             return new LocalSource(file, fence.open(file));
         } catch (NoSuchFileException justDeleted) {
             throw new FileNotFoundException(file + " is missing");
+        }
+    }
+
+    @Override
+    public Source openToHash(String path) throws IOException {
+        LocalSource source = open(path);
+        try {
+            LocalStamps.awaitNextTick(source.file);
+            // A page that is dirty in a memory map can be written again without a trace, until it is synced.
+            source.channel.force(false);
+            return source;
+        } catch (IOException | RuntimeException e) {
+            source.close();
+            throw e;
         }
     }
 
@@ -153,7 +166,7 @@ final class LocalVolume implements Volume {
                             path,
                             attributes.size(),
                             attributes.lastModifiedTime().toMillis(),
-                            stampOf(file, attributes)));
+                            stamps.of(file).text()));
                 } else {
                     notAFile.accept(file);
                 }
@@ -176,19 +189,6 @@ final class LocalVolume implements Volume {
             return path.toRealPath().startsWith(boundary);
         } catch (NoSuchFileException justDeleted) {
             return false;
-        }
-    }
-
-    /** A delivery may keep the sender's time of modification, as rsync does. Nobody can set the time of change. */
-    private static String stampOf(Path file, BasicFileAttributes attributes) {
-        String stamp = attributes.lastModifiedTime() + " " + attributes.fileKey();
-        try {
-            FileTime changed = (FileTime) Files.getAttribute(file, "unix:ctime");
-            return HashMemory.mayRepeat(changed.toInstant(), Instant.now())
-                    ? StoredFile.NO_STAMP
-                    : stamp + " " + changed;
-        } catch (IOException | UnsupportedOperationException goneOrNotUnix) {
-            return StoredFile.NO_STAMP;
         }
     }
 
@@ -217,13 +217,21 @@ final class LocalVolume implements Volume {
     @Override
     public void close() {}
 
-    private final class LocalSource implements Source {
+    final class LocalSource implements Source {
         private final Path file;
         private final FileChannel channel;
+        private final Object fileKey;
 
-        LocalSource(Path file, FileChannel channel) {
+        LocalSource(Path file, Fence.Opened opened) {
             this.file = file;
-            this.channel = channel;
+            this.channel = opened.channel();
+            this.fileKey = opened.fileKey();
+        }
+
+        @Override
+        public Stamp stamp() {
+            Stamp named = stamps.of(file);
+            return new Stamp(named.isTrusted() ? LocalStamps.identityOf(fileKey) : "", named.version());
         }
 
         @Override

@@ -18,8 +18,8 @@ import java.util.Optional;
  * is, there is no thread and no buffer.
  *
  * <p>{@link InputFile} checks what it gets from here after the last copy, and reads the store itself if that fails. An
- * {@link UnhashedFile} cannot, and its file may have been replaced since an earlier job. So no block and no open file
- * serves two jobs. One task uses a read-ahead at a time.
+ * {@link UnhashedFile} cannot, so it is never read ahead. No block and no open file serves two jobs.
+ * One task uses a read-ahead at a time.
  */
 public final class ReadAhead implements Closeable {
     /** Some bytes of a dataset's file, for the job with this serial. */
@@ -74,6 +74,9 @@ public final class ReadAhead implements Closeable {
         plan = new ArrayList<>();
         first = 0;
         for (Range range : ranges) {
+            if (range.file().getDigest().equals(UnhashedFile.NO_DIGEST)) {
+                continue;
+            }
             String path = StorePaths.input(range.root(), range.file());
             long fileBytes = range.file().getLengthBytes();
             long end = Math.min(fileBytes, range.offsetBytes() + range.lengthBytes());

@@ -9,13 +9,10 @@ import java.util.List;
  * A file as a listing shows it.
  *
  * @param path relative to the folder that was listed
- * @param stamp changes whenever the file's bytes do, whatever time their writer gives the file
+ * @param stamp the text of its {@link Stamp}
  */
 public record StoredFile(String path, long lengthBytes, long modifiedEpochMillis, String stamp)
         implements Serializable {
-    /** The file system offers nothing of the kind. */
-    static final String NO_STAMP = "";
-
     /** Leaves the stamps out, since two machines of one site may see different ones. */
     public static ByteString digestOf(List<StoredFile> listing) {
         Hasher hasher = new Hasher("quorate listed files");

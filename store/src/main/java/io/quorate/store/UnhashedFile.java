@@ -21,15 +21,14 @@ public final class UnhashedFile implements Closeable {
     private final String path;
     private final long lengthBytes;
     private final Volume.Source source;
-    private final Optional<ReadAhead> readAhead;
+    private final Stamp stamp;
 
-    UnhashedFile(Volume volume, StoreKey key, String root, ManifestFile file, Optional<ReadAhead> readAhead)
-            throws IOException {
+    UnhashedFile(Volume volume, StoreKey key, String root, ManifestFile file) throws IOException {
         this.key = key;
         this.path = StorePaths.input(root, file.getPath());
         this.lengthBytes = file.getLengthBytes();
-        this.readAhead = readAhead;
-        this.source = volume.open(path);
+        this.source = volume.openToHash(path);
+        this.stamp = source.stamp();
     }
 
     /** The site is about to promise that it holds this file, and whoever delivered it may not have synced. */
@@ -48,12 +47,11 @@ public final class UnhashedFile implements Closeable {
                     "%s bytes at %s are not a chunk",
                     step,
                     at);
-            boolean wasAhead =
-                    readAhead.isPresent() && readAhead.get().read(path, at, buffer, offset + done, step, source);
-            if (!wasAhead && source.read(at, buffer, offset + done, step) != step) {
+            if (source.read(at, buffer, offset + done, step) != step) {
                 throw new IOException(path + " shrank while it was read");
             }
             if (noted.isPresent()) {
+                noted.get().stamps.add(stamp);
                 byte[] sum = ChunkSums.sumOf(key, buffer, offset + done, step);
                 byte[] earlier = noted.get().sums.putIfAbsent(at / CHUNK_BYTES, sum);
                 if (earlier != null && !Arrays.equals(earlier, sum)) {

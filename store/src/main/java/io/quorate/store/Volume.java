@@ -11,6 +11,14 @@ interface Volume extends Closeable {
     /** Throws {@link java.io.FileNotFoundException} if there is no such file. */
     Source open(String path) throws IOException;
 
+    /**
+     * Opens a file whose digest is not known. Every byte comes from the one file that {@link Source#stamp} identifies,
+     * whatever is renamed meanwhile, and any later write to that file changes its version.
+     */
+    default Source openToHash(String path) throws IOException {
+        return open(path);
+    }
+
     long lengthBytes(String path) throws IOException;
 
     /** Shorter than asked at the end of the file. */
@@ -59,6 +67,11 @@ interface Volume extends Closeable {
 
         /** Makes durable a file that someone else wrote. */
         void sync() throws IOException;
+
+        /** The identity is that of the open file, and the version that of the file which has its name now. */
+        default Stamp stamp() {
+            return Stamp.NONE;
+        }
     }
 
     abstract class Sink extends OutputStream {

@@ -1,15 +1,21 @@
 package io.quorate.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assumptions.assumeThat;
 
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
 import io.quorate.protocol.model.Digests;
 import io.quorate.protocol.model.Manifests;
 import io.quorate.protocol.wire.Manifest;
 import io.quorate.protocol.wire.ManifestFile;
 import java.io.IOException;
+import java.nio.MappedByteBuffer;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
@@ -30,6 +36,9 @@ class HashMemoryTest {
         file = Files.writeString(
                 Files.createDirectories(folder.resolve("inbox")).resolve("bank"), "100");
         StoredFile listed = store.inputs().list("inbox").get(0);
+        assumeThat(Files.getFileStore(folder).type())
+                .as("the file system of temporary files")
+                .isIn("ext4", "xfs");
         ManifestFile hashed =
                 store.inputs().index("bank", 3, List.of(store.inputs().hash("inbox", "bank", 0, 3)));
         store.hashMemory().remember("inbox", Manifests.of(List.of(hashed)), Map.of("bank", listed.stamp()));
@@ -53,6 +62,67 @@ class HashMemoryTest {
                     .remember("inbox", hashed, Map.of("bank", listing.get(0).stamp()));
             assertThat(plain.hashMemory().recall("inbox", listing)).isEmpty();
         }
+    }
+
+    @Test
+    void aWriteThroughAMemoryMapIsNoticedOnAFileSystemThatDoesNotStampIt() throws IOException {
+        Path inMemory = Files.createTempDirectory(Path.of("/dev/shm"), "store");
+        try {
+            assertThat(recallAfterWritingThroughAMap(inMemory)).isEmpty();
+        } finally {
+            MoreFiles.deleteRecursively(inMemory, RecursiveDeleteOption.ALLOW_INSECURE);
+        }
+    }
+
+    @Test
+    void aWriteToAPageThatWasDirtyWhenItsRangeWasHashedIsNoticed() throws IOException {
+        assertThat(recallAfterWritingThroughAMap(folder)).isEmpty();
+    }
+
+    /** The ranges of a file are hashed in any order. Here the second is first, and the write comes before the other. */
+    private static Map<String, ManifestFile> recallAfterWritingThroughAMap(Path top) throws IOException {
+        int chunk = Manifests.CHUNK_BYTES;
+        Path mapped = Files.write(Files.createDirectories(top.resolve("mapped")).resolve("bank"), new byte[2 * chunk]);
+        try (Store site = Store.open(top.toString(), Map.of(), Fixtures.KEY);
+                FileChannel channel = FileChannel.open(mapped, StandardOpenOption.READ, StandardOpenOption.WRITE)) {
+            MappedByteBuffer bytes = channel.map(FileChannel.MapMode.READ_WRITE, 0, 2L * chunk);
+            bytes.put(chunk, (byte) 1);
+            String stamp = site.inputs().list("mapped").get(0).stamp();
+            ChunkSums second = site.inputs().hash("mapped", "bank", chunk, chunk);
+            bytes.put(chunk, (byte) 9);
+            ChunkSums first = site.inputs().hash("mapped", "bank", 0, chunk);
+            ManifestFile hashed = site.inputs().index("bank", 2L * chunk, List.of(first, second));
+            site.hashMemory().remember("mapped", Manifests.of(List.of(hashed)), Map.of("bank", stamp));
+            return site.hashMemory().recall("mapped", site.inputs().list("mapped"));
+        }
+    }
+
+    @Test
+    void onlyTheFileThatWasListedConfirmsItsStamp() throws IOException {
+        Stamp listed = Stamp.parse(store.inputs().list("inbox").get(0).stamp());
+        Files.move(folder.resolve("inbox"), folder.resolve("original"));
+        Files.writeString(Files.createDirectory(folder.resolve("inbox")).resolve("bank"), "900");
+
+        try (Volume.Source correction = new LocalVolume(folder).openToHash("inbox/bank")) {
+            Files.move(folder.resolve("inbox"), folder.resolve("withdrawn"));
+            Files.move(folder.resolve("original"), folder.resolve("inbox"));
+            assertThat(listed.isConfirmedBy(correction.stamp())).isFalse();
+        }
+        assertThat(listed.isConfirmedBy(
+                        store.inputs().hashWithStamp("inbox", "bank", 0, 3).stamp()))
+                .isTrue();
+    }
+
+    @Test
+    void onlyDisksThatStampEveryWriteAreTrusted() {
+        assertThat(LocalStamps.trustedDevicesIn(List.of(
+                        "29 1 254:0 / / rw,relatime shared:1 - ext4 /dev/vda rw",
+                        "30 29 259:300 / /data rw - xfs /dev/nvme0n1p1 rw",
+                        "31 29 0:25 / /dev/shm rw - tmpfs ext4 rw",
+                        "32 29 0:51 / /net rw shared:7 - nfs4 server:/ext4 rw",
+                        "33 29 0:52 / /bucket rw - fuse.s3fs s3fs rw",
+                        "34 29 0:53 / /merged rw - overlay overlay rw")))
+                .containsExactlyInAnyOrder(0xfe00L, 0x11032cL);
     }
 
     @Test

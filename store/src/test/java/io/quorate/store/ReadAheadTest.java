@@ -136,7 +136,7 @@ class ReadAheadTest {
 
         ahead.expect(List.of(new Range(2, "in", first, 0, BYTES.length)), LIMIT_BYTES);
         byte[] found = new byte[BYTES.length];
-        try (UnhashedFile file = store.inputs().openUnhashed("in", first, Optional.of(ahead))) {
+        try (UnhashedFile file = store.inputs().openUnhashed("in", first)) {
             file.read(0, found, 0, found.length, Optional.empty());
         }
 

@@ -10,6 +10,7 @@ import io.quorate.protocol.wire.SurveyFiles;
 import io.quorate.protocol.wire.Surveyed;
 import io.quorate.store.ChunkSums;
 import io.quorate.store.HashMemory;
+import io.quorate.store.Stamp;
 import io.quorate.store.StoredFile;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -36,7 +37,12 @@ public final class HashingPlan {
     /** By path and offset, for the files that are partly hashed. */
     private final Map<String, SortedMap<Long, ChunkSums>> ranges = new HashMap<>();
 
+    /** By path, as listed, of the files that are to be read. */
+    private final Map<String, Stamp> expected = new HashMap<>();
+
+    /** By path, of the files whose digests may be remembered. */
     private final Map<String, String> stamps = new HashMap<>();
+
     private ByteString listingDigest = ByteString.EMPTY;
     private long rememberedBytes;
     private int files;
@@ -99,6 +105,7 @@ public final class HashingPlan {
                 rememberedBytes += file.lengthBytes();
             } else {
                 unknown.add(file);
+                expected.put(file.path(), Stamp.parse(file.stamp()));
             }
         }
         planHashing(unknown);
@@ -129,6 +136,7 @@ public final class HashingPlan {
     }
 
     private void hashed(HashingResult.Hashed some) {
+        some.stamps().forEach(this::compareWithListing);
         some.ranges().forEach((range, sums) -> {
             SortedMap<Long, ChunkSums> ofFile = ranges.computeIfAbsent(range.path(), path -> new TreeMap<>());
             ofFile.put(range.offsetBytes(), sums);
@@ -140,6 +148,17 @@ public final class HashingPlan {
         });
         hashed.addAll(some.files());
         storeManifestIfComplete();
+    }
+
+    /** A file can be replaced after it was listed, and be back before anyone lists it again. */
+    private void compareWithListing(String path, Stamp read) {
+        Stamp listed = expected.get(path);
+        if (!listed.isConfirmedBy(read)) {
+            stamps.remove(path);
+        }
+        if (listed.contradicts(read)) {
+            listingDigest = ByteString.EMPTY;
+        }
     }
 
     private void storeManifestIfComplete() {

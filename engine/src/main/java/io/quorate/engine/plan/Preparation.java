@@ -20,6 +20,7 @@ import io.quorate.protocol.wire.StripesCut;
 import io.quorate.store.ChunkSums;
 import io.quorate.store.ChunksRead;
 import io.quorate.store.FileSums;
+import io.quorate.store.Stamp;
 import io.quorate.store.UnhashedFile;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -35,7 +36,7 @@ import java.util.stream.IntStream;
  */
 public final class Preparation {
     /** A new file that has been read to its end. The shell stores its index, and calls {@link #indexed}. */
-    public record Hashed(int file, String path, long lengthBytes, ChunkSums sums) {}
+    public record Hashed(int file, String path, long lengthBytes, ChunkSums sums, Set<Stamp> stamps) {}
 
     private final PrepareFiles request;
     private final JobStages job;
@@ -149,11 +150,12 @@ public final class Preparation {
         if (--unreadSplits[index] > 0) {
             return Optional.empty();
         }
-        Optional<ChunkSums> sums = partlyRead.remove(index).whole();
+        FileSums read = partlyRead.remove(index);
+        Optional<ChunkSums> sums = read.whole();
         if (sums.isEmpty()) {
             whyMissing = file.getPath() + " was not read whole, or changed while it was read";
         }
-        return sums.map(all -> new Hashed(index, file.getPath(), file.getLengthBytes(), all));
+        return sums.map(all -> new Hashed(index, file.getPath(), file.getLengthBytes(), all, read.stamps()));
     }
 
     private boolean isHashed(int file) {

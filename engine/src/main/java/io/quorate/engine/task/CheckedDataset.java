@@ -92,7 +92,7 @@ final class CheckedDataset implements Dataset, Closeable {
             closeFile();
             lastFile = file;
             if (isUnhashed(file)) {
-                unhashed = store.inputs().openUnhashed(root, manifest.getFiles(file), readAhead);
+                unhashed = store.inputs().openUnhashed(root, manifest.getFiles(file));
             } else {
                 open = store.inputs().open(root, manifest.getFiles(file), readAhead);
             }

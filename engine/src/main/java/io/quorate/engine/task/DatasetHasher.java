@@ -5,6 +5,8 @@ import io.quorate.engine.model.HashingStep;
 import io.quorate.engine.model.HashingStep.Range;
 import io.quorate.protocol.wire.ManifestFile;
 import io.quorate.store.ChunkSums;
+import io.quorate.store.Inputs;
+import io.quorate.store.Stamp;
 import io.quorate.store.Store;
 import io.quorate.store.StoredFile;
 import java.io.IOException;
@@ -36,7 +38,7 @@ final class DatasetHasher {
             }
             if (step instanceof HashingStep.Index index) {
                 ManifestFile file = store.inputs().index(index.path(), index.lengthBytes(), index.ranges());
-                return new HashingResult.Hashed(List.of(file), Map.of());
+                return new HashingResult.Hashed(List.of(file), Map.of(), Map.of());
             }
             HashingStep.StoreManifest last = (HashingStep.StoreManifest) step;
             store.hashMemory().remember(last.root(), last.manifest(), last.stamps());
@@ -52,14 +54,18 @@ final class DatasetHasher {
     private HashingResult hash(HashingStep.Hash step) throws IOException {
         List<ManifestFile> files = new ArrayList<>();
         Map<Range, ChunkSums> ranges = new HashMap<>();
+        Map<String, Stamp> stamps = new HashMap<>();
         for (Range range : step.ranges()) {
-            ChunkSums sums = store.inputs().hash(step.root(), range.path(), range.offsetBytes(), range.lengthBytes());
+            Inputs.Stamped read =
+                    store.inputs().hashWithStamp(step.root(), range.path(), range.offsetBytes(), range.lengthBytes());
+            // A step has at most one range of each file.
+            stamps.put(range.path(), read.stamp());
             if (range.isWholeFile()) {
-                files.add(store.inputs().index(range.path(), range.fileBytes(), List.of(sums)));
+                files.add(store.inputs().index(range.path(), range.fileBytes(), List.of(read.sums())));
             } else {
-                ranges.put(range, sums);
+                ranges.put(range, read.sums());
             }
         }
-        return new HashingResult.Hashed(files, ranges);
+        return new HashingResult.Hashed(files, ranges, stamps);
     }
 }

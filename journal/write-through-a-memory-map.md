@@ -1,0 +1,27 @@
+# A write through a memory map kept a file's stamp
+
+## How it showed
+
+With the store on tmpfs, an amount was corrected through a memory map after `prepare`. `adopt` bound the former bytes, which no site had any more, and the job certified their result.
+
+## The cause
+
+The time of change was trusted on every local file system. A write through a map moves it only when the page faults. On tmpfs a page faults once. On ext4 it faults again after
+it has been synced, but only the reader of a file's first range synced it, and the ranges are read in any order.
+
+## The fix
+
+- A local file has a trusted stamp only if its device is mounted as ext3, ext4 or XFS. NFS and FUSE may answer from a cache, and an overlay can lie on anything.
+- Every reader syncs the file before its first read, and first lets the clock tick if the file has only just changed.
+- The stamp includes the kernel's boot ID, since a power cut can keep a file's new bytes and lose its new time.
+
+One gap is left, and [docs/trusted-base.md](../docs/trusted-base.md#known-gaps) names it: a single write that lasts longer than 2 s.
+
+## The test
+
+In `HashMemoryTest`: `aWriteThroughAMemoryMapIsNoticedOnAFileSystemThatDoesNotStampIt`, `aWriteToAPageThatWasDirtyWhenItsRangeWasHashedIsNoticed` and `onlyDisksThatStampEveryWriteAreTrusted`.
+
+## What it costs
+
+On any other local file system, which includes every store that a cluster shares by NFS, `adopt` and `derive` read everything again, and each `prepare` maps everything again. The job
+still reuses the maps. The same holds once after a machine's restart. Each range or task that reads a new file syncs it.

@@ -1,0 +1,98 @@
+package io.quorate.store;
+
+import com.google.common.base.Splitter;
+import com.google.common.base.Suppliers;
+import com.google.common.util.concurrent.Uninterruptibles;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+
+/**
+ * The stamps of local files. A delivery may keep the sender's time of modification, as rsync does, but nobody can set the
+ * time of change. Only some file systems move that time with every write, so only their files have an identity. Thread-safe.
+ */
+final class LocalStamps {
+    /**
+     * On these, a write through a memory map moves the time of change, unless its page has been dirty since the last sync.
+     * On tmpfs it never does. NFS and FUSE may answer from a cache, and an overlay can lie on any of those.
+     */
+    private static final Set<String> TRUSTED_FILE_SYSTEMS = Set.of("ext3", "ext4", "xfs");
+
+    /** Linux moves the clock that it stamps files with every 10 ms at the latest. */
+    private static final Duration CLOCK_TICK = Duration.ofMillis(20);
+
+    /** A power cut can keep a file's new bytes and lose its new time, so no identity outlasts the running kernel. */
+    private static final String BOOT_ID =
+            String.join("", linesOf("/proc/sys/kernel/random/boot_id")).strip();
+
+    private final Supplier<Set<Long>> trustedDevices = Suppliers.memoizeWithExpiration(
+            () -> BOOT_ID.isEmpty() ? Set.of() : trustedDevicesIn(linesOf("/proc/self/mountinfo")),
+            10,
+            TimeUnit.SECONDS);
+
+    /** Of the file that has this path now. */
+    Stamp of(Path file) {
+        try {
+            Map<String, Object> found = Files.readAttributes(file, "unix:dev,ino,fileKey,ctime,lastModifiedTime");
+            FileTime changed = (FileTime) found.get("ctime");
+            boolean trusted = trustedDevices.get().contains((Long) found.get("dev"))
+                    && !HashMemory.mayRepeat(changed.toInstant(), Instant.now());
+            return new Stamp(
+                    trusted ? identityOf(found.get("fileKey")) : "",
+                    found.get("lastModifiedTime") + " " + found.get("ino") + " " + changed);
+        } catch (IOException | UnsupportedOperationException goneOrNotUnix) {
+            return Stamp.NONE;
+        }
+    }
+
+    static String identityOf(Object fileKey) {
+        return BOOT_ID + fileKey;
+    }
+
+    /** From then on, no write can be given the time of change that the file has now. */
+    static void awaitNextTick(Path file) {
+        try {
+            Instant changed = ((FileTime) Files.getAttribute(file, "unix:ctime")).toInstant();
+            if (Duration.between(changed, Instant.now()).abs().compareTo(CLOCK_TICK) > 0) {
+                return;
+            }
+        } catch (IOException | UnsupportedOperationException movedOrNotUnix) {
+            // Waiting is always safe.
+        }
+        Uninterruptibles.sleepUninterruptibly(CLOCK_TICK);
+    }
+
+    /** A line reads {@code 29 1 254:0 / /data rw,relatime shared:1 - ext4 /dev/vda rw}. */
+    static Set<Long> trustedDevicesIn(List<String> mountInfo) {
+        Set<Long> devices = new HashSet<>();
+        for (String mount : mountInfo) {
+            List<String> fields = Splitter.on(' ').splitToList(mount);
+            if (TRUSTED_FILE_SYSTEMS.contains(fields.get(fields.indexOf("-") + 1))) {
+                List<String> numbers = Splitter.on(':').splitToList(fields.get(2));
+                long major = Long.parseLong(numbers.get(0));
+                long minor = Long.parseLong(numbers.get(1));
+                // As makedev(3) joins them.
+                devices.add((minor & 0xff) | (major << 8) | ((minor >> 8) << 20));
+            }
+        }
+        return devices;
+    }
+
+    private static List<String> linesOf(String path) {
+        try {
+            return Files.readAllLines(Path.of(path), StandardCharsets.ISO_8859_1);
+        } catch (IOException notLinux) {
+            return List.of();
+        }
+    }
+}
