@@ -78,6 +78,14 @@ final class FileHost implements SiteFiles.Host {
         return answer;
     }
 
+    @Override
+    public void stop(long request) {
+        if (preparations.containsKey(request)) {
+            boolean unused = engine.test(
+                    EngineCommand.newBuilder().setStopPreparing(request).build());
+        }
+    }
+
     /** What the engine last said that it keeps. */
     Kept kept() {
         return kept;

@@ -78,6 +78,7 @@ final class Engine implements ControlServer.Listener, SparkDriver.Owner {
 
     private void tick() {
         planner.kept().setTime(System.currentTimeMillis());
+        planner.setHashing(spark.isHashing());
         planner.tick();
         spark.keepOnly(planner.keptShuffles());
         if (planner.awaitsExecutor()) {
@@ -200,6 +201,7 @@ final class Engine implements ControlServer.Listener, SparkDriver.Owner {
             coordinator.ifPresent(Connection::close);
             coordinator = Optional.of(connection);
             planner.connected();
+            preparer.stopAll();
         });
     }
 
@@ -240,6 +242,7 @@ final class Engine implements ControlServer.Listener, SparkDriver.Owner {
             case SURVEY -> survey(command.getSurvey());
             case PREPARE -> preparer.prepare(command.getPrepare());
             case CUT_STRIPES -> preparer.cut(command.getCutStripes());
+            case STOP_PREPARING -> preparer.stop(command.getStopPreparing());
             case KEEP_OUTPUTS ->
                 planner.find(command.getKeepOutputs().getJobId())
                         .ifPresent(job -> job.reuse().ended(command.getKeepOutputs()));

@@ -1,6 +1,7 @@
 package io.quorate.engine;
 
 import static com.google.common.base.Preconditions.checkArgument;
+import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.collect.Interner;
 import com.google.common.collect.Interners;
@@ -32,8 +33,10 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.function.BiConsumer;
@@ -44,9 +47,15 @@ import java.util.function.UnaryOperator;
 final class Preparer {
     private static final Duration POLL_INTERVAL = Duration.ofMillis(20);
 
+    private static final String NO_CALLER = "its caller has gone";
+
     private final Engine engine;
     private final SplitLocator locator;
     private final Interner<String> locks = Interners.newWeakInterner();
+
+    /** The numbers of the commands that have been neither answered nor stopped. */
+    private final Set<Long> wanted = ConcurrentHashMap.newKeySet();
+
     private final ExecutorService threads = Executors.newCachedThreadPool(new ThreadFactoryBuilder()
             .setNameFormat("prepare-%d")
             .setDaemon(true)
@@ -57,16 +66,27 @@ final class Preparer {
         this.locator = locator;
     }
 
+    void stop(long request) {
+        wanted.remove(request);
+    }
+
+    /** A coordinator fails its calls when its connection ends. */
+    void stopAll() {
+        wanted.clear();
+    }
+
     /** Returns at once. It is a survey whose new files are mapped after the listing. That hashes what the maps did not. */
     void prepare(PrepareFiles request) {
-        inTurn(request.getRoot(), id -> {
+        inTurn(request.getRequest(), request.getRoot(), id -> {
             Prepared.Builder answer = Prepared.newBuilder().setRequest(request.getRequest());
             long[] rememberedBytes = {0};
             UnaryOperator<HashingResult.Listed> mapping = listed -> {
                 rememberedBytes[0] = listed.known().values().stream()
                         .mapToLong(ManifestFile::getLengthBytes)
                         .sum();
-                return listed.files().isEmpty() ? listed : map(id, request, listed, answer);
+                HashingResult.Listed mapped = listed.files().isEmpty() ? listed : map(id, request, listed, answer);
+                checkState(wanted.contains(request.getRequest()), NO_CALLER);
+                return mapped;
             };
             CompletableFuture<Surveyed> surveyed = new CompletableFuture<>();
             SurveyFiles survey = SurveyFiles.newBuilder()
@@ -121,7 +141,7 @@ final class Preparer {
 
     /** Returns at once. The sample runs the job's code, so it is taken by a job of one map. */
     void cut(CutStripes request) {
-        inTurn(request.getRoot(), id -> {
+        inTurn(request.getRequest(), request.getRoot(), id -> {
             StripesCut.Builder answer = StripesCut.newBuilder();
             try {
                 List<ManifestFile> files = request.getFilesCount() > 0
@@ -132,6 +152,7 @@ final class Preparer {
                                 file -> unhashed(file.path(), file.lengthBytes()));
                 checkArgument(!files.isEmpty(), "the store has no files under %s", request.getRoot());
                 PrepareFiles sample = PrepareFiles.newBuilder()
+                        .setRequest(request.getRequest())
                         .setRoot(request.getRoot())
                         .setSpecification(request.getSpecification().toBuilder()
                                 .clearStripeStarts()
@@ -153,11 +174,13 @@ final class Preparer {
     }
 
     /** No client can give a job such an ID. */
-    private void inTurn(String root, Function<String, EngineEvent.Builder> work) {
+    private void inTurn(long request, String root, Function<String, EngineEvent.Builder> work) {
+        wanted.add(request);
         String id = locks.intern("prepare:" + root.replaceAll("\\W", "-"));
         threads.execute(() -> {
             synchronized (id) {
                 EngineEvent answer = work.apply(id).build();
+                wanted.remove(request);
                 engine.act(() -> engine.send(answer));
             }
         });
@@ -171,6 +194,7 @@ final class Preparer {
             BiConsumer<ManifestFile, Set<Stamp>> hashed,
             Function<Preparation, T> finish)
             throws IOException {
+        checkArgument(wanted.contains(request.getRequest()), NO_CALLER);
         Specification.Builder job = request.getSpecification().toBuilder();
         checkArgument(job.getSplitBytes() > 0 && job.getPartitionsCount() > 0, "the layout is malformed");
         long maps = Manifests.countSplits(files, job.getSplitBytes()) / splitsPerMap;
@@ -190,6 +214,11 @@ final class Preparer {
         });
         try {
             for (boolean running = true; running; ) {
+                if (!wanted.contains(request.getRequest())) {
+                    engine.act(() -> preparation.interrupt(NO_CALLER));
+                }
+                Optional<String> overdue = decide(planner -> preparation.whyOverdue());
+                checkArgument(overdue.isEmpty(), overdue.orElse(""));
                 running = decide(planner -> preparation.isRunning());
                 for (Preparation.Hashed file : decide(planner -> preparation.advance())) {
                     ManifestFile indexed =

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.quorate.protocol.wire.EngineCommand;
 import io.quorate.protocol.wire.EngineEvent;
+import io.quorate.protocol.wire.Prepared;
 import io.quorate.protocol.wire.SurveyFiles;
 import io.quorate.protocol.wire.Surveyed;
 import io.quorate.store.StoredFile;
@@ -12,6 +13,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -56,6 +58,51 @@ class SurveysEngineTest {
         rig.await(EngineEvent::hasPrepared);
 
         assertThat(night.run().reused()).containsExactly(1, 2);
+    }
+
+    /** The first file is mapped, and then both cores hang. */
+    private static Night hungPreparation(String name) throws Exception {
+        Night night = new Night(rig, name);
+        for (String bank : List.of("a", "b", "c", "d")) {
+            night.deliver(bank, lines(bank, 9));
+        }
+        for (int map = 1; map < 4; map++) {
+            Files.createFile(night.faultOfPreparation(map, "HOLD"));
+        }
+        night.startPreparing();
+        Rig.eventually(() -> IntStream.range(1, 4)
+                        .filter(map -> Files.exists(night.faultOfPreparation(map, "HELD")))
+                        .count()
+                == 2);
+        return night;
+    }
+
+    /** Java cannot end the threads of the maps that were given up. */
+    private static void release(Night night) throws IOException {
+        for (int map = 1; map < 4; map++) {
+            Files.delete(night.faultOfPreparation(map, "HOLD"));
+        }
+    }
+
+    @Test
+    void aHungPreparationEndsWithItsCallerAndKeepsWhatItHadFinished() throws Exception {
+        Night night = hungPreparation("interrupted");
+        rig.send(EngineCommand.newBuilder().setStopPreparing(0));
+        Prepared answer = rig.await(EngineEvent::hasPrepared).getPrepared();
+        release(night);
+
+        assertThat(answer.getWhyMissing()).contains("caller has gone");
+        assertThat(night.run().reused()).containsExactly(0);
+    }
+
+    @Test
+    void aHungPreparationEndsWithItsCoordinator() throws Exception {
+        Night night = hungPreparation("orphaned");
+        rig.connect();
+        Prepared answer = rig.await(EngineEvent::hasPrepared).getPrepared();
+        release(night);
+
+        assertThat(answer.getWhyMissing()).contains("caller has gone");
     }
 
     private static void swap(Path one, Path other) throws IOException {

@@ -6,6 +6,7 @@ import com.google.common.collect.Comparators;
 import com.google.common.collect.Lists;
 import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
+import io.grpc.Context;
 import io.grpc.Status;
 import io.quorate.protocol.evidence.Limits;
 import io.quorate.protocol.evidence.RequestRules;
@@ -34,7 +35,7 @@ import java.util.function.LongFunction;
 
 /** Checks what a client wants mapped ahead of a job, and passes it to the engine. Thread-safe. */
 final class Preparations {
-    /** The engine finishes a command even if its client has hung up, and each has a thread there. */
+    /** Each command has a thread in the engine, until that has answered it. */
     static final int MAX_COMMANDS = 8;
 
     /** Room for the order of the largest federation's sites. */
@@ -131,12 +132,14 @@ final class Preparations {
         used.addAll(List.of(root, StorePaths.hashed(root)));
         used.forEach(worker.uploads()::enter);
         long id = requests.incrementAndGet();
-        return host.ask(id, command.apply(id).build())
-                .whenCompleteAsync(
-                        (answer, failure) -> {
-                            used.forEach(worker.uploads()::leave);
-                            places.release();
-                        },
-                        syncing);
+        CompletableFuture<EngineEvent> answered = host.ask(id, command.apply(id).build());
+        // The call's context ends when its client hangs up or runs out of time.
+        Context.current().addListener(ended -> host.stop(id), syncing);
+        return answered.whenCompleteAsync(
+                (answer, failure) -> {
+                    used.forEach(worker.uploads()::leave);
+                    places.release();
+                },
+                syncing);
     }
 }

@@ -61,6 +61,9 @@ public final class SiteFiles extends FileServiceGrpc.FileServiceImplBase {
 
         /** Sends the engine a command that carries this number, and completes with the event that echoes it. */
         CompletableFuture<EngineEvent> ask(long request, EngineCommand command);
+
+        /** Has the engine end that command soon. It is still answered. */
+        void stop(long request);
     }
 
     public SiteFiles(StoreWorker worker, Signer signer, Host host, long reserveBytes) {

@@ -81,6 +81,7 @@ class SiteFilesTest implements SiteFiles.Host {
     private final BlockingQueue<StoreEvent> events = new LinkedBlockingQueue<>();
     private final BlockingQueue<CompletableFuture<Surveyed>> surveys = new LinkedBlockingQueue<>();
     private final BlockingQueue<CompletableFuture<EngineEvent>> preparations = new LinkedBlockingQueue<>();
+    private final BlockingQueue<Long> stopped = new LinkedBlockingQueue<>();
     private final Set<ByteString> storedBlobs = ConcurrentHashMap.newKeySet();
     private final Map<String, Decision> decisions = new ConcurrentHashMap<>();
 
@@ -357,7 +358,11 @@ class SiteFilesTest implements SiteFiles.Host {
             Future<SurveyReply> interrupted =
                     FileServiceGrpc.newFutureStub(channel).prepare(request.build());
             assertThat(preparations.poll(1, TimeUnit.MINUTES)).isNotNull();
+            assertThat(stopped).isEmpty();
             interrupted.cancel(true);
+            assertThat(stopped.poll(1, TimeUnit.MINUTES))
+                    .as("the command that was stopped")
+                    .isNotNull();
         }
         assertFails(
                 () -> blocking().withDeadlineAfter(1, TimeUnit.MINUTES).prepare(request.build()),
@@ -414,6 +419,11 @@ class SiteFilesTest implements SiteFiles.Host {
         CompletableFuture<EngineEvent> answer = new CompletableFuture<>();
         preparations.add(answer);
         return answer;
+    }
+
+    @Override
+    public void stop(long request) {
+        stopped.add(request);
     }
 
     /** A file that holds its own path. */

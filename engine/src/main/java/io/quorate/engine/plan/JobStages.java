@@ -58,6 +58,7 @@ public final class JobStages {
     private final Placement placement;
 
     private long ticks;
+    private boolean windingDown;
 
     JobStages(
             Reuse reuse,
@@ -147,6 +148,7 @@ public final class JobStages {
                 }
             }
         }
+        dropWaitingIfWindingDown();
         stages.submitWaiting(false);
     }
 
@@ -173,11 +175,25 @@ public final class JobStages {
 
     /** The running tasks end, and no other starts. */
     void windDown() {
-        stages.all().forEach(this::withdraw);
-        rounds.all().forEach(round -> round.takeWaiting(round.waitingRequests()));
+        if (!windingDown) {
+            windingDown = true;
+            stages.all().forEach(this::withdraw);
+        }
+        dropWaitingIfWindingDown();
+    }
+
+    private void dropWaitingIfWindingDown() {
+        if (windingDown) {
+            rounds.all().forEach(round -> round.takeWaiting(round.waitingRequests()));
+        }
+    }
+
+    Collection<RunState> runs() {
+        return runs.values();
     }
 
     void step() {
+        dropWaitingIfWindingDown();
         stages.step();
     }
 

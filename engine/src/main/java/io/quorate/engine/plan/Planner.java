@@ -36,6 +36,7 @@ public final class Planner {
     private final ExecutorRegistry executors = new ExecutorRegistry();
     private final MachineHealth health = new MachineHealth();
     private final Map<String, JobStages> jobs = new LinkedHashMap<>();
+    private final Map<String, Preparation> preparations = new LinkedHashMap<>();
     private final PlannerEffects effects = new PlannerEffects();
     private final Optional<ExecutorDemand> demand;
     private final int machinesPerSpeculation;
@@ -49,6 +50,7 @@ public final class Planner {
     private Set<ShuffleId> keptShuffles = Set.of();
     private int patienceTicks = FIRST_EXECUTOR_TICKS;
     private int lastSerial;
+    private boolean hashing;
 
     /** For an engine that keeps its executors. */
     public Planner() {
@@ -87,7 +89,8 @@ public final class Planner {
         PlannerEffects own = new PlannerEffects(effects.stages(), new ArrayList<>());
         Reuse none = new Reuse(job, OpenJob.getDefaultInstance(), kept);
         jobs.put(id, new JobStages(none, List.of(), executors, own, machinesPerSpeculation));
-        return new Preparation(request, files, jobs.get(id), kept, own.events());
+        preparations.put(id, new Preparation(request, files, jobs.get(id), kept, own.events()));
+        return preparations.get(id);
     }
 
     public void run(RunTasks request) {
@@ -114,6 +117,7 @@ public final class Planner {
     }
 
     public void close(JobHandle job) {
+        preparations.remove(job.id());
         Reuse reuse = jobs.remove(job.id()).reuse();
         reuse.close();
         announceKept(!reuse.inUse().isEmpty());
@@ -227,6 +231,11 @@ public final class Planner {
         demand.ifPresent(ExecutorDemand::workArrived);
     }
 
+    /** Whether Spark has steps of a survey that have not ended. */
+    public void setHashing(boolean hashing) {
+        this.hashing = hashing;
+    }
+
     /** Whether Spark should be made to add an executor, even if it has idle ones. */
     public boolean awaitsExecutor() {
         return demand.filter(ExecutorDemand::isWaiting).isPresent();
@@ -296,6 +305,9 @@ public final class Planner {
         announceChanges();
         announceKept(false);
         jobs.values().forEach(JobStages::tick);
+        boolean contended =
+                hashing || jobs.values().stream().anyMatch(job -> !job.job().preparing() && job.hasUnfinishedStage());
+        preparations.values().forEach(preparation -> preparation.tick(contended));
         stoppedRuns = jobs.values().stream()
                 .flatMap(job -> job.stoppedRuns().stream())
                 .toList();

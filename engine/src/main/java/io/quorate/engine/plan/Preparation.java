@@ -38,6 +38,12 @@ public final class Preparation {
     /** A new file that has been read to its end. The shell stores its index, and calls {@link #indexed}. */
     public record Hashed(int file, String path, long lengthBytes, ChunkSums sums, Set<Stamp> stamps) {}
 
+    /** For half a minute a map may keep its core while a job or a hashing is under way. Nobody can take a core from it. */
+    static final int YIELD_AFTER_TICKS = 60;
+
+    /** Half a minute for stopped maps to leave their cores, and for Spark to store what the others wrote. */
+    private static final int STOP_TICKS = 60;
+
     private final PrepareFiles request;
     private final JobStages job;
     private final KeptMaps kept;
@@ -56,6 +62,9 @@ public final class Preparation {
     private Optional<List<ByteString>> starts = Optional.empty();
     private String whyMissing = "";
     private boolean stopping;
+    private boolean interrupted;
+    private int contendedTicks;
+    private int interruptedTicks;
 
     Preparation(PrepareFiles request, Manifest files, JobStages job, KeptMaps kept, List<EngineEvent> events) {
         this.request = request;
@@ -91,7 +100,7 @@ public final class Preparation {
     }
 
     private boolean mayGoOn() {
-        if (job.reuse().writtenBytes() >= roomBytes) {
+        if (!stopping && job.reuse().writtenBytes() >= roomBytes) {
             stop("the site keeps no more than " + (kept.limitBytes() >> 20) + " MiB; its engine.keep_size sets that");
         }
         return !stopping;
@@ -100,6 +109,34 @@ public final class Preparation {
     private void stop(String why) {
         whyMissing = why;
         stopping = true;
+    }
+
+    /** Gives up the running maps too. The files that were mapped to their end are still kept. */
+    public void interrupt(String why) {
+        if (!interrupted) {
+            interrupted = true;
+            stop(why);
+            job.windDown();
+        }
+        job.runs().forEach(RunState::stop);
+    }
+
+    /** @param contended whether a job or a hashing needs cores */
+    void tick(boolean contended) {
+        contendedTicks = contended ? contendedTicks + 1 : 0;
+        if (interrupted) {
+            interruptedTicks++;
+            // Spark may have started a failed batch again.
+            job.runs().forEach(RunState::stop);
+        } else if (contendedTicks >= YIELD_AFTER_TICKS
+                && job.runs().stream().anyMatch(run -> run.taskTicks >= YIELD_AFTER_TICKS)) {
+            interrupt("its maps were slow, and gave way to a job or a hashing; prepare again when that has ended");
+        }
+    }
+
+    /** Present if it was interrupted long ago and still runs, so that it has to be closed without keeping anything. */
+    public Optional<String> whyOverdue() {
+        return Optional.of(whyMissing).filter(any -> interruptedTicks > STOP_TICKS);
     }
 
     public boolean isRunning() {

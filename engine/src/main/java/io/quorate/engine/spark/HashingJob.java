@@ -7,6 +7,7 @@ import io.quorate.protocol.wire.SurveyFiles;
 import io.quorate.protocol.wire.Surveyed;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -24,6 +25,7 @@ final class HashingJob {
      * Returns when it has answered.
      *
      * @param locations the only executors that may hash; if there are none, a step prefers the hosts that have its bytes
+     * @param unfinishedJobs counts this while it has a Spark job
      * @param afterListing may hash some of the files itself, and add them to the known ones
      */
     static void run(
@@ -32,6 +34,7 @@ final class HashingJob {
             Supplier<List<String>> locations,
             Function<List<HashingStep>, Map<Integer, List<String>>> hosts,
             UnaryOperator<HashingResult.Listed> afterListing,
+            AtomicInteger unfinishedJobs,
             Consumer<Surveyed> answer) {
         HashingPlan plan = new HashingPlan(request, answer);
         while (!plan.isAnswered()) {
@@ -39,15 +42,21 @@ final class HashingJob {
             Map<Integer, List<String>> preferred = hosts.apply(steps);
             List<String> executors = locations.get();
             try {
-                List<HashingResult> reports = new PlacedRdd<HashingStep, HashingResult>(
-                                spark.parallelize(steps, steps.size()),
-                                step -> executors.isEmpty() ? preferred.getOrDefault(step, List.of()) : executors,
-                                (index, context, step) -> List.of(ExecutorAgent.services()
-                                                .taskRunner()
-                                                .hash(step.get().next()))
-                                        .iterator())
-                        .toJavaRDD()
-                        .collect();
+                List<HashingResult> reports;
+                unfinishedJobs.incrementAndGet();
+                try {
+                    reports = new PlacedRdd<HashingStep, HashingResult>(
+                                    spark.parallelize(steps, steps.size()),
+                                    step -> executors.isEmpty() ? preferred.getOrDefault(step, List.of()) : executors,
+                                    (index, context, step) -> List.of(ExecutorAgent.services()
+                                                    .taskRunner()
+                                                    .hash(step.get().next()))
+                                            .iterator())
+                            .toJavaRDD()
+                            .collect();
+                } finally {
+                    unfinishedJobs.decrementAndGet();
+                }
                 reports.forEach(report -> plan.ended(
                         report instanceof HashingResult.Listed listed ? afterListing.apply(listed) : report));
             } catch (Exception e) {

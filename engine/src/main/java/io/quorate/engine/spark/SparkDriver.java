@@ -81,6 +81,8 @@ public final class SparkDriver {
     private final AtomicBoolean awaitingExecutor = new AtomicBoolean();
     private final ShuffleWarmUp warmUp = new ShuffleWarmUp();
     private final AtomicInteger datasetsBeingHashed = new AtomicInteger();
+    private final AtomicInteger hashingJobs = new AtomicInteger();
+    private final AtomicInteger surveys = new AtomicInteger();
     private final AtomicInteger submissions = new AtomicInteger();
     private final JavaSparkContext spark;
     private final ExecutorFolders folders = new ExecutorFolders();
@@ -292,20 +294,28 @@ public final class SparkDriver {
         }
     }
 
+    /** Whether a survey needs cores. One whose files a preparation is mapping does not. */
+    public boolean isHashing() {
+        return hashingJobs.get() > 0;
+    }
+
     public void survey(
             SurveyFiles request,
             Function<List<HashingStep>, Map<Integer, List<String>>> hosts,
             UnaryOperator<HashingResult.Listed> afterListing,
             Consumer<Surveyed> answer) {
         datasetsBeingHashed.incrementAndGet();
+        // So that a small folder does not wait behind a large one.
+        String pool = "hashing-" + Math.floorMod(surveys.incrementAndGet(), POOLS);
         threads.execute(() -> {
-            label("dataset " + request.getRoot(), "Hashing the files under " + request.getRoot(), "hashing");
+            label("dataset " + request.getRoot(), "Hashing the files under " + request.getRoot(), pool);
             HashingJob.run(
                     spark,
                     request,
                     () -> locationsOf(owner.decide(Planner::restriction).orElse(List.of())),
                     hosts,
                     afterListing,
+                    hashingJobs,
                     answer);
             datasetsBeingHashed.decrementAndGet();
         });

@@ -1,0 +1,104 @@
+package io.quorate.engine.plan;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.quorate.engine.model.MachineInfo;
+import io.quorate.engine.model.ProbeResult;
+import io.quorate.protocol.model.Manifests;
+import io.quorate.protocol.wire.ManifestFile;
+import io.quorate.protocol.wire.OpenJob;
+import io.quorate.protocol.wire.PrepareFiles;
+import io.quorate.protocol.wire.RunTasks;
+import io.quorate.protocol.wire.Specification;
+import io.quorate.store.UnhashedFile;
+import java.util.List;
+import java.util.Optional;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** A preparation whose only map hangs on the only core, while its caller waits. */
+class PreparationTest {
+    private static final MachineInfo MACHINE = new MachineInfo("1", "a1", "a1", 1);
+    private static final long RUN = 7;
+    private static final Specification ONE_MAP = Specification.newBuilder()
+            .setSplitBytes(100)
+            .setMaps(1)
+            .addPartitions(1)
+            .build();
+
+    private final Planner planner = new Planner();
+    private Preparation preparation;
+    private JobStages maps;
+
+    @BeforeEach
+    void startTheMap() {
+        stoppedRunsAfter(0);
+        ManifestFile file = ManifestFile.newBuilder()
+                .setPath("bank")
+                .setLengthBytes(9)
+                .setDigest(UnhashedFile.NO_DIGEST)
+                .build();
+        preparation = planner.prepare(
+                "prepare:in",
+                PrepareFiles.newBuilder()
+                        .setRoot("in")
+                        .setSpecification(ONE_MAP)
+                        .addStripes(0)
+                        .build(),
+                Manifests.of(List.of(file)));
+        planner.run(preparation.start());
+        planner.step();
+        maps = planner.find("prepare:in").orElseThrow();
+        assertThat(maps.start(0, 0, RUN, MACHINE.executor())).isPresent();
+    }
+
+    private List<Long> stoppedRunsAfter(int ticks) {
+        Heartbeat beat = new Heartbeat(MACHINE, false, true, List.of(new ProbeResult(ProbeResult.Finding.PASSED, "")));
+        for (int tick = 0; tick < ticks; tick++) {
+            planner.heartbeat(beat);
+            planner.tick();
+        }
+        return planner.heartbeat(beat).stoppedRuns();
+    }
+
+    @Test
+    void aSlowMapRunsOnWhileNothingElseNeedsACore() {
+        assertThat(stoppedRunsAfter(10 * Preparation.YIELD_AFTER_TICKS)).isEmpty();
+        planner.setHashing(true);
+        assertThat(stoppedRunsAfter(Preparation.YIELD_AFTER_TICKS - 1)).isEmpty();
+    }
+
+    @Test
+    void itGivesWayToAHashingAndDoesNotStartAgain() {
+        planner.setHashing(true);
+        assertThat(stoppedRunsAfter(Preparation.YIELD_AFTER_TICKS)).containsExactly(RUN);
+
+        maps.runEnded(RUN, true);
+        maps.stageEnded(0, Optional.empty());
+        assertThat(planner.step().stages()).isEmpty();
+        assertThat(preparation.isRunning()).isFalse();
+        assertThat(preparation.finish().getWhyMissing()).contains("gave way");
+    }
+
+    @Test
+    void itGivesWayToAJob() {
+        planner.open(
+                OpenJob.newBuilder()
+                        .setJobId("settle")
+                        .setSpecification(ONE_MAP)
+                        .build(),
+                List.of());
+        planner.run(RunTasks.newBuilder().setJobId("settle").addTasks(0).build());
+        planner.step();
+
+        assertThat(stoppedRunsAfter(Preparation.YIELD_AFTER_TICKS)).containsExactly(RUN);
+    }
+
+    @Test
+    void itIsGivenUpIfSparkNeverEndsItsStage() {
+        preparation.interrupt("its caller has gone");
+        assertThat(preparation.whyOverdue()).isEmpty();
+        stoppedRunsAfter(1_000);
+        assertThat(preparation.whyOverdue()).contains("its caller has gone");
+    }
+}
