@@ -5,6 +5,9 @@ final class FileListLimit {
     /** About what one file's objects take, without the characters of its path. */
     private static final int FILE_BYTES = 320;
 
+    /** A local listing remembers each folder's inode. */
+    private static final int FOLDER_BYTES = 80;
+
     private final String subject;
     private final long maxBytes;
     private long usedBytes;
@@ -16,6 +19,11 @@ final class FileListLimit {
 
     void addFile(int pathBytes) {
         usedBytes += FILE_BYTES + pathBytes;
+        requireRoomFor(usedBytes);
+    }
+
+    void addFolder() {
+        usedBytes += FOLDER_BYTES;
         requireRoomFor(usedBytes);
     }
 

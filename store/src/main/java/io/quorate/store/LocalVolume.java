@@ -11,6 +11,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.ClosedChannelException;
 import java.nio.channels.FileChannel;
+import java.nio.file.FileSystemLoopException;
 import java.nio.file.FileVisitOption;
 import java.nio.file.FileVisitResult;
 import java.nio.file.Files;
@@ -22,8 +23,11 @@ import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.util.ArrayList;
 import java.util.EnumSet;
+import java.util.HashSet;
 import java.util.List;
-import java.util.function.Consumer;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.BiConsumer;
 
 /**
  * A {@code file://} store. Hadoop's own local file system will not do: it cannot sync a folder, it
@@ -32,6 +36,11 @@ import java.util.function.Consumer;
 final class LocalVolume implements Volume {
     // The JDK copies through a native buffer as large as the call; this much stays in the L2 cache.
     private static final int STEP_BYTES = 256 * 1024;
+
+    private static final String NOT_A_FILE =
+            "is neither a file nor a folder, nor a link to one inside the store; mend it or remove it";
+    private static final String REACHED_TWICE =
+            "is a folder that links lead to more than once, so its files would count twice; remove the links";
 
     private final Path base;
     private final Fence fence;
@@ -128,18 +137,18 @@ final class LocalVolume implements Volume {
 
     @Override
     public List<StoredFile> list(String folder, FileListLimit limit) throws IOException {
-        return list(folder, limit, unusedOddity -> {});
+        return list(folder, limit, (unusedPath, unusedFlaw) -> {});
     }
 
     @Override
     public List<StoredFile> listWithoutGaps(String folder, FileListLimit limit) throws IOException {
-        return list(folder, limit, oddity -> {
-            throw new IllegalArgumentException(base.relativize(oddity)
-                    + " is neither a file nor a folder, nor a link to one inside the store; mend it or remove it");
+        return list(folder, limit, (path, flaw) -> {
+            throw new IllegalArgumentException(base.relativize(path) + " " + flaw);
         });
     }
 
-    private List<StoredFile> list(String folder, FileListLimit limit, Consumer<Path> notAFile) throws IOException {
+    private List<StoredFile> list(String folder, FileListLimit limit, BiConsumer<Path, String> skipped)
+            throws IOException {
         Path top = base.resolve(folder);
         List<StoredFile> found = new ArrayList<>();
         if (!Files.isDirectory(top)) {
@@ -147,13 +156,19 @@ final class LocalVolume implements Volume {
         }
         // Whoever delivers files can make links, and must not get the site's own files read that way.
         Path boundary = base.toRealPath();
+        // A hundred links among a dozen folders make a million million paths, so no folder is entered twice.
+        Set<Object> folders = new HashSet<>();
         Files.walkFileTree(top, EnumSet.of(FileVisitOption.FOLLOW_LINKS), Integer.MAX_VALUE, new SimpleFileVisitor<>() {
             @Override
             public FileVisitResult preVisitDirectory(Path each, BasicFileAttributes attributes) throws IOException {
-                if (staysIn(boundary, each)) {
+                limit.addFolder();
+                if (!staysIn(boundary, each)) {
+                    skipped.accept(each, NOT_A_FILE);
+                } else if (folders.add(Objects.requireNonNullElse(attributes.fileKey(), each))) {
                     return FileVisitResult.CONTINUE;
+                } else {
+                    skipped.accept(each, REACHED_TWICE);
                 }
-                notAFile.accept(each);
                 return FileVisitResult.SKIP_SUBTREE;
             }
 
@@ -168,7 +183,7 @@ final class LocalVolume implements Volume {
                             attributes.lastModifiedTime().toMillis(),
                             stamps.of(file).text()));
                 } else {
-                    notAFile.accept(file);
+                    skipped.accept(file, NOT_A_FILE);
                 }
                 return FileVisitResult.CONTINUE;
             }
@@ -176,6 +191,10 @@ final class LocalVolume implements Volume {
             @Override
             public FileVisitResult visitFileFailed(Path file, IOException failure) throws IOException {
                 if (failure instanceof NoSuchFileException) {
+                    return FileVisitResult.CONTINUE;
+                }
+                if (failure instanceof FileSystemLoopException) {
+                    skipped.accept(file, REACHED_TWICE);
                     return FileVisitResult.CONTINUE;
                 }
                 throw failure;

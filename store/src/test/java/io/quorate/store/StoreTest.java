@@ -147,6 +147,24 @@ class StoreTest {
     }
 
     @Test
+    void aFolderThatLinksLeadToTwiceIsRefusedAndNeverEnteredAgain() throws IOException {
+        Path inbox = folder.resolve("store/inbox");
+        Files.write(Files.createDirectories(inbox.resolve("3")).resolve("bank"), BYTES);
+        for (int level = 0; level < 3; level++) {
+            Path from = Files.createDirectory(inbox.resolve(Integer.toString(level)));
+            for (int link = 0; link < 10; link++) {
+                Files.createSymbolicLink(from.resolve("link-" + link), Path.of("../" + (level + 1)));
+            }
+        }
+        try (Store local = Store.open(folder.resolve("store").toString(), Map.of(), Fixtures.KEY)) {
+            assertThat(local.inputs().list("inbox")).hasSize(1);
+            assertThatThrownBy(() -> local.inputs().listDelivered("inbox"))
+                    .isInstanceOf(IllegalArgumentException.class)
+                    .hasMessageContaining("links lead to more than once");
+        }
+    }
+
+    @Test
     void aManifestOfCountlessEmptyFilesIsRefusedBeforeItFillsTheHeap() throws IOException {
         ByteString digest = store.blobs().put(ByteString.copyFromUtf8("\n\0".repeat(1_100_000)));
         assertThatThrownBy(() -> store.blobs().readManifest(digest)).hasMessageContaining("more files than a job");
