@@ -10,6 +10,7 @@ import io.quorate.protocol.wire.SurveyFiles;
 import io.quorate.protocol.wire.Surveyed;
 import io.quorate.store.StoredFile;
 import java.io.IOException;
+import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -103,6 +104,18 @@ class SurveysEngineTest {
         release(night);
 
         assertThat(answer.getWhyMissing()).contains("caller has gone");
+    }
+
+    @Test
+    void aFileOfTerabytesIsRefusedByNameAndTheEngineLivesOn() throws Exception {
+        Night night = new Night(rig, "huge").deliver("bank", lines("b", 9));
+        try (RandomAccessFile sparse = new RandomAccessFile(night.file("bank").toFile(), "rw")) {
+            sparse.setLength(3_300L << 30);
+        }
+        night.program.setSplitBytes(128 << 20);
+
+        assertThat(night.prepare().getSurveyed().getError()).contains("bank has 3300 GiB", "several files");
+        assertThat(rig.survey(night.root).getError()).contains("bank has 3300 GiB");
     }
 
     private static void swap(Path one, Path other) throws IOException {

@@ -3,7 +3,9 @@ package io.quorate.store;
 import io.quorate.protocol.model.Manifests;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.HashSet;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 
@@ -13,19 +15,31 @@ import java.util.Set;
  * even if the file was written meanwhile.
  */
 public final class FileSums {
-    private final byte[] sums;
+    /** Memory is taken as a file is read, for 64 MiB of it at a time. */
+    private static final int PAGE_CHUNKS = 1024;
+
+    private final long chunks;
+    private final Map<Integer, byte[]> pages = new HashMap<>();
     private final BitSet present = new BitSet();
     private final Set<Stamp> stamps = new HashSet<>();
     private boolean conflicting;
 
     public FileSums(long lengthBytes) {
-        sums = new byte[Math.toIntExact(Manifests.countChunks(lengthBytes) * ChunkSums.BYTES)];
+        chunks = Manifests.countChunks(lengthBytes);
+    }
+
+    /** The longest file that a process with this heap can join and index. It holds several copies of the sums meanwhile. */
+    public static long longestFileBytes(long heapBytes) {
+        return Math.min(heapBytes / 6, 1L << 30) / ChunkSums.BYTES * Manifests.CHUNK_BYTES;
     }
 
     public void add(ChunksRead read) {
         stamps.addAll(read.stamps);
         read.sums.forEach((chunk, sum) -> {
-            int at = chunk.intValue() * ChunkSums.BYTES;
+            byte[] sums = pages.computeIfAbsent(
+                    chunk.intValue() / PAGE_CHUNKS,
+                    page -> new byte[(int) Math.min(PAGE_CHUNKS, chunks) * ChunkSums.BYTES]);
+            int at = chunk.intValue() % PAGE_CHUNKS * ChunkSums.BYTES;
             conflicting |=
                     present.get(chunk.intValue()) && !Arrays.equals(sums, at, at + sum.length, sum, 0, sum.length);
             present.set(chunk.intValue());
@@ -40,12 +54,12 @@ public final class FileSums {
 
     /** Empty if a chunk was not read, or was read with different bytes. */
     public Optional<ChunkSums> whole() {
-        if (conflicting || present.cardinality() < sums.length / ChunkSums.BYTES) {
+        if (conflicting || present.cardinality() < chunks) {
             return Optional.empty();
         }
         ChunkSums all = new ChunkSums();
-        for (int at = 0; at < sums.length; at += ChunkSums.BYTES) {
-            all.addSum(sums, at);
+        for (int chunk = 0; chunk < chunks; chunk++) {
+            all.addSum(pages.get(chunk / PAGE_CHUNKS), chunk % PAGE_CHUNKS * ChunkSums.BYTES);
         }
         return Optional.of(all);
     }

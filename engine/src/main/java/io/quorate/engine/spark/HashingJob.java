@@ -5,6 +5,8 @@ import io.quorate.engine.model.HashingStep;
 import io.quorate.engine.plan.HashingPlan;
 import io.quorate.protocol.wire.SurveyFiles;
 import io.quorate.protocol.wire.Surveyed;
+import io.quorate.store.FileSums;
+import io.quorate.store.StoredFile;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -58,11 +60,24 @@ final class HashingJob {
                     unfinishedJobs.decrementAndGet();
                 }
                 reports.forEach(report -> plan.ended(
-                        report instanceof HashingResult.Listed listed ? afterListing.apply(listed) : report));
+                        report instanceof HashingResult.Listed listed ? check(listed, afterListing) : report));
             } catch (Exception e) {
                 String description = "Spark could not hash the files: " + SparkDriver.firstLineOf(e);
                 plan.ended(new HashingResult.Failed(description));
             }
         }
+    }
+
+    /** The sums of all of a file's chunks meet in this process. */
+    private static HashingResult check(HashingResult.Listed listed, UnaryOperator<HashingResult.Listed> afterListing) {
+        long mostBytes = FileSums.longestFileBytes(Runtime.getRuntime().maxMemory());
+        for (StoredFile file : listed.files()) {
+            if (file.lengthBytes() > mostBytes && !listed.known().containsKey(file.path())) {
+                return new HashingResult.Failed(file.path() + " has " + (file.lengthBytes() >> 30)
+                        + " GiB, and this site's engine has memory to hash a file of " + (mostBytes >> 30)
+                        + " GiB; deliver it as several files");
+            }
+        }
+        return afterListing.apply(listed);
     }
 }
