@@ -13,6 +13,7 @@ import io.quorate.protocol.model.Layouts;
 import io.quorate.protocol.model.Manifests;
 import io.quorate.protocol.model.Names;
 import io.quorate.protocol.model.Signer;
+import io.quorate.protocol.model.Stripes;
 import io.quorate.protocol.wire.BindDataset;
 import io.quorate.protocol.wire.JobBinding;
 import io.quorate.protocol.wire.Manifest;
@@ -93,8 +94,12 @@ final class Submission {
                 return repeatOf(
                         jobIn(register.lookup(Names.JOB + request.id, patience).orElseThrow(() -> obstacle)), program);
             }
-            SubmitJob winner =
-                    offer(signer.sign(Request.newBuilder().setSubmitJob(job).build()), program, through, missing);
+            SubmitJob winner;
+            try {
+                winner = offer(signer, job, program, through, missing);
+            } catch (QuorateException failure) {
+                winner = offer(signer, smallerThan(job, failure, program, dataset), program, through, missing);
+            }
             requireSame(winner, program);
             SitesReport.of(sites.federation(), views.replies()).javaWarning().ifPresent(warnings::add);
             return new Accepted(winner, false, List.copyOf(warnings));
@@ -117,6 +122,25 @@ final class Submission {
             throw QuorateException.refused(reason);
         });
         return job;
+    }
+
+    /**
+     * Only the sites know how many tasks they have memory for. If they refuse a job in a kept layout, this is the job
+     * that would have been offered without it. Any other failure is thrown again.
+     */
+    private SubmitJob smallerThan(SubmitJob job, QuorateException failure, Program program, BindDataset dataset) {
+        if (failure.kind() != QuorateException.Kind.REFUSED) {
+            throw failure;
+        }
+        Manifest manifest = datasets.manifestOf(dataset, deadline);
+        SubmitJob plain = describe(program.layoutFor(dataset.getTotalBytes(), manifest), dataset, manifest)
+                .build();
+        if (RequestRules.objectionTo(plain, sites.federation()).isPresent()
+                || new Stripes(plain.getSpecification()).tasks() >= new Stripes(job.getSpecification()).tasks()) {
+            throw failure;
+        }
+        warnings.add("the kept maps are not used, because with their layout " + failure.getMessage());
+        return plain;
     }
 
     /** The job with the layout that map outputs are kept for, and at the sites that keep them, if the options allow it. */
@@ -175,7 +199,9 @@ final class Submission {
     }
 
     /** The uploads go on beside the offer: a site that still lacks the code would have to fetch it from a peer. */
-    private SubmitJob offer(Signed signed, Program program, List<String> through, Canvass<Set<ByteString>> missing) {
+    private SubmitJob offer(
+            Signer signer, SubmitJob job, Program program, List<String> through, Canvass<Set<ByteString>> missing) {
+        Signed signed = signer.sign(Request.newBuilder().setSubmitJob(job).build());
         Proposal proposal = Proposal.newBuilder()
                 .setName(Names.JOB + request.id)
                 .setJob(JobBinding.newBuilder().setRequest(signed))

@@ -11,9 +11,11 @@ import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.StreamObserver;
 import io.quorate.protocol.evidence.Evidence;
 import io.quorate.protocol.evidence.RequestRules;
+import io.quorate.protocol.evidence.Requests;
 import io.quorate.protocol.evidence.Verdict;
 import io.quorate.protocol.model.Digests;
 import io.quorate.protocol.model.Manifests;
+import io.quorate.protocol.model.Stripes;
 import io.quorate.protocol.model.Unpadded;
 import io.quorate.protocol.wire.Decision;
 import io.quorate.protocol.wire.HoldingStatement;
@@ -68,6 +70,9 @@ final class FakeSite {
 
     /** It answers all but surveys, which wait until this completes. */
     volatile CompletableFuture<Boolean> hashed = CompletableFuture.completedFuture(true);
+
+    /** It refuses a job with more. */
+    volatile int mostTasks = Integer.MAX_VALUE;
 
     volatile Optional<Status> refusal = Optional.empty();
     volatile Function<String, Optional<Decision>> lookup = this::honestLookup;
@@ -142,6 +147,13 @@ final class FakeSite {
             if (!(verdict instanceof Verdict.Valid)) {
                 out.onError(Status.INVALID_ARGUMENT
                         .withDescription(verdict.toString())
+                        .asException());
+                return;
+            }
+            if (value.hasJob()
+                    && new Stripes(Requests.submitOf(value.getJob()).getSpecification()).tasks() > mostTasks) {
+                out.onError(Status.INVALID_ARGUMENT
+                        .withDescription("too many tasks")
                         .asException());
                 return;
             }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import io.quorate.protocol.model.Layouts;
+import io.quorate.protocol.model.Stripes;
 import io.quorate.protocol.wire.Kept;
 import io.quorate.protocol.wire.KeptOutputs;
 import io.quorate.protocol.wire.ManifestFile;
@@ -79,6 +80,21 @@ class KeptLayoutsTest extends WithFakeSites {
 
         assertThat(submit(striped("misled")).getSpecification().getPartitionsList())
                 .hasSize(1);
+    }
+
+    @Test
+    void aLayoutThatTheSitesHaveNoMemoryForIsNotUsed() {
+        keep("m", 5, "a", "b", "c", "d");
+        int keptTasks = new Stripes(submit(striped("roomy")).getSpecification()).tasks();
+        federation.sites.values().forEach(site -> site.mostTasks = keptTasks - 1);
+
+        Accepted accepted = federation.client().submit(striped("tight"), AMPLE);
+        assertThat(accepted.job().getSpecification())
+                .isEqualTo(submit(striped("plain").noReuse()).getSpecification());
+        assertThat(accepted.warnings()).singleElement().asString().contains("kept maps are not used", "too many tasks");
+
+        federation.sites.values().forEach(site -> site.mostTasks = 0);
+        assertFails(QuorateException.Kind.REFUSED, "too many tasks", () -> submit(striped("hopeless")));
     }
 
     @Test
