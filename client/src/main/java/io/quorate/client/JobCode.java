@@ -20,8 +20,10 @@ import java.util.zip.ZipException;
 
 /** A job's class, and the jar that holds it. */
 public record JobCode(Path jar, String className) {
+    static final String SETTLEMENT = "io.quorate.jobs.Settlement";
+
     private static final SortedMap<String, String> BUILT_IN = ImmutableSortedMap.of(
-            "settlement", "io.quorate.jobs.Settlement",
+            "settlement", SETTLEMENT,
             "sort", "io.quorate.jobs.Sort",
             "wordcount", "io.quorate.jobs.WordCount");
 

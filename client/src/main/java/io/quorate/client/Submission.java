@@ -115,6 +115,7 @@ final class Submission {
     private SubmitJob plan(Program program, Canvass<SiteView> views, Deadline soon, BindDataset dataset) {
         Manifest manifest = datasets.manifestOf(dataset, deadline);
         describeHiddenFiles(manifest).ifPresent(warnings::add);
+        UnreadFiles.refuseIfPayments(request.code.className(), Datasets.lengthsIn(manifest));
         SubmitJob job = reusing(program, views, soon, dataset, manifest)
                 .orElseGet(() -> describe(program.layoutFor(dataset.getTotalBytes(), manifest), dataset, manifest))
                 .build();
