@@ -40,6 +40,7 @@ import io.quorate.store.Outputs;
 import io.quorate.store.Store;
 import io.quorate.store.StoreKey;
 import io.quorate.store.StorePaths;
+import io.quorate.store.StoredFile;
 import io.quorate.transport.wire.BlobDigests;
 import io.quorate.transport.wire.DatasetFile;
 import io.quorate.transport.wire.DownloadRequest;
@@ -83,6 +84,7 @@ class SiteFilesTest implements SiteFiles.Host {
     private final BlockingQueue<StoreEvent> events = new LinkedBlockingQueue<>();
     private final BlockingQueue<CompletableFuture<Surveyed>> surveys = new LinkedBlockingQueue<>();
     private final BlockingQueue<CompletableFuture<EngineEvent>> preparations = new LinkedBlockingQueue<>();
+    private final BlockingQueue<Long> stopped = new LinkedBlockingQueue<>();
     private final Set<ByteString> storedBlobs = ConcurrentHashMap.newKeySet();
     private final Map<String, Decision> decisions = new ConcurrentHashMap<>();
 
@@ -274,6 +276,48 @@ class SiteFilesTest implements SiteFiles.Host {
     }
 
     @Test
+    void aSurveyThatHasBegunAnswersNoLaterCallThoughTheFolderListsAsBefore() throws Exception {
+        Surveys calls = new Surveys(worker, NOTARY.signer("a", KEY), this, Runnable::run);
+        SurveyRequest request = SurveyRequest.newBuilder().setRoot("inbox").build();
+        Files.createFile(Files.createDirectories(folder.resolve("inbox")).resolve("bank"));
+        List<CompletableFuture<SurveyReply>> replies =
+                List.of(calls.answer(request), calls.answer(request), calls.answer(request));
+
+        surveys.remove()
+                .complete(
+                        Surveyed.newBuilder().setManifestDigest(KEY).setFiles(6).build());
+        assertThat(surveys).hasSize(1);
+        surveys.remove()
+                .complete(
+                        Surveyed.newBuilder().setManifestDigest(KEY).setFiles(7).build());
+
+        assertThat(replies).extracting(reply -> reply.join().getFiles()).containsExactly(6L, 7L, 7L);
+        assertThat(surveys).isEmpty();
+    }
+
+    @Test
+    void aSiteSignsForAnAdoptionOnlyWhatTheFolderHadWhenTheCallArrived() throws Exception {
+        Surveys calls = new Surveys(worker, NOTARY.signer("a", KEY), this, Runnable::run);
+        SurveyRequest request =
+                SurveyRequest.newBuilder().setRoot("inbox").setAsListed(true).build();
+        Files.createFile(Files.createDirectories(folder.resolve("inbox")).resolve("early"));
+        Files.createFile(folder.resolve("inbox/moved-aside"));
+        List<StoredFile> both = store.inputs().list("inbox");
+        Surveyed.Builder found = Surveyed.newBuilder().setManifestDigest(KEY);
+
+        CompletableFuture<SurveyReply> lacking = calls.answer(request);
+        surveys.remove()
+                .complete(found.setListingDigest(StoredFile.digestOf(both.subList(0, 1)))
+                        .build());
+        CompletableFuture<SurveyReply> whole = calls.answer(request);
+        surveys.remove()
+                .complete(found.setListingDigest(StoredFile.digestOf(both)).build());
+
+        assertFails(lacking::join, Status.Code.INVALID_ARGUMENT);
+        assertThat(whole.join().hasStatement()).isTrue();
+    }
+
+    @Test
     void aFolderIsNotHashedAgainForAClientThatKnowsItsListing() throws Exception {
         Path file = Files.createDirectories(folder.resolve("inbox")).resolve("bank");
         Files.setLastModifiedTime(Files.writeString(file, "old"), FileTime.fromMillis(0));
@@ -322,7 +366,11 @@ class SiteFilesTest implements SiteFiles.Host {
             Future<SurveyReply> interrupted =
                     FileServiceGrpc.newFutureStub(channel).prepare(request.build());
             assertThat(preparations.poll(1, TimeUnit.MINUTES)).isNotNull();
+            assertThat(stopped).isEmpty();
             interrupted.cancel(true);
+            assertThat(stopped.poll(1, TimeUnit.MINUTES))
+                    .as("the command that was stopped")
+                    .isNotNull();
         }
         assertFails(
                 () -> blocking().withDeadlineAfter(1, TimeUnit.MINUTES).prepare(request.build()),
@@ -425,6 +473,11 @@ class SiteFilesTest implements SiteFiles.Host {
         CompletableFuture<EngineEvent> answer = new CompletableFuture<>();
         preparations.add(answer);
         return answer;
+    }
+
+    @Override
+    public void stop(long request) {
+        stopped.add(request);
     }
 
     /** A file that holds its own path. */
