@@ -10,6 +10,7 @@ import io.quorate.acceptance.hadoop.CopyLines;
 import io.quorate.acceptance.hadoop.Documents;
 import io.quorate.acceptance.hadoop.Formats;
 import io.quorate.acceptance.hadoop.Habits;
+import io.quorate.acceptance.hadoop.Numbering;
 import io.quorate.acceptance.hadoop.Shop;
 import io.quorate.acceptance.hadoop.SideFiles;
 import io.quorate.acceptance.hadoop.Tuned;
@@ -134,6 +135,26 @@ class HadoopIT {
                 "hadoop --timeout 4m documents %s %s %s %s",
                 JAR, Documents.class.getName(), input, lab.file("documents-out"));
         assertThat(run.expect(0).out()).contains("part-m-00000 second").isEqualTo(expected);
+    }
+
+    /** The job leaves some of the dataset's files out, and reads one twice. */
+    @Test
+    @Execution(CONCURRENT)
+    void mapsAreNumberedAsOnHadoop() throws IOException, InterruptedException {
+        Path input = lab.write(
+                "banks",
+                Map.of("a/balances", "x\n", "a/payments", "1\n2\n", "b/balances", "y\n", "b/payments", "3\n4\n5\n"));
+        lab.run("dataset put banks %s", input).expect(0);
+        String paths = "@/*/payments,@/a/payments";
+        String expected = onLocalRunner(
+                Numbering.class,
+                List.of(
+                        paths.replace("@", input.toString()),
+                        lab.file("numbers-expected").toString()));
+        Finished run = lab.run(
+                "hadoop --timeout 4m numbers %s %s %s %s",
+                JAR, Numbering.class.getName(), paths.replace("@", "quorate:/banks"), lab.file("numbers-out"));
+        assertThat(run.expect(0).out()).startsWith("part-m-00000\n0\t3\n3\t4\n").isEqualTo(expected);
     }
 
     @ParameterizedTest

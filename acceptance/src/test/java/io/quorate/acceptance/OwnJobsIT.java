@@ -128,6 +128,17 @@ class OwnJobsIT {
         }
     }
 
+    @Test
+    @Execution(CONCURRENT)
+    void aScriptGetsAFileWholeThatHadoopWouldNotCut() {
+        lab.run(
+                        "dataset put own-headed %s",
+                        lab.write("own-headed", Map.of("a", "header\n" + "1234567\n".repeat(2 << 20))))
+                .expect(0);
+        lab.commit("own-headed", "--input own-headed --mapper %s --reducer NONE", "sed 1d | wc -l");
+        assertThat(lab.result("own-headed")).isEqualTo((2 << 20) + "\n");
+    }
+
     /** A trial would otherwise make two, and a submitted job one for every 8 MiB. */
     @Test
     @Execution(CONCURRENT)

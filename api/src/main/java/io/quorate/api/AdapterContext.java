@@ -2,12 +2,22 @@ package io.quorate.api;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.function.Supplier;
 
 /** What a task needs beyond a {@link Context} when it drives itself, or a process. */
 public interface AdapterContext extends Context {
-    /** The number of the split or of the partition, from 0. */
+    /** A file of the dataset, by its path there and its length as stored. */
+    record InputFile(String path, long lengthBytes) {}
+
+    /** The number of the partition, or of the split among all of the dataset's, those of hidden files included. From 0. */
     int index();
+
+    /** In a map: all of the dataset's files in their order, {@link HiddenFiles} included. */
+    List<InputFile> inputFiles();
+
+    /** In a map: the length of every split but a file's last. */
+    long splitBytes();
 
     /** The number of partitions that this task reads one of, or, in a map, emits to. */
     int partitions();

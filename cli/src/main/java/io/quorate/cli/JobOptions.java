@@ -105,6 +105,7 @@ final class JobOptions {
         partitions.ifPresent(request::partitions);
         stripes.ifPresent(request::stripes);
         splitBytes.ifPresent(request::splitBytes);
+        mapper.ifPresent(command -> request.leastDefaultSplitBytes(StreamingJob.USUAL_SPLIT_BYTES));
         parameters().forEach(request::parameter);
         files.forEach(request::file);
     }

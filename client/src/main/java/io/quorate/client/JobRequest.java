@@ -28,6 +28,7 @@ public final class JobRequest {
     OptionalInt partitions = OptionalInt.empty();
     OptionalInt stripes = OptionalInt.empty();
     OptionalLong splitBytes = OptionalLong.empty();
+    long leastDefaultSplitBytes = 1;
     OptionalLong expectedBytes = OptionalLong.empty();
     Optional<String> via = Optional.empty();
 
@@ -80,6 +81,13 @@ public final class JobRequest {
             throw QuorateException.refused("the split size must be at least one byte");
         }
         splitBytes = OptionalLong.of(bytes);
+        return this;
+    }
+
+    /** Unless {@link #splitBytes} is given, no file of up to this size is cut, however small the dataset is. */
+    @CanIgnoreReturnValue
+    public JobRequest leastDefaultSplitBytes(long bytes) {
+        leastDefaultSplitBytes = bytes;
         return this;
     }
 

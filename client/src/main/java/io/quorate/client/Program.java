@@ -83,7 +83,8 @@ final class Program {
                 ? 1
                 : request.stripes.orElseGet(() -> Defaults.stripes(totalBytes, federation, this::allowsStripes));
         return code.toBuilder()
-                .setSplitBytes(request.splitBytes.orElse(Defaults.splitBytes(totalBytes)))
+                .setSplitBytes(request.splitBytes.orElse(
+                        Math.max(request.leastDefaultSplitBytes, Defaults.splitBytes(totalBytes))))
                 .setStripes(stripes == 1 ? 0 : stripes)
                 .addAllPartitions(partitions(totalBytes, stripes))
                 .build();

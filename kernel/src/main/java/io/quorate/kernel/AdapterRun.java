@@ -9,8 +9,10 @@ import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Serves a mapper or reducer that drives itself. All that fails in here is noted as the machine's trouble. */
@@ -23,9 +25,12 @@ final class AdapterRun implements AdapterContext {
     private final TaskContext context;
     private final Task task;
     private final Place place;
+    private final Optional<Dataset> input;
     private Path folder;
 
-    AdapterRun(TaskContext context, Place place) {
+    /** @param input empty in a reduce */
+    AdapterRun(TaskContext context, Place place, Optional<Dataset> input) {
+        this.input = input;
         this.context = context;
         this.task = context.task;
         this.place = place;
@@ -60,6 +65,25 @@ final class AdapterRun implements AdapterContext {
         // A map's number depends on the dataset's other files.
         task.reusableWith = Optional.empty();
         return place.index();
+    }
+
+    @Override
+    public List<InputFile> inputFiles() {
+        // The output may now depend on the dataset's other files.
+        task.reusableWith = Optional.empty();
+        Dataset dataset = dataset();
+        return IntStream.range(0, dataset.files())
+                .mapToObj(file -> new InputFile(dataset.path(file), dataset.lengthBytes(file)))
+                .toList();
+    }
+
+    @Override
+    public long splitBytes() {
+        return dataset().splitBytes();
+    }
+
+    private Dataset dataset() {
+        return input.orElseThrow(() -> new IllegalStateException("only a map can ask about the job's input"));
     }
 
     @Override

@@ -8,6 +8,11 @@ public interface Dataset {
 
     long lengthBytes(int file);
 
+    /** The size at which the job cuts these files into splits. By default they are not cut. */
+    default long splitBytes() {
+        return Long.MAX_VALUE;
+    }
+
     /** Inside the dataset. Files without names go by their numbers. */
     default String path(int file) {
         return Integer.toString(file);

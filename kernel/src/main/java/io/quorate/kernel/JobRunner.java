@@ -42,7 +42,7 @@ final class JobRunner {
         InputFiles files = new InputFiles(dataset, context.task);
         LineReader lines = new LineReader(
                 dataset, plan.longestLineBytes(), context.task.workspace().inputBuffer());
-        AdapterRun adapter = new AdapterRun(context, place);
+        AdapterRun adapter = new AdapterRun(context, place, Optional.of(dataset));
         run(plan.mapper(), context, mapper -> {
             for (Split split : splits) {
                 String path = dataset.path(split.file());
@@ -86,7 +86,7 @@ final class JobRunner {
             throws IOException, JobFailure {
         run(reducers, context, reducer -> {
             if (reducer instanceof PartitionReducer whole) {
-                AdapterRun adapter = new AdapterRun(context, place);
+                AdapterRun adapter = new AdapterRun(context, place, Optional.empty());
                 context.task.blame().run(() -> whole.reducePartition(adapter.open(input), adapter));
             } else {
                 reduceKeys(reducer, input, context);

@@ -24,6 +24,7 @@ final class Sample implements Dataset {
     private final List<String> names;
     private final List<Path> paths;
     private final long[] lengths;
+    private long splitBytes = Long.MAX_VALUE;
 
     Sample(SortedMap<String, Path> files) throws IOException {
         names = List.copyOf(files.keySet());
@@ -48,6 +49,7 @@ final class Sample implements Dataset {
 
     /** They include the start of a file of each binary format, so that a trial refuses what the sites would. */
     List<Split> splits(long splitBytes, long sampleBytes) throws IOException {
+        this.splitBytes = splitBytes;
         List<Split> all = new ArrayList<>();
         Map<FileFormat, Split> binary = new EnumMap<>(FileFormat.class);
         long totalBytes = 0;
@@ -86,6 +88,12 @@ final class Sample implements Dataset {
     @Override
     public long lengthBytes(int file) {
         return lengths[file];
+    }
+
+    /** As last given to {@link #splits}. */
+    @Override
+    public long splitBytes() {
+        return splitBytes;
     }
 
     @Override

@@ -26,6 +26,7 @@ final class CheckedDataset implements Dataset, Closeable {
     private final Progress progress;
     private final int serial;
     private final boolean preparing;
+    private final long splitBytes;
     private InputFile open;
     private UnhashedFile unhashed;
     private int hashedFile = -1;
@@ -39,6 +40,7 @@ final class CheckedDataset implements Dataset, Closeable {
         this.root = job.datasetRoot();
         this.serial = job.serial();
         this.preparing = job.preparing();
+        this.splitBytes = job.specification().getSplitBytes();
         this.manifest = manifest;
         this.progress = progress;
     }
@@ -63,6 +65,11 @@ final class CheckedDataset implements Dataset, Closeable {
     @Override
     public long lengthBytes(int file) {
         return manifest.getFiles(file).getLengthBytes();
+    }
+
+    @Override
+    public long splitBytes() {
+        return splitBytes;
     }
 
     @Override

@@ -4,6 +4,7 @@ import static io.quorate.hadoop.driver.ShownPaths.HERE;
 
 import io.quorate.api.HiddenFiles;
 import io.quorate.hadoop.launch.Step;
+import io.quorate.hadoop.pairs.FileCuts;
 import io.quorate.hadoop.task.Description;
 import io.quorate.hadoop.task.ReadOnlyFileSystem;
 import java.io.IOException;
@@ -89,6 +90,16 @@ final class Inputs {
         return found.stream().map(Found::lengthBytes).toList();
     }
 
+    long maps(long splitBytes) {
+        return found.stream()
+                .mapToLong(file -> FileCuts.of(
+                                file.path().getName(),
+                                file.lengthBytes(),
+                                file.splittable() ? splitBytes : Long.MAX_VALUE)
+                        .maps())
+                .sum();
+    }
+
     /**
      * What Hadoop tells tasks about the size of their job, as TF-IDF uses it. The number of maps is given only if each
      * file is one split, since Hadoop cuts larger files elsewhere.
@@ -98,7 +109,7 @@ final class Inputs {
         if (job.get(FileInputFormat.NUM_INPUT_FILES) != null) {
             counts.put(FileInputFormat.NUM_INPUT_FILES, job.get(FileInputFormat.NUM_INPUT_FILES));
         }
-        if (found.stream().allMatch(file -> !file.splittable() || file.lengthBytes() <= splitBytes)) {
+        if (maps(splitBytes) == found.size()) {
             counts.put(MRJobConfig.NUM_MAPS, String.valueOf(found.size()));
         }
         return counts;

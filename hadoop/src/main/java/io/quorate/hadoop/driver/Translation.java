@@ -67,7 +67,9 @@ final class Translation {
         SortedMap<String, String> settings = Settings.of(job);
         IgnoredSettings.refuse(settings);
         Inputs inputs = new Inputs(session, job);
-        long splitBytes = program.splitBytes().orElseGet(() -> splitBytes(inputs.lengths()));
+        long splitBytes = Math.max(
+                job.getLong(FileInputFormat.SPLIT_MINSIZE, 1),
+                program.splitBytes().orElseGet(() -> splitBytes(inputs.lengths())));
         List<String> classes = classesOfTasks(settings, inputs);
         // A job need not declare these in its configuration. Where a helper class makes them, the task fails later.
         if (new CodeSearch(job.getClassLoader(), classes, false).finds(".*/MultipleOutputs\\.(<init>|write)")) {
@@ -81,9 +83,7 @@ final class Translation {
         files.put(Description.FILE, Files.write(program.scratch().resolve("job-" + number), description.toBytes()));
 
         boolean mapOnly = job.getNumReduceTasks() == 0;
-        long maps = inputs.lengths().stream()
-                .mapToLong(length -> Math.max(0, length - 1) / splitBytes + 1)
-                .sum();
+        long maps = inputs.maps(splitBytes);
         SortedMap<String, String> parameters = new TreeMap<>(Map.of(
                 HadoopJob.MAP_ONLY, String.valueOf(mapOnly),
                 HadoopJob.PARTITIONS, String.valueOf(mapOnly ? Math.min(maps, MOST_PARTS) : job.getNumReduceTasks())));
@@ -238,8 +238,6 @@ final class Translation {
         long total = lengths.stream().mapToLong(Long::longValue).sum();
         long usual = Math.max(SMALLEST_SPLIT_BYTES, Math.min(USUAL_SPLIT_BYTES, total / MAPS_TO_FILL_A_MACHINE));
         long block = Math.max(usual, total / MOST_MAPS + 1);
-        return Math.max(
-                Math.max(1, job.getLong(FileInputFormat.SPLIT_MINSIZE, 1)),
-                Math.min(block, job.getLong(FileInputFormat.SPLIT_MAXSIZE, Long.MAX_VALUE)));
+        return Math.max(1, Math.min(block, job.getLong(FileInputFormat.SPLIT_MAXSIZE, Long.MAX_VALUE)));
     }
 }

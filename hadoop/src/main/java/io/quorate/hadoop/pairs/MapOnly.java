@@ -17,21 +17,15 @@ public final class MapOnly {
 
     private final AdapterContext context;
     private final BytesBuilder key = new BytesBuilder();
-    private boolean keepOrder;
+    private final boolean keepOrder;
 
     /** The map's number in the upper 24 bits, the record's in the lower 40. */
     private long place;
 
-    public MapOnly(AdapterContext context, boolean keepOrder) {
+    public MapOnly(AdapterContext context, int map, boolean keepOrder) {
         this.context = context;
         this.keepOrder = keepOrder;
-        this.place = (long) context.index() << 40;
-    }
-
-    /** For a split that is read several times: the coming records follow all those so far. */
-    public void startReading(boolean keepOrder) {
-        this.keepOrder = keepOrder;
-        place++;
+        this.place = (long) map << 40;
     }
 
     public void emit(Bytes record) {

@@ -9,7 +9,7 @@ import io.quorate.hadoop.pairs.MapOnly;
 import io.quorate.hadoop.pairs.Pairs;
 import io.quorate.hadoop.pairs.Sorter;
 import java.io.IOException;
-import java.util.Map;
+import java.util.Optional;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 
@@ -23,14 +23,21 @@ final class ScriptMapper implements SplitMapper {
 
     @Override
     public void mapSplit(RawSplit split, AdapterContext context) throws IOException, InterruptedException {
+        Optional<MapInput> input = MapInput.of(split, context, settings.leastSplitBytes);
+        if (input.isPresent()) {
+            run(input.get(), context);
+        }
+    }
+
+    private void run(MapInput input, AdapterContext context) throws IOException, InterruptedException {
         if (settings.isMapOnly()) {
-            map(split, context, new MapOnly(context, settings.keepOrder)::emit);
+            map(input, context, new MapOnly(context, input.number(), settings.keepOrder)::emit);
         } else if (settings.combiner.isEmpty()) {
-            map(split, context, intoPairs(context::emit));
+            map(input, context, intoPairs(context::emit));
         } else {
             try (Sorter sorter = new Sorter(
                     context, settings.sortFields.map(KeyOrder.class::cast).orElse(KeyOrder.BYTES))) {
-                map(split, context, intoPairs(sorter::add));
+                map(input, context, intoPairs(sorter::add));
                 Pairs pairs = sorter.sorted();
                 // As in Hadoop, no combiner is started for nothing.
                 if (!pairs.next()) {
@@ -39,7 +46,7 @@ final class ScriptMapper implements SplitMapper {
                 try (Script combiner = new Script(
                         "combiner",
                         settings.combiner.get(),
-                        variables(split),
+                        input.variables(),
                         settings,
                         context,
                         intoPairs(context::emit))) {
@@ -60,20 +67,11 @@ final class ScriptMapper implements SplitMapper {
         };
     }
 
-    private void map(RawSplit split, AdapterContext context, Consumer<Bytes> sink)
+    private void map(MapInput input, AdapterContext context, Consumer<Bytes> sink)
             throws IOException, InterruptedException {
-        try (Script mapper = new Script("mapper", settings.mapper, variables(split), settings, context, sink)) {
-            new SplitLines(split, settings.keepBytes).copyTo(mapper);
+        try (Script mapper = new Script("mapper", settings.mapper, input.variables(), settings, context, sink)) {
+            new SplitLines(input.split(), input.stretch(), settings.keepBytes).copyTo(mapper);
             mapper.finish();
         }
-    }
-
-    private static Map<String, String> variables(RawSplit split) {
-        return Map.of(
-                "mapreduce_task_ismap", "true",
-                "mapreduce_map_input_file", split.path(),
-                "map_input_file", split.path(),
-                "mapreduce_map_input_start", Long.toString(split.offsetBytes()),
-                "mapreduce_map_input_length", Long.toString(split.lengthBytes()));
     }
 }

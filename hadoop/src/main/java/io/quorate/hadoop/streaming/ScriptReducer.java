@@ -81,7 +81,7 @@ final class ScriptReducer implements PartitionReducer {
         try (Script reducer = new Script(
                 "reducer",
                 settings.reducer.orElseThrow(),
-                Map.of("mapreduce_task_ismap", "false"),
+                Map.of("mapreduce_task_ismap", "false", "mapreduce_task_partition", Integer.toString(context.index())),
                 settings,
                 context,
                 hasPairs ? line -> split(line, settings.reduceOutput, sink) : line -> {})) {

@@ -27,6 +27,7 @@ final class Settings {
     /** The names that Hadoop reads. A parameter with any other name is the job's own, and only its commands read it. */
     private static final Pattern HADOOPS =
             Pattern.compile("(mapred|stream|textinputformat)\\..*|map\\.sort\\.class|io\\.compression\\.codecs"
+                    + "|tmp(files|archives|jars)|fs\\.local\\.block\\.size"
                     + "|mapreduce\\.(job|task|map|reduce|admin|input|output|outputcommitter|partition)\\..*");
 
     /** The names that Hadoop reads and this class does not, each with the values that ask for what Quorate does. */
@@ -35,12 +36,18 @@ final class Settings {
             "stream\\.(map\\.input\\.ignoreKey|non\\.zero\\.exit\\.is\\.failure)", "(?i)true",
             "mapred\\.output\\.compress|mapreduce\\.output\\.fileoutputformat\\.compress", "(?i)false",
             ".*\\.input\\.dir\\.recursive", "(?i)true",
-            ".*(partitioner|comparator|groupfn|format|key|value)\\.class",
+            // A comparator for grouping would give the reducer a group's first key in place of all its others.
+            "(?!.*group).*(partitioner|comparator|format|key|value)\\.class",
                     "org\\.apache\\.hadoop\\..*\\.(KeyFieldBased|Text)\\w*",
             // A mapper gets no key, so no separator either.
             "stream\\.map\\.input\\.field\\.separator", ".*",
-            // The codec means nothing without compression, and the others only tune.
-            ".*\\.compress(ion)?\\.(codec|type)|.*\\.split\\.(size|minsize|maxsize).*|.*\\.list-status\\..*", ".*");
+            // The codec means nothing without compression, and listing is only made faster.
+            ".*\\.compress(ion)?\\.(codec|type)|.*\\.list-status\\..*", ".*",
+            // Hadoop Streaming's input format reads none of these.
+            "mapred\\.max\\.split\\.size|.*\\.split\\.maxsize|.*\\.split\\.(min)?size\\.per\\.(node|rack)", ".*");
+
+    /** Hadoop replaces such a reference in a value with the setting or the system property that it names. */
+    private static final Pattern REFERENCE = Pattern.compile("\\$\\{([^}$ ]+)}");
 
     /** The names that the constructor has asked for. */
     private final Set<String> honoured = new HashSet<>();
@@ -50,6 +57,7 @@ final class Settings {
     final Optional<String> combiner;
     final Optional<String> reducer;
     final Optional<Integer> reduces;
+    final long leastSplitBytes;
     final List<String> files;
     final KeySplitter mapOutput;
     final KeySplitter reduceOutput;
@@ -70,6 +78,8 @@ final class Settings {
         combiner = find(StreamingJob.COMBINER);
         reducer = find(StreamingJob.REDUCER);
         reduces = number(0, "mapreduce.job.reduces", "mapred.reduce.tasks").map(Math::toIntExact);
+        leastSplitBytes = number(0, "mapreduce.input.fileinputformat.split.minsize", "mapred.min.split.size")
+                .orElse(0L);
         files = find(StreamingJob.FILES)
                 .map(names -> List.of(names.split(",", -1)))
                 .orElse(List.of());
@@ -115,23 +125,35 @@ final class Settings {
                 && !FrameworkSettings.isHarmless(name, value)
                 && SERVED_VALUES.entrySet().stream()
                         .noneMatch(rule -> name.matches(rule.getKey()) && value.matches(rule.getValue()));
-        if (classAsCommand || ignored) {
+        boolean unexpanded = !name.endsWith(".streamprocessor")
+                && REFERENCE
+                        .matcher(value)
+                        .results()
+                        .map(reference -> reference.group(1))
+                        .anyMatch(other ->
+                                other.contains(".") || parameters.find(other).isPresent());
+        if (classAsCommand || ignored || unexpanded) {
             throw new IllegalArgumentException(name + "=" + value + " is not supported; see docs/streaming.md");
         }
     }
 
     private Optional<String> find(String... names) {
         honoured.addAll(List.of(names));
-        return Arrays.stream(names)
+        List<String> values = Arrays.stream(names)
                 .flatMap(name -> parameters.find(name).stream())
-                .findFirst();
+                .distinct()
+                .toList();
+        if (values.size() > 1) {
+            throw new IllegalArgumentException(String.join(" and ", names) + " are one setting; give only one of them");
+        }
+        return values.stream().findFirst();
     }
 
     private Optional<Long> number(long least, String... names) {
-        honoured.addAll(List.of(names));
-        return Arrays.stream(names)
-                .filter(name -> find(name).isPresent())
-                .findFirst()
+        return find(names)
+                .flatMap(given -> Arrays.stream(names)
+                        .filter(name -> parameters.find(name).isPresent())
+                        .findFirst())
                 .map(name -> {
                     long value = parameters.getLong(name, least);
                     if (value < least) {

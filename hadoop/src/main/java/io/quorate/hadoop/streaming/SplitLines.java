@@ -2,23 +2,26 @@ package io.quorate.hadoop.streaming;
 
 import io.quorate.api.Bytes;
 import io.quorate.api.RawSplit;
+import io.quorate.hadoop.pairs.FileCuts;
 import io.quorate.hadoop.pairs.SplitStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.PushbackInputStream;
 import java.util.Arrays;
 
-/** The lines that start in a split, as Hadoop's text input would find them. Each is given out with an LF at its end. */
+/** The lines that start in a stretch of a file, as Hadoop's text input would find them. Each is given out with an LF at its end. */
 final class SplitLines {
     private static final int READ_BYTES = 64 * 1024;
     private static final Bytes LINE_FEED = Bytes.of("\n");
     private static final byte[] BYTE_ORDER_MARK = {(byte) 0xEF, (byte) 0xBB, (byte) 0xBF};
 
     private final RawSplit split;
+    private final FileCuts.Stretch stretch;
     private final boolean keepBytes;
     private final LineEnds ends;
 
-    SplitLines(RawSplit split, boolean keepBytes) {
+    SplitLines(RawSplit split, FileCuts.Stretch stretch, boolean keepBytes) {
+        this.stretch = stretch;
         this.split = split;
         this.keepBytes = keepBytes;
         this.ends = new LineEnds(keepBytes);
@@ -26,10 +29,10 @@ final class SplitLines {
 
     void copyTo(Script target) throws IOException, InterruptedException {
         SplitStream file = new SplitStream(split);
-        if (split.offsetBytes() == 0) {
-            copyFromStart(file, split.lengthBytes(), target);
+        if (stretch.offsetBytes() == 0) {
+            copyFromStart(file, stretch.lengthBytes(), target);
         } else {
-            long end = split.offsetBytes() + split.lengthBytes();
+            long end = stretch.offsetBytes() + stretch.lengthBytes();
             seekFirstLine(file, end);
             copy(file, end - file.getPos(), target);
         }
@@ -49,7 +52,7 @@ final class SplitLines {
     }
 
     private void seekFirstLine(SplitStream file, long end) {
-        file.seek(split.offsetBytes() - 1);
+        file.seek(stretch.offsetBytes() - 1);
         int last = 0;
         while (!ends.endsLine(last) && file.getPos() < end) {
             last = file.read();

@@ -15,6 +15,9 @@ public final class StreamingJob implements Job {
     /** The names of the shipped files, with commas between them. */
     public static final String FILES = "stream.files";
 
+    /** A block of HDFS. Scripts that skip a header count on Hadoop's not cutting smaller files. */
+    public static final long USUAL_SPLIT_BYTES = 128 << 20;
+
     @Override
     public Plan plan(Parameters parameters) {
         Settings settings = new Settings(parameters);

@@ -28,7 +28,11 @@ final class WorkingFolder {
     /** Hadoop sets each of these variables in its older spelling too. */
     private static final Map<String, String> OLDER_NAMES = Map.of(
             "mapreduce_job_id", "mapred_job_id",
+            "mapreduce_job_maps", "mapred_map_tasks",
             "mapreduce_job_reduces", "mapred_reduce_tasks",
+            "mapreduce_map_input_file", "map_input_file",
+            "mapreduce_map_input_start", "map_input_start",
+            "mapreduce_map_input_length", "map_input_length",
             "mapreduce_task_id", "mapred_tip_id",
             "mapreduce_task_attempt_id", "mapred_task_id",
             "mapreduce_task_ismap", "mapred_task_is_map",
@@ -89,9 +93,9 @@ final class WorkingFolder {
         }
     }
 
-    /** Of the site's own environment only PATH is passed on. The job's parameters may replace anything. */
+    /** Of the site's own environment only PATH is passed on. The job's parameters may replace anything but what Hadoop sets for each task. */
     SortedMap<String, String> environment(Map<String, String> ofTask) {
-        SortedMap<String, String> variables = new TreeMap<>(ofTask);
+        SortedMap<String, String> variables = new TreeMap<>();
         variables.put("PATH", ".:" + root.resolve("bin") + ":" + ProcessGroup.sitePath());
         OUTPUT_VARIABLES.forEach(
                 name -> variables.put(name, root.resolve("output").toString()));
@@ -102,19 +106,22 @@ final class WorkingFolder {
         variables.put("TZ", TimeZone.getDefault().getID());
         variables.put("PYTHONHASHSEED", "0");
         variables.put("PERL_HASH_SEED", "0");
-        variables.put("mapreduce_task_partition", Integer.toString(context.index()));
         variables.put("mapreduce_job_reduces", Integer.toString(settings.isMapOnly() ? 0 : context.partitions()));
         // Every attempt is the first, of the same job, as in a Hadoop job in Java.
         String kind = Boolean.parseBoolean(ofTask.get("mapreduce_task_ismap")) ? "m" : "r";
-        String task = String.format(Locale.ROOT, "quorate_0001_%s_%06d", kind, context.index());
+        String task = String.format(
+                Locale.ROOT, "quorate_0001_%s_%06d", kind, Integer.valueOf(ofTask.get("mapreduce_task_partition")));
         variables.put("mapreduce_job_id", "job_quorate_0001");
         variables.put("mapreduce_task_id", "task_" + task);
         variables.put("mapreduce_task_attempt_id", "attempt_" + task + "_0");
-        OLDER_NAMES.forEach((name, older) -> variables.put(older, variables.get(name)));
         settings.parameters
                 .asMap()
                 .forEach((name, value) ->
                         variables.put(name.replaceAll("[^A-Za-z0-9]", "_").replaceFirst("^(?=[0-9])", "_"), value));
+        // A parameter can only suggest a number of maps, so a map is told the real one.
+        variables.putAll(ofTask);
+        OLDER_NAMES.forEach((name, older) ->
+                Optional.ofNullable(variables.get(name)).ifPresent(value -> variables.put(older, value)));
         return variables;
     }
 }

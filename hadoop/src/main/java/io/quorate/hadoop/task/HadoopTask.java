@@ -50,12 +50,12 @@ final class HadoopTask extends StatusReporter {
         void run(HadoopTask task) throws Exception;
     }
 
-    private HadoopTask(AdapterContext context, TaskType type) throws IOException {
+    private HadoopTask(AdapterContext context, TaskType type, int number) throws IOException {
         this.context = context;
         setup = JobSetup.of(context);
         configuration = setup.newConfiguration();
         // Every attempt is the first, of the same job: a task may put these into its output.
-        id = new TaskAttemptID("quorate", 1, type, context.index(), 0);
+        id = new TaskAttemptID("quorate", 1, type, number, 0);
         List<Path> classPath = new ArrayList<>();
         try {
             Path root = Files.createTempDirectory(context.folder(), "task").toRealPath();
@@ -72,7 +72,7 @@ final class HadoopTask extends StatusReporter {
         configuration.set(MRJobConfig.TASK_ID, id.getTaskID().toString());
         configuration.set(MRJobConfig.TASK_ATTEMPT_ID, id.toString());
         configuration.setBoolean(MRJobConfig.TASK_ISMAP, type == TaskType.MAP);
-        configuration.setInt(MRJobConfig.TASK_PARTITION, context.index());
+        configuration.setInt(MRJobConfig.TASK_PARTITION, number);
         configuration.set(MRConfig.LOCAL_DIR, files.localFolder.toString());
         // As on a cluster, a cached file is a resource too.
         classPath.add(files.workingFolder);
@@ -83,8 +83,8 @@ final class HadoopTask extends StatusReporter {
     }
 
     /** Runs the job's code, and fails if that has used a file that tasks do not have, whatever it made of the refusal. */
-    static void run(AdapterContext context, TaskType type, Body body) throws Exception {
-        HadoopTask task = new HadoopTask(context, type);
+    static void run(AdapterContext context, TaskType type, int number, Body body) throws Exception {
+        HadoopTask task = new HadoopTask(context, type, number);
         try {
             body.run(task);
             task.finish();

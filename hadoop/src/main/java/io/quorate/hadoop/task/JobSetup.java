@@ -1,31 +1,34 @@
 package io.quorate.hadoop.task;
 
+import io.quorate.api.AdapterContext;
 import io.quorate.api.Context;
 import java.io.ByteArrayInputStream;
 import java.io.DataInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.List;
-import java.util.Map;
-import java.util.stream.Collectors;
 import org.apache.hadoop.io.MD5Hash;
 import org.apache.hadoop.mapred.JobConf;
+import org.apache.hadoop.mapreduce.MRJobConfig;
+import org.apache.hadoop.mapreduce.lib.input.FileInputFormat;
 import org.apache.hadoop.mapreduce.util.ConfigUtil;
 import org.apache.hadoop.security.UserGroupInformation;
 
 /** What a job's tasks in one JVM share, and never change. A job with shipped files has static fields of its own. */
 final class JobSetup {
+    private record Input(List<AdapterContext.InputFile> files, long splitBytes) {}
+
     private static JobSetup instance;
 
     final Description description;
     private final MD5Hash fingerprint;
     private final JobConf configuration;
-    private final Map<String, List<Description.Source>> sources;
+    private Input numbered;
+    private MapNumbers maps;
 
     private JobSetup(byte[] bytes) throws IOException {
         description = Description.read(new DataInputStream(new ByteArrayInputStream(bytes)));
         fingerprint = MD5Hash.digest(bytes);
-        sources = description.sources().stream().collect(Collectors.groupingBy(Description.Source::path));
         ConfigUtil.loadResources();
         configuration = new JobConf();
         description.settings().forEach(configuration::set);
@@ -48,8 +51,19 @@ final class JobSetup {
         return new JobConf(configuration);
     }
 
-    List<Description.Source> sourcesAt(String path) {
-        return sources.getOrDefault(path, List.of());
+    /** The description names the files, and the context knows their lengths. */
+    synchronized MapNumbers maps(AdapterContext context) {
+        // This object may outlive its job, and serve the same code on another dataset.
+        Input input = new Input(context.inputFiles(), context.splitBytes());
+        if (!input.equals(numbered)) {
+            // The driver tells the number of maps only if no file is cut, and a trial must not cut one either.
+            long leastBytes = description.settings().containsKey(MRJobConfig.NUM_MAPS)
+                    ? Long.MAX_VALUE
+                    : configuration.getLong(FileInputFormat.SPLIT_MINSIZE, 1);
+            maps = new MapNumbers(description.sources(), input.files(), Math.max(leastBytes, input.splitBytes()));
+            numbered = input;
+        }
+        return maps;
     }
 
     /** Sixteen bytes that no input is likely to hold, though every site finds the same. */

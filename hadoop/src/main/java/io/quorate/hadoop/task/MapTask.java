@@ -4,6 +4,7 @@ import io.quorate.api.AdapterContext;
 import io.quorate.api.Bytes;
 import io.quorate.api.RawSplit;
 import io.quorate.api.SplitMapper;
+import io.quorate.hadoop.pairs.FileCuts;
 import io.quorate.hadoop.pairs.MapOnly;
 import io.quorate.hadoop.pairs.Pairs;
 import io.quorate.hadoop.pairs.Sorter;
@@ -30,22 +31,28 @@ import org.apache.hadoop.mapreduce.task.TaskAttemptContextImpl;
 /** Runs a Hadoop mapper on a split, and then the combiner, if any, once on all of its sorted output. */
 @SuppressWarnings("unchecked") // The classes come from the configuration, and as in Hadoop a wrong one shows in use.
 final class MapTask implements SplitMapper {
-    private record Input(Description.Source source, RawSplit split, SplitReading reading) {}
+    private record Input(Description.Source source, RawSplit split, FileCuts.Stretch stretch, SplitReading reading) {}
 
     @Override
     public void mapSplit(RawSplit split, AdapterContext context) throws Exception {
-        context.counter(Description.MAPS_COUNTER).increment();
-        MapOnly records = new MapOnly(context, true);
-        for (Description.Source source : JobSetup.of(context).sourcesAt(split.path())) {
-            if (source.splittable() || split.offsetBytes() == 0) {
-                HadoopTask.run(context, TaskType.MAP, task -> {
-                    SplitReading reading = new SplitReading(task.configuration, pathOf(source), source.format(), split);
-                    Optional<RawSplit> content = reading.open();
-                    if (content.isPresent()) {
-                        run(task, new Input(source, content.get(), reading), records);
-                    }
-                });
+        for (MapNumbers.Reading each : JobSetup.of(context).maps(context).readingsOf(split.path())) {
+            Optional<FileCuts.Stretch> stretch = each.cuts().startingIn(split);
+            if (stretch.isEmpty()) {
+                continue;
             }
+            Description.Source source = each.source();
+            context.counter(Description.MAPS_COUNTER).increment();
+            HadoopTask.run(
+                    context, TaskType.MAP, each.numbers().get(stretch.get().number()), task -> {
+                        SplitReading reading =
+                                new SplitReading(task.configuration, pathOf(source), source.format(), split);
+                        Optional<RawSplit> content = reading.open();
+                        if (content.isPresent()) {
+                            FileCuts.Stretch read =
+                                    each.cuts().startingIn(content.get()).orElseThrow();
+                            run(task, new Input(source, content.get(), read, reading));
+                        }
+                    });
         }
     }
 
@@ -53,14 +60,15 @@ final class MapTask implements SplitMapper {
         return new Path(ReadOnlyFileSystem.SCHEME, null, "/" + source.shownPath());
     }
 
-    private static void run(HadoopTask task, Input input, MapOnly records) throws Exception {
+    private static void run(HadoopTask task, Input input) throws Exception {
         JobConf configuration = task.configuration;
         if (configuration.getNumReduceTasks() == 0) {
             PartFormat format = PartFormat.of(task);
             // Hadoop keeps the order, so a header stays on top. With several threads there is none to keep.
             boolean threaded = MultithreadedMapper.class.isAssignableFrom(
                     configuration.getClassByName(input.source().mapper()));
-            records.startReading(configuration.getBoolean(MapOnly.KEEP_ORDER, !threaded));
+            MapOnly records = new MapOnly(
+                    task.context, task.id.getTaskID().getId(), configuration.getBoolean(MapOnly.KEEP_ORDER, !threaded));
             map(task, input, (key, value) -> records.emit(format.encode(key, value)));
             return;
         }
@@ -113,10 +121,7 @@ final class MapTask implements SplitMapper {
         RawSplit split = input.split();
         Path path = pathOf(source);
         FileSplit stretch = new FileSplit(
-                path,
-                split.offsetBytes(),
-                source.splittable() ? split.lengthBytes() : split.fileLengthBytes(),
-                new String[0]);
+                path, input.stretch().offsetBytes(), input.stretch().lengthBytes(), new String[0]);
         task.show(path, split);
         configuration.set(MRJobConfig.MAP_INPUT_FILE, path.toString());
         InputFormat<Object, Object> format =

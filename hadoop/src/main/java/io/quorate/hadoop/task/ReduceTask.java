@@ -14,7 +14,7 @@ import org.apache.hadoop.mapreduce.TaskType;
 final class ReduceTask implements PartitionReducer {
     @Override
     public void reducePartition(Keys keys, AdapterContext context) throws Exception {
-        HadoopTask.run(context, TaskType.REDUCE, task -> {
+        HadoopTask.run(context, TaskType.REDUCE, context.index(), task -> {
             Pairs pairs = Pairs.of(keys);
             PartFormat format = PartFormat.of(task);
             format.startPart();

@@ -94,6 +94,11 @@ final class ScriptRun implements Dataset {
     }
 
     @Override
+    public long splitBytes() {
+        return splitBytes;
+    }
+
+    @Override
     public String path(int file) {
         return names.get(file);
     }

@@ -1,0 +1,79 @@
+package io.quorate.hadoop.streaming;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.zip.GZIPOutputStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Which maps a streaming job has, and what they are told about themselves. */
+@Timeout(120)
+class StreamingMapsTest {
+    private static final String LEAST_SIZE = "mapreduce.input.fileinputformat.split.minsize";
+
+    private ScriptRun run;
+
+    @BeforeEach
+    void prepare(@TempDir Path folder) throws IOException {
+        run = new ScriptRun(folder);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {LEAST_SIZE, "mapred.min.split.size"})
+    void aLeastSplitSizeGivesTheMapperWholeFiles(String name) throws Exception {
+        run.input("a", "header\n1\n2\n3\n4\n").with(name, Long.toString(Long.MAX_VALUE));
+        run.splitBytes = 4;
+        assertThat(run.result("sed 1d", "NONE")).isEqualTo("1\n2\n3\n4\n");
+    }
+
+    @Test
+    void aLongerFileIsCutWhereHadoopCutsIt() throws Exception {
+        run.input("a", "x\n".repeat(31)).with(LEAST_SIZE, "20");
+        run.splitBytes = 7;
+        assertThat(run.result("echo $map_input_start $mapreduce_map_input_length $(wc -l)", "NONE"))
+                .isEqualTo("0 20 10\n20 20 10\n40 22 11\n");
+    }
+
+    @Test
+    void onlyTheMapsThatRunAreNumberedAndCounted() throws Exception {
+        run.input("_SUCCESS", "")
+                .input("a.gz", "")
+                .input("b", "x\n".repeat(8))
+                .input("c/.crc", "?")
+                .input("d", "");
+        try (OutputStream out = new GZIPOutputStream(Files.newOutputStream(run.pathOf("a.gz")))) {
+            out.write("packed\n".getBytes(UTF_8));
+        }
+        run.with("mapred.map.tasks", "9").splitBytes = 8;
+        assertThat(run.result(
+                                "echo $mapreduce_task_partition ${mapreduce_task_id##*_} $mapreduce_job_maps $mapred_map_tasks $(wc -l)",
+                                "NONE")
+                        .lines())
+                .containsExactly("0 000000 4 4 1", "1 000001 4 4 4", "2 000002 4 4 4", "3 000003 4 4 0");
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "mapreduce.job.output.group.comparator.class, org.apache.hadoop.mapred.lib.KeyFieldBasedComparator",
+        "mapred.output.value.groupfn.class, org.apache.hadoop.mapred.lib.KeyFieldBasedComparator",
+        "tmpfiles, rates",
+        "fs.local.block.size, 1073741824",
+        "label, in ${currency}",
+        "mapred.min.split.size, 2"
+    })
+    void aSettingThatWouldMeanSomethingElseInHadoopIsRefused(String name, String value) throws IOException {
+        run.input("a", "x\n").with("currency", "EUR").with(LEAST_SIZE, "1").with(name, value);
+        assertThatThrownBy(() -> run.result("cat", "NONE")).hasMessageContaining(name);
+    }
+}
