@@ -39,7 +39,7 @@ record MapInput(RawSplit split, FileCuts.Stretch stretch, int number, int maps) 
                 "mapreduce_task_ismap", "true",
                 "mapreduce_task_partition", Integer.toString(number),
                 "mapreduce_job_maps", Integer.toString(maps),
-                "mapreduce_map_input_file", split.path(),
+                "mapreduce_map_input_file", "quorate:/" + split.path(),
                 "mapreduce_map_input_start", Long.toString(stretch.offsetBytes()),
                 "mapreduce_map_input_length", Long.toString(stretch.lengthBytes()));
     }

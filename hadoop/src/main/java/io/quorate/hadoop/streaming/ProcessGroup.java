@@ -5,7 +5,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Map;
 import java.util.Objects;
 
 /**
@@ -25,39 +24,12 @@ final class ProcessGroup {
             done
             """;
 
-    /**
-     * The shell exits with 0 only once everything that could write to the command's stdout has closed it. Java would
-     * otherwise cut that stream off when the command exits, in the middle of what its children still write.
-     */
-    private static final String WRAPPER = """
-            exec > >(exec cat)
-            copier=$!
-            bash -c "$quorate_command" || exit
-            %s
-            exec >&-
-            wait $copier
-            """;
-
-    private static final String DISCARD_INPUT = "cat > /dev/null";
-    private static final String REFUSE_INPUT = "if IFS= read -r -n 1 -d '' _; then echo 'The command ended before its"
-            + " input did. If that is intended, add -D " + Settings.UNREAD_INPUT + "=true' >&2; exit 1; fi";
-
-    /** Any stage of a pipeline fails it, except by SIGPIPE, with which a later stage says that it has enough. */
-    private static final String CHECK_STAGES =
-            "\n\nfor s in \"${PIPESTATUS[@]}\"; do case $s in 0|141) ;; *) exit $s;; esac; done; exit $s";
-
     final Process leader;
     private final Process guard;
 
     /** The launch file is written, since arguments and variables would be spoilt by a site whose locale is not UTF-8. */
-    ProcessGroup(String command, Map<String, String> variables, boolean allowUnreadInput, Path launch, Path folder)
-            throws IOException {
-        StringBuilder text = new StringBuilder();
-        variables.forEach((name, value) ->
-                text.append("export ").append(quoted(name + "=" + value)).append('\n'));
-        text.append("quorate_command=").append(quoted(command + CHECK_STAGES)).append('\n');
-        Files.writeString(launch, text + WRAPPER.formatted(allowUnreadInput ? DISCARD_INPUT : REFUSE_INPUT), UTF_8);
-
+    ProcessGroup(String launcher, Path launch, Path folder) throws IOException {
+        Files.writeString(launch, launcher, UTF_8);
         guard = bare(new ProcessBuilder("setsid", "bash", "-c", GUARD))
                 .redirectOutput(ProcessBuilder.Redirect.DISCARD)
                 .redirectError(ProcessBuilder.Redirect.DISCARD)
@@ -88,10 +60,6 @@ final class ProcessGroup {
         builder.environment().clear();
         builder.environment().put("PATH", sitePath());
         return builder;
-    }
-
-    private static String quoted(String word) {
-        return "'" + word.replace("'", "'\\''") + "'";
     }
 
     /** Leaves the streams open, so that what was written can still be read. May be called again. */

@@ -79,9 +79,8 @@ final class Script implements AutoCloseable {
         try {
             folder = new WorkingFolder(context, settings, role);
             processes = new ProcessGroup(
-                    command,
-                    folder.environment(variables),
-                    settings.allowUnreadInput,
+                    Shell.launcher(
+                            command, folder.environment(variables), settings.allowUnreadInput, folder.failedStages()),
                     folder.launchFile(),
                     folder.path());
         } catch (IOException e) {
@@ -133,16 +132,25 @@ final class Script implements AutoCloseable {
         int status = processes.leader.waitFor();
         errors.finish();
         checkLimits();
-        if (status > SIGNALS) {
-            throw failure(
-                    ProcessFailure.Kind.KILLED, "ended with " + status + ", as after signal " + (status - SIGNALS));
-        }
+        int ofStage;
         try {
+            ofStage = folder.worstStage();
+            int worst = Math.max(status, ofStage);
+            if (worst > SIGNALS) {
+                throw failure(
+                        ProcessFailure.Kind.KILLED, "ended with " + worst + ", as after signal " + (worst - SIGNALS));
+            }
             folder.unservedAccess().ifPresent(what -> {
                 throw failure(ProcessFailure.Kind.EXITED, what);
             });
         } catch (IOException e) {
             throw context.machineTrouble(e);
+        }
+        if (ofStage != 0) {
+            throw failure(
+                    ProcessFailure.Kind.EXITED,
+                    "exited with " + ofStage + " in a stage of a pipeline. If that stage may fail, as grep does when it"
+                            + " finds nothing, write it as (STAGE || true)");
         }
         if (status != 0) {
             throw failure(ProcessFailure.Kind.EXITED, "exited with " + status);

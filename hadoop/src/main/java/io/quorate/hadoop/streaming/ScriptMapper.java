@@ -33,11 +33,11 @@ final class ScriptMapper implements SplitMapper {
         if (settings.isMapOnly()) {
             map(input, context, new MapOnly(context, input.number(), settings.keepOrder)::emit);
         } else if (settings.combiner.isEmpty()) {
-            map(input, context, intoPairs(context::emit));
+            map(input, context, intoPairs(settings.mapOutput, context::emit));
         } else {
             try (Sorter sorter = new Sorter(
                     context, settings.sortFields.map(KeyOrder.class::cast).orElse(KeyOrder.BYTES))) {
-                map(input, context, intoPairs(sorter::add));
+                map(input, context, intoPairs(settings.mapOutput, sorter::add));
                 Pairs pairs = sorter.sorted();
                 // As in Hadoop, no combiner is started for nothing.
                 if (!pairs.next()) {
@@ -49,21 +49,22 @@ final class ScriptMapper implements SplitMapper {
                         input.variables(),
                         settings,
                         context,
-                        intoPairs(context::emit))) {
+                        // In Hadoop a combiner is a reducer, so its lines are cut as a reducer's are.
+                        intoPairs(settings.reduceOutput, context::emit))) {
                     ScriptReducer.feed(pairs, settings.reduceInputSeparator, combiner);
                 }
             }
         }
     }
 
-    private Consumer<Bytes> intoPairs(BiConsumer<Bytes, Bytes> sink) {
+    private static Consumer<Bytes> intoPairs(KeySplitter splitter, BiConsumer<Bytes, Bytes> sink) {
         Bytes key = new Bytes();
         Bytes value = new Bytes();
         return line -> {
-            int keyEnd = settings.mapOutput.keyEnd(line);
+            int keyEnd = splitter.keyEnd(line);
             sink.accept(
                     key.viewPart(line, 0, keyEnd),
-                    value.viewPart(line, settings.mapOutput.valueStart(line, keyEnd), line.length()));
+                    value.viewPart(line, splitter.valueStart(line, keyEnd), line.length()));
         };
     }
 

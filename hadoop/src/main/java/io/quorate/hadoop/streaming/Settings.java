@@ -118,6 +118,10 @@ final class Settings {
 
     /** Every site would ignore a setting alike, so one of Hadoop's is refused unless it is known to do no harm. */
     private void refuseIfIgnored(String name, String value) {
+        if (Shell.reserves(Shell.variableFor(name))) {
+            throw new IllegalArgumentException("a command would not see the parameter " + name
+                    + ", since its shell sets that variable. Rename it");
+        }
         boolean classAsCommand =
                 name.endsWith(".streamprocessor") && value.matches("aggregate|org\\.apache\\.hadoop\\.\\S+");
         boolean ignored = HADOOPS.matcher(name).matches()

@@ -76,6 +76,20 @@ final class WorkingFolder {
         return root.resolve("launch");
     }
 
+    Path failedStages() {
+        return root.resolve("stages");
+    }
+
+    /** Once the command has ended: the highest status with which a stage of its pipelines has failed, or 0. */
+    int worstStage() throws IOException {
+        if (!Files.exists(failedStages())) {
+            return 0;
+        }
+        try (Stream<String> statuses = Files.lines(failedStages())) {
+            return statuses.mapToInt(Integer::parseInt).max().orElseThrow(() -> new IOException("the disk is full"));
+        }
+    }
+
     /** Once the command has ended: what it did that would have had an effect in Hadoop and had none here, if anything. */
     Optional<String> unservedAccess() throws IOException {
         Path calls = root.resolve("bin/calls");
@@ -114,10 +128,7 @@ final class WorkingFolder {
         variables.put("mapreduce_job_id", "job_quorate_0001");
         variables.put("mapreduce_task_id", "task_" + task);
         variables.put("mapreduce_task_attempt_id", "attempt_" + task + "_0");
-        settings.parameters
-                .asMap()
-                .forEach((name, value) ->
-                        variables.put(name.replaceAll("[^A-Za-z0-9]", "_").replaceFirst("^(?=[0-9])", "_"), value));
+        settings.parameters.asMap().forEach((name, value) -> variables.put(Shell.variableFor(name), value));
         // A parameter can only suggest a number of maps, so a map is told the real one.
         variables.putAll(ofTask);
         OLDER_NAMES.forEach((name, older) ->

@@ -135,7 +135,8 @@ class StreamingTest {
         run.input("in/a", "x\n").with("my.setting", "it's é");
         assertThat(System.getenv()).containsKey("HOME");
         String variables = run.result("cat >/dev/null; env", "NONE");
-        assertThat(variables.lines()).contains("my_setting=it's é", "mapreduce_map_input_file=in/a", "LC_ALL=C.UTF-8");
+        assertThat(variables.lines())
+                .contains("my_setting=it's é", "mapreduce_map_input_file=quorate:/in/a", "LC_ALL=C.UTF-8");
         System.getenv().keySet().stream()
                 .filter(name -> !name.matches("PATH|HOME|PWD|SHLVL|_|TZ|LC_ALL|TMPDIR|PYTHONHASHSEED"))
                 .forEach(name -> assertThat(variables.lines()).noneMatch(line -> line.startsWith(name + "=")));

@@ -1,0 +1,89 @@
+package io.quorate.hadoop.streaming;
+
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.regex.Pattern;
+
+/** The text with which Bash runs a command. */
+final class Shell {
+    /** Bash sets these variables itself, and so does the text below. */
+    private static final Pattern RESERVED =
+            Pattern.compile("BASH(OPTS|PID|_.*)?|COMP_WORDBREAKS|DIRSTACK|EPOCH(REALTIME|SECONDS)"
+                    + "|E?UID|FUNCNAME|GROUPS|HISTCMD|IFS|LINENO|(OLD)?PWD|OPT(ARG|ERR|IND)|PIPESTATUS|PPID|PS[0-4]|S?RANDOM"
+                    + "|SECONDS|SHELLOPTS|SHLVL|_|quorate_shell_.*");
+
+    /**
+     * The shell exits with 0 only once everything that could write to the command's stdout has closed it. Java would
+     * otherwise cut that stream off when the command exits, in the middle of what its children still write.
+     */
+    private static final String WRAPPER = """
+            exec > >(exec cat)
+            quorate_shell_copier=$!
+            bash -c %s || exit
+            [ ! -e %s ] || exit 1
+            %s
+            exec >&-
+            wait $quorate_shell_copier
+            """;
+
+    private static final String DISCARD_INPUT = "cat > /dev/null";
+    private static final String REFUSE_INPUT = "if IFS= read -r -n 1 -d '' _; then echo 'The command ended before its"
+            + " input did. If that is intended, add -D " + Settings.UNREAD_INPUT + "=true' >&2; exit 1; fi";
+
+    /**
+     * Notes the status of each stage of a pipeline that fails, except by SIGPIPE, with which a later stage says that it
+     * has enough. It changes no status, as {@code pipefail} would: {@code sort | head && next} must not depend on timing.
+     *
+     * <p>DEBUG runs before every command, in functions and subshells too, and looks at all but the last stage of the
+     * pipeline before. A function or subshell may end with a pipeline, so RETURN and EXIT look too. ERR adds a last stage whose
+     * status the command does not test. The last argument of {@code check} only preserves {@code $_}.
+     */
+    private static final String CHECK_STAGES = """
+            quorate_shell_check() {
+              while (( $# > 2 )); do
+                case $1 in 0|141) ;; *) builtin echo "$1" >> %s || kill -KILL 0;; esac
+                shift
+              done
+              if (( BASHPID != quorate_shell_pid )); then
+                quorate_shell_pid=$BASHPID
+                trap 'quorate_shell_check "${PIPESTATUS[@]}" "$_"' EXIT
+              fi
+            }
+            quorate_shell_pid=$BASHPID
+            trap 'case ${#PIPESTATUS[@]} in 1) ;; *) quorate_shell_check "${PIPESTATUS[@]}" 0 "$_";; esac' ERR
+            set -o functrace
+            trap 'case ${#PIPESTATUS[@]} in 1) ;; *) quorate_shell_check "${PIPESTATUS[@]}" "$_";; esac' RETURN
+            trap 'case ${#PIPESTATUS[@]}:$BASHPID in "1:$quorate_shell_pid") ;; *) quorate_shell_check "${PIPESTATUS[@]}" "$_";; esac' DEBUG
+            %s
+
+            exit
+            """;
+
+    private Shell() {}
+
+    static String variableFor(String parameter) {
+        return parameter.replaceAll("[^A-Za-z0-9]", "_").replaceFirst("^(?=[0-9])", "_");
+    }
+
+    /** Whether a command would find another value in this variable than it was given. */
+    static boolean reserves(String variable) {
+        return RESERVED.matcher(variable).matches();
+    }
+
+    /** @param failedStages gets a line with the status of each stage that has failed */
+    static String launcher(String command, Map<String, String> variables, boolean allowUnreadInput, Path failedStages) {
+        StringBuilder text = new StringBuilder();
+        variables.forEach((name, value) ->
+                text.append("export ").append(quoted(name + "=" + value)).append('\n'));
+        String checked = CHECK_STAGES.formatted(quoted(failedStages.toString()), command);
+        return text
+                + WRAPPER.formatted(
+                        quoted(checked),
+                        quoted(failedStages.toString()),
+                        allowUnreadInput ? DISCARD_INPUT : REFUSE_INPUT);
+    }
+
+    private static String quoted(String word) {
+        return "'" + word.replace("'", "'\\''") + "'";
+    }
+}
