@@ -13,6 +13,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BooleanSupplier;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -116,6 +117,21 @@ class OwnJobsIT {
                 "the script's processes are gone",
                 () -> lab.processes().stream()
                         .noneMatch(process -> Lab.commandLine(process).contains(marker)));
+    }
+
+    /** The process has lost its parent, so it is no descendant of the task's JVM. */
+    @Test
+    @Execution(CONCURRENT)
+    void cancellingAJobEndsWhatItsScriptPutInTheBackground() {
+        String marker = lab.home() + "/orphan";
+        String script = "( (exec -a " + marker + " sleep 600) >/dev/null 2>&1 & ); sleep 600";
+        BooleanSupplier alive = () -> lab.processes().stream()
+                .anyMatch(process -> Lab.commandLine(process).startsWith(marker));
+        lab.run("submit own-cancelled --input own-numbers --detach --mapper %s", script)
+                .expect(0);
+        Lab.awaitUntil("the script has started its process", alive);
+        lab.run("cancel own-cancelled").expect(0);
+        Lab.awaitUntil("that process is gone", () -> !alive.getAsBoolean());
     }
 
     @Test

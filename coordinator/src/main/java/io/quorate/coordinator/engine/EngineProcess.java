@@ -83,7 +83,8 @@ final class EngineProcess {
         if (!isRunning()) {
             return;
         }
-        List<ProcessHandle> descendants = handle.descendants().toList();
+        List<ProcessHandle> descendants =
+                handle.descendants().filter(process -> !isGuard(process)).toList();
         handle.destroy();
         long deadline = System.nanoTime() + grace.toNanos();
         while (isRunning() && System.nanoTime() - deadline < 0) {
@@ -96,6 +97,11 @@ final class EngineProcess {
         while (isRunning() || (handle.isAlive() && System.nanoTime() - reapedByNanos < 0)) {
             Thread.sleep(POLL_MILLIS);
         }
+    }
+
+    /** A streaming command's guard ends the command's whole session, and then itself, once its JVM is gone. */
+    private static boolean isGuard(ProcessHandle process) {
+        return process.info().commandLine().orElse("").endsWith(" quorate-guard");
     }
 
     private static EngineProcess start(EngineSettings settings) throws IOException, InterruptedException {

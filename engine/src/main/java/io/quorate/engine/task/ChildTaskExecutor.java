@@ -247,9 +247,14 @@ final class ChildTaskExecutor implements TaskExecutor, Closeable {
         killed = true;
         Process running = child;
         if (running != null) {
-            running.descendants().forEach(ProcessHandle::destroyForcibly);
+            running.descendants().filter(process -> !isGuard(process)).forEach(ProcessHandle::destroyForcibly);
             running.destroyForcibly();
         }
+    }
+
+    /** A streaming command's guard ends the command's whole session, and then itself, once its JVM is gone. */
+    private static boolean isGuard(ProcessHandle process) {
+        return process.info().commandLine().orElse("").endsWith(" quorate-guard");
     }
 
     /** Ends whatever the tasks of the child with this folder have started and left running. */

@@ -24,13 +24,16 @@ final class ProcessGroup {
             done
             """;
 
+    /** The engine and the coordinator know the guard by this last argument, and spare it when they kill its JVM. */
+    private static final String GUARD_NAME = "quorate-guard";
+
     final Process leader;
     private final Process guard;
 
     /** The launch file is written, since arguments and variables would be spoilt by a site whose locale is not UTF-8. */
     ProcessGroup(String launcher, Path launch, Path folder) throws IOException {
         Files.writeString(launch, launcher, UTF_8);
-        guard = bare(new ProcessBuilder("setsid", "bash", "-c", GUARD))
+        guard = bare(new ProcessBuilder("setsid", "bash", "-c", GUARD, GUARD_NAME))
                 .redirectOutput(ProcessBuilder.Redirect.DISCARD)
                 .redirectError(ProcessBuilder.Redirect.DISCARD)
                 .start();
