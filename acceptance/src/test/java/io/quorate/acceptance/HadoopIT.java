@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.SoftAssertions.assertSoftly;
 import static org.junit.jupiter.api.parallel.ExecutionMode.CONCURRENT;
 
+import com.google.common.collect.Maps;
 import com.google.gson.JsonObject;
 import io.quorate.acceptance.hadoop.Catalogue;
 import io.quorate.acceptance.hadoop.CopyLines;
@@ -11,6 +12,7 @@ import io.quorate.acceptance.hadoop.Documents;
 import io.quorate.acceptance.hadoop.Formats;
 import io.quorate.acceptance.hadoop.Habits;
 import io.quorate.acceptance.hadoop.Numbering;
+import io.quorate.acceptance.hadoop.Publishing;
 import io.quorate.acceptance.hadoop.Shop;
 import io.quorate.acceptance.hadoop.SideFiles;
 import io.quorate.acceptance.hadoop.Tuned;
@@ -44,6 +46,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 @Order(55)
 class HadoopIT {
     private static final Path JAR = JobJar.pack("hadoop");
+    private static final String HADOOP_JARS = Checkout.ROOT.resolve("cli/target/lib/hadoop") + "/*";
 
     /** Two or three splits a file, so that records straddle them. */
     private static final String SMALL_SPLITS = "mapreduce.input.fileinputformat.split.maxsize=150000";
@@ -72,11 +75,15 @@ class HadoopIT {
 
     private static String onLocalRunner(Class<?> driver, List<String> arguments)
             throws IOException, InterruptedException {
-        List<String> command = new ArrayList<>(List.of(
-                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
-                "-cp",
-                JAR + ":" + Checkout.ROOT.resolve("cli/target/lib/hadoop") + "/*",
-                driver.getName(),
+        return onLocalRunner(List.of(JAR + ":" + HADOOP_JARS, driver.getName()), arguments);
+    }
+
+    private static String onLocalRunner(List<String> classPathAndClass, List<String> arguments)
+            throws IOException, InterruptedException {
+        List<String> command = new ArrayList<>(
+                List.of(Path.of(System.getProperty("java.home"), "bin", "java").toString(), "-cp"));
+        command.addAll(classPathAndClass);
+        command.addAll(List.of(
                 "-Dmapreduce.client.completion.pollinterval=20",
                 "-Dmapreduce.task.io.sort.mb=16",
                 "-Dhadoop.tmp.dir=" + lab.file("hadoop-tmp"),
@@ -135,6 +142,46 @@ class HadoopIT {
                 "hadoop --timeout 4m documents %s %s %s %s",
                 JAR, Documents.class.getName(), input, lab.file("documents-out"));
         assertThat(run.expect(0).out()).contains("part-m-00000 second").isEqualTo(expected);
+    }
+
+    @Test
+    @Execution(CONCURRENT)
+    void aJobsOwnSettingsResourcesAndPartsAreWhereHadoopHasThem() throws IOException, InterruptedException {
+        Path resources = lab.write("resources", Maps.toMap(Publishing.RESOURCES, name -> "7"));
+        Path jar = Files.copy(JAR, lab.file("publishing.jar"));
+        runJdkTool("jar", "uf", jar.toString(), "-C", resources.toString(), ".");
+        Path input = lab.write("unpublished", Map.of("a", "x\n"));
+        String driver = Publishing.class.getName();
+        String expected = onLocalRunner(
+                List.of(HADOOP_JARS, "org.apache.hadoop.util.RunJar", jar.toString(), driver),
+                List.of(
+                        input.toString(),
+                        lab.file("draft-expected").toString(),
+                        lab.file("published-expected").toString()));
+        assertThat(expected).contains("two.rate\t7").doesNotContain("unset", "absent");
+
+        String command = "hadoop --timeout 4m publishing %s %s %s %s";
+        assertThat(lab.run(command, jar, driver, input, lab.file("draft"))
+                        .expect(0)
+                        .out())
+                .isEqualTo(expected);
+        // The repeat finds its own parts in the folder.
+        assertThat(lab.run(command + " %s", jar, driver, input, lab.file("draft"), lab.file("published"))
+                        .expect(0)
+                        .out())
+                .isEqualTo(expected);
+        lab.run("verify %s", lab.file("published")).expect(0);
+    }
+
+    @Test
+    @Execution(CONCURRENT)
+    void aDriverFindsTheDatasetThatItsMapsWroteByHadoopsNames() {
+        Path input = lab.write("relayed", Map.of("a", "one\n"));
+        String command = "hadoop --timeout 4m relayed %s %s -D between=quorate:/relay %s %s";
+        assertThat(lab.run(command, JAR, Documents.class.getName(), input, lab.file("relayed-out"))
+                        .expect(0)
+                        .out())
+                .contains("part-m-00000 second");
     }
 
     /** The job leaves some of the dataset's files out, and reads one twice. */

@@ -3,6 +3,7 @@ package io.quorate.cli;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import io.quorate.client.QuorateException;
+import io.quorate.client.ResultFolder;
 import io.quorate.hadoop.launch.Backend;
 import io.quorate.hadoop.launch.Launcher;
 import io.quorate.hadoop.launch.Step;
@@ -78,6 +79,11 @@ abstract class DriverRun implements Backend {
     public final Result run(Step step) throws IOException {
         try {
             Result result = runStep(step);
+            if (result.failure().isEmpty()
+                    && step.output().orElse(null) instanceof Step.Folder folder
+                    && folder.ofMaps()) {
+                ResultFolder.nameAsPartsOfMaps(folder.path());
+            }
             result.failure().ifPresent(reason -> note(new QuorateException(QuorateException.Kind.NO_RESULT, reason)));
             return result;
         } catch (QuorateException e) {

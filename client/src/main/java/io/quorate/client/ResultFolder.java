@@ -37,6 +37,25 @@ public final class ResultFolder {
         return String.format(Locale.ROOT, "part-r-%05d", index);
     }
 
+    private static String nameOfMapsPart(int index) {
+        return partName(index).replace("-r-", "-m-");
+    }
+
+    /** Gives the parts the names that Hadoop gives those of a job without reducers. The folder still verifies. */
+    public static void nameAsPartsOfMaps(Path folder) {
+        try (FolderLock unused = FolderLock.take(folder)) {
+            for (int index = 0; Files.exists(folder.resolve(partName(index))); index++) {
+                Files.move(
+                        folder.resolve(partName(index)),
+                        folder.resolve(nameOfMapsPart(index)),
+                        StandardCopyOption.ATOMIC_MOVE);
+            }
+            sync(folder);
+        } catch (IOException e) {
+            throw QuorateException.refused("write to " + folder, e);
+        }
+    }
+
     /** Checks the receipt against the federation's keys, and every byte against the receipt. Uses no network. */
     public static Outcome verify(Notary notary, Path folder) {
         if (!Files.isDirectory(folder)) {
@@ -50,7 +69,7 @@ public final class ResultFolder {
             Set<String> extra = names(folder);
             List<Part> parts = outcome.parts();
             for (int index = 0; index < parts.size(); index++) {
-                String name = partName(index);
+                String name = extra.contains(nameOfMapsPart(index)) ? nameOfMapsPart(index) : partName(index);
                 if (!extra.remove(name) || !Files.isRegularFile(folder.resolve(name))) {
                     throw unverified(folder, name + " is missing");
                 }
@@ -82,6 +101,12 @@ public final class ResultFolder {
         Set<String> names = names(folder);
         Set<String> ours = new HashSet<>(List.of(RECEIPT, SUCCESS));
         IntStream.range(0, outcome.parts().size()).forEach(index -> ours.add(partName(index)));
+        List<Integer> renamed = IntStream.range(
+                        0, names.contains(RECEIPT) ? outcome.parts().size() : 0)
+                .filter(index -> names.contains(nameOfMapsPart(index)))
+                .boxed()
+                .toList();
+        renamed.forEach(index -> ours.add(nameOfMapsPart(index)));
         boolean foreignFiles = names.stream()
                 .anyMatch(name -> !ours.contains(name) && !name.startsWith(TEMPORARY) && !name.startsWith("."));
         boolean foreignResult = names.contains(RECEIPT)
@@ -94,6 +119,12 @@ public final class ResultFolder {
         // From here until the end, the folder must not look complete, even after a crash.
         Files.deleteIfExists(folder.resolve(SUCCESS));
         sync(folder);
+        for (int index : renamed) {
+            Files.move(
+                    folder.resolve(nameOfMapsPart(index)),
+                    folder.resolve(partName(index)),
+                    StandardCopyOption.ATOMIC_MOVE);
+        }
         for (String name : names) {
             if (name.startsWith(TEMPORARY)) {
                 Files.delete(folder.resolve(name));

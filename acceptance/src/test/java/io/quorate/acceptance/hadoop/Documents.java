@@ -30,10 +30,12 @@ public final class Documents extends Mapper<Object, Text, Text, Text> {
             job.setMapperClass(Documents.class);
             job.setNumReduceTasks(0);
             FileInputFormat.addInputPath(job, parts);
-            FileOutputFormat.setOutputPath(job, new Path(arguments[1], name));
+            String usual = arguments[1] + "/" + name;
+            Path output = new Path(name.equals("first") ? configuration.get("between", usual) : usual);
+            FileOutputFormat.setOutputPath(job, output);
             job.waitForCompletion(false);
             System.out.println(job.getConfiguration().get(FileInputFormat.NUM_INPUT_FILES));
-            parts = new Path(arguments[1], name + "/part-m-*");
+            parts = new Path(output, "part-m-*");
         }
         FileSystem files = FileSystem.get(configuration);
         for (FileStatus part : files.globStatus(parts)) {

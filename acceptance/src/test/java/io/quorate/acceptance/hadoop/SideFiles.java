@@ -137,6 +137,7 @@ public final class SideFiles extends Mapper<LongWritable, Text, Text, Text> {
                 "job-name",
                 "job.name",
                 task -> task.settings().get("mapreduce.job." + "NAME".toLowerCase(Locale.ROOT)));
+        unserved("credentials", "fs.s3a.rate", task -> task.settings().get("fs.s3a.rate"));
         unserved("files-option", "tmpfiles", task -> task.settings().get("tmpfiles"));
         unserved("multiple-outputs", "outputdir", Probe::multipleOutputs);
     }

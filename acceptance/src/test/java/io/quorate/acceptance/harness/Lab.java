@@ -165,7 +165,7 @@ public final class Lab {
 
     public static String joinParts(Path result) {
         try (Stream<Path> files = Files.list(result)) {
-            return files.filter(file -> file.getFileName().toString().startsWith("part-r-"))
+            return files.filter(file -> file.getFileName().toString().startsWith("part-"))
                     .sorted()
                     .map(Lab::read)
                     .collect(Collectors.joining());

@@ -1,14 +1,9 @@
 package io.quorate.hadoop.driver;
 
 import io.quorate.hadoop.settings.FrameworkSettings;
-import java.lang.reflect.Field;
-import java.util.HashSet;
 import java.util.Map;
-import java.util.Set;
 import java.util.regex.Pattern;
 import org.apache.hadoop.conf.Configuration;
-import org.apache.hadoop.mapreduce.MRConfig;
-import org.apache.hadoop.mapreduce.MRJobConfig;
 
 /**
  * Refuses a job that has changed a setting of Hadoop's framework, unless that is known to be honoured or harmless.
@@ -37,12 +32,11 @@ final class IgnoredSettings {
         defaults.addResource("mapred-default.xml");
         defaults.setAllowNullValueProperties(true);
         defaults.set("mapreduce.output.basename", "part");
-        Set<String> constants = namesIn(MRJobConfig.class, MRConfig.class);
         for (Map.Entry<String, String> setting : changed.entrySet()) {
             String name = setting.getKey();
             String usual = defaults.getRaw(name);
             if ((usual != null
-                            || constants.contains(name)
+                            || (name.startsWith("mapred") && HadoopsNames.OF_FRAMEWORK.contains(name))
                             || UNLISTED.matcher(name).matches())
                     && !setting.getValue().strip().equals(usual)
                     && !HONOURED.matcher(name).matches()
@@ -51,21 +45,5 @@ final class IgnoredSettings {
                         + ", which Quorate would ignore though it can change a result,");
             }
         }
-    }
-
-    private static Set<String> namesIn(Class<?>... interfaces) {
-        Set<String> names = new HashSet<>();
-        for (Class<?> type : interfaces) {
-            for (Field field : type.getFields()) {
-                try {
-                    if (field.get(null) instanceof String name && name.startsWith("mapred")) {
-                        names.add(name);
-                    }
-                } catch (IllegalAccessException e) {
-                    throw new IllegalStateException("the constants of an interface are public", e);
-                }
-            }
-        }
-        return names;
     }
 }

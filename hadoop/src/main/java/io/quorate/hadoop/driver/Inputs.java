@@ -222,7 +222,7 @@ final class Inputs {
             }
             add(
                     file,
-                    DatasetFileSystem.Place.of(file.path()).path(),
+                    session.storedPath(DatasetFileSystem.Place.of(file.path())),
                     file.path().toUri().getPath().substring(1));
         }
         return new Step.Dataset(DatasetFileSystem.Place.of(found.get(0).path()).dataset());
@@ -248,7 +248,7 @@ final class Inputs {
     }
 
     private static java.nio.file.Path localPath(Found file) {
-        return DriverFileSystem.stored(java.nio.file.Path.of(file.path().toUri().getPath()));
+        return java.nio.file.Path.of(file.path().toUri().getPath());
     }
 
     private void add(Found file, String inDataset, String shown) {

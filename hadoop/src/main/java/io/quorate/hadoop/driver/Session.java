@@ -24,7 +24,7 @@ public final class Session {
     private final Backend backend;
     private final Map<String, NavigableMap<String, Long>> datasets = new ConcurrentHashMap<>();
     private final Map<Path, Integer> stepsByOutput = new HashMap<>();
-    private final Set<Path> outputsOfMaps = ConcurrentHashMap.newKeySet();
+    private final Set<String> datasetsOfMaps = ConcurrentHashMap.newKeySet();
     private int steps;
 
     private Session(Program program, Backend backend) {
@@ -46,17 +46,25 @@ public final class Session {
     /** Takes no lock, since Hadoop may list files on other threads while a job is translated. */
     Optional<NavigableMap<String, Long>> filesOf(String dataset) {
         return Optional.ofNullable(datasets.computeIfAbsent(
-                dataset, name -> backend.filesOf(name).map(TreeMap::new).orElse(null)));
+                dataset,
+                name -> backend.filesOf(name).map(files -> shown(name, files)).orElse(null)));
+    }
+
+    /** A dataset's parts are always called {@code part-r-}. The driver whose maps wrote them sees Hadoop's names. */
+    private NavigableMap<String, Long> shown(String dataset, Map<String, Long> files) {
+        NavigableMap<String, Long> shown = new TreeMap<>();
+        files.forEach((path, length) ->
+                shown.put(datasetsOfMaps.contains(dataset) ? path.replace("part-r-", "part-m-") : path, length));
+        return shown;
+    }
+
+    String storedPath(DatasetFileSystem.Place place) {
+        return datasetsOfMaps.contains(place.dataset()) ? place.path().replace("part-m-", "part-r-") : place.path();
     }
 
     /** Which of this driver's jobs last wrote the folder. */
     synchronized Optional<Integer> stepThatWrote(Path folder) {
         return Optional.ofNullable(stepsByOutput.get(folder));
-    }
-
-    /** Whether a job without reducers last wrote the folder. Takes no lock, as {@link #filesOf} does not. */
-    boolean isOutputOfMaps(Path folder) {
-        return folder != null && outputsOfMaps.contains(folder.normalize());
     }
 
     /** One at a time, so that a repeated command gives its jobs the same numbers. */
@@ -66,10 +74,9 @@ public final class Session {
             Backend.Result result = backend.run(step);
             if (step.output().orElse(null) instanceof Step.Folder folder) {
                 stepsByOutput.put(folder.path(), step.number());
-                outputsOfMaps.remove(folder.path());
-                if (job.getNumReduceTasks() == 0) {
-                    outputsOfMaps.add(folder.path());
-                }
+            } else if (step.output().orElse(null) instanceof Step.Dataset dataset && job.getNumReduceTasks() == 0) {
+                datasetsOfMaps.add(dataset.name());
+                datasets.remove(dataset.name());
             }
             return result;
         } catch (Unsupported e) {

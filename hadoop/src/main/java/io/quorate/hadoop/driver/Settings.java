@@ -1,5 +1,6 @@
 package io.quorate.hadoop.driver;
 
+import io.quorate.hadoop.settings.FrameworkSettings;
 import io.quorate.hadoop.task.CodeSearch;
 import java.io.IOException;
 import java.util.Map;
@@ -22,14 +23,16 @@ final class Settings {
     /** Places, accounts and clusters; what the description says in another way; and the name, which often holds a time. */
     private static final Pattern INCIDENTAL = Pattern.compile(String.join(
             "|",
-            // Narrowly, since a job's own setting that is dropped would silently take its default.
-            "fs\\.(defaultFS|[^.]+\\.impl.*)",
-            "fs\\.(AbstractFileSystem|s3[an]?|azure|abfs|adl|gs|oss|cosn|obs|swift|s?ftp|viewfs|permissions|trash)\\..*",
-            "(mapred\\.queue|hadoop\\.(security|http))\\..*",
-            "hadoop\\.tmp\\.dir|tmpfiles|tmpjars",
-            "mapreduce\\.(client|local|jobtracker|cluster|framework|input\\.multipleinputs)\\..*",
-            "mapreduce\\.job\\.(jar|name|id|dir|maps|working\\.dir|user\\.name|submithost.*|cache\\..*|classpath\\..*)",
+            "fs\\.(defaultFS|(file|quorate)\\.impl)|hadoop\\.tmp\\.dir|tmpfiles|tmpjars|mapred\\.queue\\..*\\.acl-.*",
+            "mapreduce\\.input\\.multipleinputs\\.dir\\.(formats|mappers)",
+            "mapreduce\\.job\\.(jar|name|id|dir|maps|working\\.dir|user\\.name|submithost(name|address))",
             "mapreduce\\.input\\.fileinputformat\\.inputdir|mapreduce\\.output\\.fileoutputformat\\.outputdir"));
+
+    /** These are incidental too, but only the names that Hadoop has. A job's own that is dropped would take its default. */
+    private static final Pattern INCIDENTAL_IF_HADOOPS = Pattern.compile(String.join(
+            "|",
+            "fs\\.([^.]+\\.impl.*|(AbstractFileSystem|permissions|trash)\\..*)|hadoop\\.(security|http)\\..*",
+            "mapreduce\\.(client|local|jobtracker|cluster|framework|job\\.(cache|classpath))\\..*"));
 
     /** Each link of a chain has a whole configuration in here, often a copy of the job's. */
     private static final Pattern NESTED =
@@ -54,15 +57,19 @@ final class Settings {
         SortedMap<String, String> settings = new TreeMap<>();
         for (Map.Entry<String, String> each : configuration) {
             String name = each.getKey();
-            if (!INCIDENTAL.matcher(name).matches()
-                    && !Configuration.isDeprecated(name)
-                    && !isDefault(configuration, name)) {
+            if (!isDefault(configuration, name) && !Configuration.isDeprecated(name) && !isIncidental(name)) {
                 settings.put(
                         name,
                         NESTED.matcher(name).matches() ? nested(configuration, each.getValue()) : each.getValue());
             }
         }
         return settings;
+    }
+
+    private static boolean isIncidental(String name) {
+        return INCIDENTAL.matcher(name).matches()
+                || FrameworkSettings.mayHoldCredentials(name)
+                || (INCIDENTAL_IF_HADOOPS.matcher(name).matches() && HadoopsNames.ALL.contains(name));
     }
 
     private static boolean isDefault(Configuration configuration, String name) {

@@ -36,8 +36,7 @@ final class ShownPaths {
     }
 
     /** The path has a first slash only if it was typed so. */
-    String withFirstSlash(Path stored) {
-        Path file = DriverFileSystem.shown(stored);
+    String withFirstSlash(Path file) {
         return writer.map(step -> "job-" + step + "/" + file.getFileName()).orElseGet(() -> asTyped(file));
     }
 

@@ -112,8 +112,7 @@ final class Translation {
         }
         // A driver can move Hadoop's working directory, though not the JVM's.
         URI working = FileSystem.getLocal(job).getWorkingDirectory().toUri();
-        return DriverFileSystem.stored(
-                Path.of(working.getPath()).resolve(place.getPath()).normalize());
+        return Path.of(working.getPath()).resolve(place.getPath()).normalize();
     }
 
     private String outputFormat() throws Unsupported {
@@ -136,7 +135,7 @@ final class Translation {
         }
         org.apache.hadoop.fs.Path path = new org.apache.hadoop.fs.Path(job.get(FileOutputFormat.OUTDIR));
         if (!ReadOnlyFileSystem.SCHEME.equals(path.toUri().getScheme())) {
-            return new Step.Folder(localPath(job, path.toUri(), "output"));
+            return new Step.Folder(localPath(job, path.toUri(), "output"), job.getNumReduceTasks() == 0);
         }
         if (path.toUri().getAuthority() != null) {
             throw new Unsupported("an output with two slashes, " + path + " in place of quorate:/NAME,");
@@ -191,8 +190,7 @@ final class Translation {
         for (int index = 0; index < places.size(); index++) {
             Path file = local.get(index);
             String link = Objects.requireNonNullElse(
-                    places.get(index).getFragment(),
-                    DriverFileSystem.shown(file).getFileName().toString());
+                    places.get(index).getFragment(), file.getFileName().toString());
             if (link.contains("/")
                     || !byLink.computeIfAbsent(link, unused -> file).equals(file)) {
                 throw new Unsupported("a cached file called " + link + ", which is no plain name or is another's too,");

@@ -2,7 +2,6 @@ package io.quorate.hadoop.launch;
 
 import io.quorate.api.Job;
 import java.io.IOException;
-import java.io.InputStream;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Method;
 import java.lang.reflect.Modifier;
@@ -11,7 +10,6 @@ import java.net.URLClassLoader;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -19,7 +17,6 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.jar.Attributes;
-import java.util.jar.JarEntry;
 import java.util.jar.JarFile;
 import java.util.stream.Stream;
 
@@ -44,7 +41,7 @@ public final class Launcher {
         String mainClass;
         try (JarFile open = new JarFile(jar.toFile())) {
             mainClass = takeMainClass(open, arguments);
-            userJars.addAll(unpackLibraries(open, scratch));
+            userJars.addAll(InnerClassPath.unpack(open, scratch));
         }
         Path adapter = adapterJar();
         Program program = new Program(adapter, libraries(), userJars, arguments, splitBytes, scratch);
@@ -123,21 +120,6 @@ public final class Launcher {
         } catch (LinkageError e) {
             throw new IllegalArgumentException(className + " cannot be loaded: " + e, e);
         }
-    }
-
-    private static List<Path> unpackLibraries(JarFile jar, Path scratch) throws IOException {
-        List<Path> unpacked = new ArrayList<>();
-        for (JarEntry entry : jar.stream()
-                .filter(each -> each.getName().matches("lib/[^/]+\\.jar"))
-                .sorted(Comparator.comparing(JarEntry::getName))
-                .toList()) {
-            Path copy = scratch.resolve("library-" + unpacked.size() + ".jar");
-            try (InputStream content = jar.getInputStream(entry)) {
-                Files.copy(content, copy);
-            }
-            unpacked.add(copy);
-        }
-        return unpacked;
     }
 
     private static Path adapterJar() {

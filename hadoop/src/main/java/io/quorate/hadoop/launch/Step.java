@@ -33,6 +33,6 @@ public record Step(
     /** A dataset at the sites. */
     public record Dataset(String name) implements Input, Output {}
 
-    /** A folder on the submitter's machine. */
-    public record Folder(Path path) implements Output {}
+    /** A folder on the submitter's machine. The parts of a job that has only maps must get Hadoop's names, {@code part-m-}. */
+    public record Folder(Path path, boolean ofMaps) implements Output {}
 }

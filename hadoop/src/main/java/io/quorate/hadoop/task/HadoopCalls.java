@@ -1,5 +1,6 @@
 package io.quorate.hadoop.task;
 
+import io.quorate.hadoop.settings.FrameworkSettings;
 import java.io.IOException;
 import java.net.URI;
 import java.util.Map;
@@ -85,7 +86,10 @@ public final class HadoopCalls {
 
     public static void checkSetting(String given) {
         String name = given == null ? "" : OLDER_NAMES.getOrDefault(given, given);
-        if (UNSERVED_SETTINGS.contains(name)
+        // Jobs ask for settings record by record, so the pattern is tried only on names that could match.
+        boolean withheld =
+                (name.startsWith("fs.") || name.startsWith("hadoop.")) && FrameworkSettings.mayHoldCredentials(name);
+        if ((withheld || UNSERVED_SETTINGS.contains(name))
                 && !HadoopTask.current().setup.description.settings().containsKey(name)) {
             throw files().refuse("a task cannot ask for " + name
                     + ", which tasks are not given. Have the driver pass what they need in a setting of your own. "
