@@ -13,6 +13,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BooleanSupplier;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -118,6 +119,21 @@ class OwnJobsIT {
                         .noneMatch(process -> Lab.commandLine(process).contains(marker)));
     }
 
+    /** The process has lost its parent, so it is no descendant of the task's JVM. */
+    @Test
+    @Execution(CONCURRENT)
+    void cancellingAJobEndsWhatItsScriptPutInTheBackground() {
+        String marker = lab.home() + "/orphan";
+        String script = "( (exec -a " + marker + " sleep 600) >/dev/null 2>&1 & ); sleep 600";
+        BooleanSupplier alive = () -> lab.processes().stream()
+                .anyMatch(process -> Lab.commandLine(process).startsWith(marker));
+        lab.run("submit own-cancelled --input own-numbers --detach --mapper %s", script)
+                .expect(0);
+        Lab.awaitUntil("the script has started its process", alive);
+        lab.run("cancel own-cancelled").expect(0);
+        Lab.awaitUntil("that process is gone", () -> !alive.getAsBoolean());
+    }
+
     @Test
     @Execution(CONCURRENT)
     void aScriptThatNamesAFileWhichIsNotShippedIsRefused() {
@@ -126,6 +142,17 @@ class OwnJobsIT {
         for (String command : List.of("submit own-unshipped --input own-numbers", "try --input ../own-numbers")) {
             assertThat(lab.startIn(here, command + job).await().expect(2).err()).contains("map.sh names rates");
         }
+    }
+
+    @Test
+    @Execution(CONCURRENT)
+    void aScriptGetsAFileWholeThatHadoopWouldNotCut() {
+        lab.run(
+                        "dataset put own-headed %s",
+                        lab.write("own-headed", Map.of("a", "header\n" + "1234567\n".repeat(2 << 20))))
+                .expect(0);
+        lab.commit("own-headed", "--input own-headed --mapper %s --reducer NONE", "sed 1d | wc -l");
+        assertThat(lab.result("own-headed")).isEqualTo((2 << 20) + "\n");
     }
 
     /** A trial would otherwise make two, and a submitted job one for every 8 MiB. */
