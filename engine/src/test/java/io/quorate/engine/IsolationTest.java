@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.quorate.api.Job;
 import io.quorate.engine.scripted.Neighbours;
+import io.quorate.protocol.wire.Attempt;
 import io.quorate.protocol.wire.FailureKind;
 import io.quorate.protocol.wire.Specification;
 import java.io.IOException;
@@ -17,6 +18,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** No job changes another's result or causes its failure, on one real engine. */
 class IsolationTest {
@@ -197,5 +200,16 @@ class IsolationTest {
         }
 
         assertThat(rig.process().children()).hasSizeLessThanOrEqualTo(3);
+    }
+
+    /** A write to /dev/full fails as one to a full disk does, and no later look at the disk can tell. */
+    @ParameterizedTest
+    @ValueSource(strings = {"throws", "prints"})
+    void aTaskThatMetAFullDiskHasNoOutcomeToVoteOn(String reaction) throws Exception {
+        Attempt attempt = open("full-" + reaction, Neighbours.MeetsAFullDisk.class, reaction)
+                .run(0, false);
+
+        assertThat(attempt.hasResult()).isFalse();
+        assertThat(attempt.getTrouble().getDescription()).contains("No space left on device");
     }
 }

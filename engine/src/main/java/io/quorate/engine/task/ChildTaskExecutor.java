@@ -1,6 +1,7 @@
 package io.quorate.engine.task;
 
 import com.google.common.base.Splitter;
+import io.quorate.api.DiskErrors;
 import io.quorate.engine.model.AttemptOutcome;
 import io.quorate.kernel.Piece;
 import io.quorate.kernel.PieceSource;
@@ -16,6 +17,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.regex.Matcher;
@@ -59,6 +61,8 @@ final class ChildTaskExecutor implements TaskExecutor, Closeable {
     private volatile boolean onFirstTask = true;
     private volatile long idleBytes;
     private ChildPipe pipe;
+    /** Null until the first task. */
+    private volatile ScratchWatch watch;
 
     ChildTaskExecutor(MachineSettings settings, LocalJobs jobs, Path scratch, int serial, long heapBytes) {
         this.settings = settings;
@@ -105,13 +109,7 @@ final class ChildTaskExecutor implements TaskExecutor, Closeable {
                 // So that a death can be reported with the name of the file.
                 jobs.of(spec.job()).input();
             }
-            onFirstTask = child == null;
-            if (onFirstTask) {
-                start();
-            }
-            progress.returnToJob();
-            progress.tick();
-            AttemptOutcome outcome = exchange(spec, input, output, progress);
+            AttemptOutcome outcome = computeOnSoundDisk(spec, input, output, progress);
             idleBytes = residentBytes();
             reusable = outcome instanceof AttemptOutcome.Computed
                     || (outcome instanceof AttemptOutcome.Failed none
@@ -122,6 +120,38 @@ final class ChildTaskExecutor implements TaskExecutor, Closeable {
                 close();
             }
         }
+    }
+
+    /** The job's own code may have met the disk's error, and failed or gone on without a file. Neither counts. */
+    private AttemptOutcome computeOnSoundDisk(TaskSpec spec, PieceSource input, PieceSink output, Progress progress)
+            throws IOException {
+        ScratchDisk disk = new ScratchDisk(Files.createDirectories(scratch));
+        AttemptOutcome outcome;
+        try (ScratchWatch started = ScratchWatch.start(disk::isFull)) {
+            watch = started;
+            onFirstTask = child == null;
+            if (onFirstTask) {
+                start();
+            }
+            started.follow(child.getErrorStream());
+            progress.returnToJob();
+            progress.tick();
+            outcome = exchange(spec, input, output, progress);
+        }
+        String thrown = outcome instanceof AttemptOutcome.Failed failed
+                ? failed.attempt().getDetail()
+                : "";
+        Optional<String> trouble = watch.trouble().or(() -> DiskErrors.in(thrown));
+        if (trouble.isPresent()) {
+            throw new IOException(trouble.get());
+        }
+        disk.check();
+        return outcome;
+    }
+
+    /** May be called from any thread. Whether the disk has been full or has failed during the current task. */
+    boolean hasMetDiskTrouble() {
+        return watch != null && watch.trouble().isPresent();
     }
 
     private AttemptOutcome exchange(TaskSpec spec, PieceSource input, PieceSink output, Progress progress)
@@ -175,7 +205,8 @@ final class ChildTaskExecutor implements TaskExecutor, Closeable {
         ProcessBuilder builder = new ProcessBuilder(command).directory(work.toFile());
         builder.environment().put("TMPDIR", temporary.toString());
         builder.environment().put(OWNER_VARIABLE, scratch.toString());
-        child = builder.redirectError(ProcessBuilder.Redirect.INHERIT).start();
+        child = builder.start();
+        watch.follow(child.getErrorStream());
         pipe = new ChildPipe(child.getInputStream(), child.getOutputStream());
         pipe.send(settings);
         // A child that cannot even start says nothing about the job, so this failure is only trouble.

@@ -89,8 +89,6 @@ final class IsolatingTaskExecutor implements TaskExecutor {
             needsFreshJvm = false;
             AttemptOutcome outcome =
                     taken.compute(spec.withMemoryAtMost((long) (heapBytes * KERNEL_SHARE)), input, output, progress);
-            // The job's own code may have met the disk's error, and failed or gone on without a file. Neither counts.
-            new ScratchDisk(job.spills()).check();
             return failureIn(outcome)
                             .map(failure -> isConfirmed(failure.getResult(), taken))
                             .orElse(true)
@@ -140,7 +138,8 @@ final class IsolatingTaskExecutor implements TaskExecutor {
     /** The watching thread has found the current task hanging. Returns whether that counts as the job's failure. */
     boolean confirmHang() {
         job.stopSharingJvm();
-        return child().filter(ChildTaskExecutor::isOnFirstTask).isPresent();
+        return child().filter(hanging -> hanging.isOnFirstTask() && !hanging.hasMetDiskTrouble())
+                .isPresent();
     }
 
     /** May be called from any thread. */

@@ -219,6 +219,21 @@ public final class Neighbours {
         }
     }
 
+    /** Throws the disk's error, or goes on after a process has printed it. */
+    public static final class MeetsAFullDisk extends Answering {
+        @Override
+        String answer(String line) throws Exception {
+            if (line.equals("throws")) {
+                Files.writeString(Path.of("/dev/full"), line);
+            }
+            new ProcessBuilder("sh", "-c", "echo data | cat > /dev/full")
+                    .redirectError(ProcessBuilder.Redirect.INHERIT)
+                    .start()
+                    .waitFor();
+            return "what was left";
+        }
+    }
+
     public static final class FailsOnItsSecondLine extends Answering {
         private static int lines;
 

@@ -3,6 +3,7 @@ package io.quorate.hadoop.streaming;
 import io.quorate.api.AdapterContext;
 import io.quorate.api.Bytes;
 import io.quorate.api.BytesBuilder;
+import io.quorate.api.DiskErrors;
 import io.quorate.api.ProcessFailure;
 import java.io.IOException;
 import java.io.InputStream;
@@ -52,6 +53,7 @@ final class Script implements AutoCloseable {
     private final LineEnds outputEnds;
     private final Lines output;
     private final ErrorOutput errors;
+    private final DiskErrors diskErrors = new DiskErrors();
     private final WorkingFolder folder;
     private final ProcessGroup processes;
     private final List<Thread> threads;
@@ -176,6 +178,9 @@ final class Script implements AutoCloseable {
     /** Whether the event shows progress. */
     private boolean handle(Event event) {
         if (event instanceof ErrorText text) {
+            diskErrors.inNext(text.chunk()).ifPresent(error -> {
+                throw context.machineTrouble(new IOException(name + " has printed a disk's error: " + error));
+            });
             return errors.accept(text.chunk());
         }
         if (event instanceof Output text) {

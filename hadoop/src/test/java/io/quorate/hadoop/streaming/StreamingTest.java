@@ -317,4 +317,14 @@ class StreamingTest {
                     .contains(tail);
         });
     }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"cat > /dev/full", "cat > /dev/full; echo what was left"})
+    void aCommandThatMetAFullDiskHasNeitherFailedNorSucceeded(String mapper, @TempDir Path own) throws Exception {
+        ScriptRun onFullDisk = new ScriptRun(own).input("a", "line\n");
+
+        assertThatThrownBy(() -> onFullDisk.result(mapper, "cat"))
+                .isInstanceOf(IOException.class)
+                .hasMessageContaining("No space left on device");
+    }
 }

@@ -1,0 +1,38 @@
+package io.quorate.api;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * Finds the error of a full or failing disk in what a task or its process has printed. Such a task's outcome says
+ * nothing about the job: see {@link AdapterContext#machineTrouble}. Not thread-safe.
+ */
+public final class DiskErrors {
+    /** Java gives no error number, only the text of the C library. Executors and their children run in its C locale. */
+    private static final List<String> MESSAGES = List.of(
+            "No space left on device",
+            "Disk quota exceeded",
+            "File too large",
+            "Input/output error",
+            "Read-only file system",
+            "Structure needs cleaning");
+
+    /** Longer than any message, which may be cut between two chunks. */
+    private static final int KEPT_CHARACTERS = 32;
+
+    private String tail = "";
+
+    /** The C library's message, if the text holds one. */
+    public static Optional<String> in(String text) {
+        return MESSAGES.stream().filter(text::contains).findFirst();
+    }
+
+    /** The same for the next chunk of a stream. */
+    public Optional<String> inNext(Bytes chunk) {
+        String text = tail + new String(chunk.array(), chunk.offset(), chunk.length(), ISO_8859_1);
+        tail = text.substring(Math.max(0, text.length() - KEPT_CHARACTERS));
+        return in(text);
+    }
+}

@@ -1,0 +1,27 @@
+# A full scratch disk was voted on
+
+## How it showed
+
+Both active sites had 80 MiB of scratch space left, and a streaming mapper sorted 120 MB through temporary files. A mapper that checked the exit code of `sort` failed
+its job for ever. One that did not check committed a wrong result, with a valid receipt.
+
+## The cause
+
+The disk was checked once, after the task's files had been deleted, when it had room again. A failure whose text named the disk's error was reported to the planner, but still voted on.
+
+## The fix
+
+`ScratchWatch` looks at the free space every 2 ms while a task runs in a child JVM, and reads the child's error output. The streaming adapter reads its command's likewise.
+If the disk had under 32 MiB free at any look, or the task printed or threw a disk's error, its outcome is trouble: a result, a failure and a hang alike. The child is ended too,
+since a class may have been initialised from a file that was cut short.
+
+A task that hides a refused write, on a disk that was never seen nearly full, leaves no trace outside itself. That takes a quota, a single large `fallocate`, or a watching thread
+that did not run while the disk was full.
+
+## The test
+
+`IsolationTest.aTaskThatMetAFullDiskHasNoOutcomeToVoteOn` and `StreamingTest.aCommandThatMetAFullDiskHasNeitherFailedNorSucceeded` write to `/dev/full`. `ScratchWatchTest` covers the free space.
+
+## What it costs
+
+A thread that wakes 500 times a second for each busy child. A job that prints or throws the words of a disk's error for another reason stalls, and its reason quotes them.
