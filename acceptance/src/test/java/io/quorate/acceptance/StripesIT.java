@@ -112,15 +112,13 @@ class StripesIT {
     }
 
     @Test
-    void aJobWhoseDeclarationIsFalseFailsAndSaysSo() {
-        Finished failed = lab.run(
-                        "submit false-stripes --json --input striped --jar %s --class %s" + IN_STRIPES,
-                        JobJar.PATH,
-                        "io.quorate.acceptance.jobs.FalselyStriped")
-                .expect(1);
+    void aJobWhoseDeclarationIsFalseStillGivesTheResultOfOneStripe() {
+        lab.commit(
+                "false-stripes",
+                "--input striped --jar " + JobJar.PATH + " --class io.quorate.acceptance.jobs.FalselyStriped"
+                        + IN_STRIPES);
 
-        assertThat(failed.status().state()).isEqualTo("failed");
-        assertThat(failed.status().reason()).contains("stripes are declared wrongly");
+        assertThat(lab.result("false-stripes")).isEqualTo("all\tall\n");
     }
 
     private static List<Double> stripesRunBy(Finished.Status status, String... sites) {

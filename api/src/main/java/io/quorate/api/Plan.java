@@ -64,9 +64,9 @@ public record Plan(
      * Declares that different keys of the last round never meet: a line contributes only to the one that {@code ofLine}
      * names. A large job is then cut into stripes, which are ranges of those keys, and the sites share the stripes.
      *
-     * <p>The function sees every line before the mapper does, valid or not, so it must be cheap and must not throw. A
-     * pair that leaves its stripe fails the job. An earlier round whose keys do not start with the stripe key needs
-     * {@link Round#stripedBy}. The last round gets a new reducer for each key, which may emit only while it reduces.
+     * <p>The function is asked about a sample of the lines, valid or not, to choose the ranges, so it must not throw. The
+     * mapper still sees every line. The last round gets a new reducer for each key, which may emit only while it reduces,
+     * and a job of one round a new combiner too. A job of several rounds has one stripe: see {@link Jobs#mayHaveStripes}.
      */
     public Plan stripedBy(StripeKey ofLine) {
         return new Plan(mapper, longestLineBytes, rounds, format, raw, Optional.of(ofLine));

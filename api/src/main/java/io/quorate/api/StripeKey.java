@@ -20,7 +20,7 @@ public interface StripeKey {
     Bytes of(Bytes source, BytesBuilder scratch);
 
     /**
-     * May offer a quicker way to a line's stripe than building its key, since every site asks this of every line. The
+     * May offer a quicker way to a line's stripe than building its key, for a {@link Jobs#isBuiltIn built-in} job, which asks this of every line. The
      * function returns how many of the starts are at or below a valid line's stripe key, and for another line any number
      * from zero to all of them. A wrong answer fails the job when the line's pair leaves that stripe.
      *

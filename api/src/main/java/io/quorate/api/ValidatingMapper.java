@@ -1,8 +1,9 @@
 package io.quorate.api;
 
 /**
- * A mapper that accounts for the lines that it cannot use. In a {@link Plan#stripedBy striped} job an invalid line
- * belongs to the last stripe, whatever its stripe key. So only the sites of that stripe have to validate every line.
+ * A mapper that accounts for the lines that it cannot use. Only valid lines decide where {@link Plan#stripedBy stripes}
+ * are cut. In a {@link Jobs#isBuiltIn built-in} job an invalid line belongs to the last stripe, whatever its stripe key,
+ * so only the sites of that stripe have to validate every line.
  */
 public interface ValidatingMapper extends Mapper {
     /**
@@ -14,7 +15,7 @@ public interface ValidatingMapper extends Mapper {
     /** Follows a call of {@link #isValid} with the same line. */
     void mapValid(Bytes line, Context context) throws Exception;
 
-    /** Follows such a call too. Any stripe key that is emitted for such a line must sort after those of all valid lines. */
+    /** Follows such a call too. In a built-in job, any stripe key that is emitted for such a line must sort after those of all valid lines. */
     void mapInvalid(Bytes line, Context context) throws Exception;
 
     @Override

@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.net.URISyntaxException;
 import java.net.URL;
 import java.net.URLClassLoader;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -47,6 +48,15 @@ public record JobCode(Path jar, String className) {
                     className);
         } catch (ClassNotFoundException | URISyntaxException e) {
             throw QuorateException.refused(className + " cannot be found; put its jar on the classpath");
+        }
+    }
+
+    /** Whether this client has the class itself, from a jar with the same bytes. */
+    boolean isSameAsOnClassPath() {
+        try {
+            return Files.mismatch(jar, onClassPath(className).jar()) < 0;
+        } catch (IOException | QuorateException hasNoSuchJar) {
+            return false;
         }
     }
 

@@ -4,6 +4,7 @@ import com.google.common.base.Suppliers;
 import com.google.common.collect.Iterables;
 import com.google.common.math.IntMath;
 import com.google.protobuf.ByteString;
+import io.quorate.api.Jobs;
 import io.quorate.api.Plan;
 import io.quorate.protocol.model.Federation;
 import io.quorate.protocol.model.Layouts;
@@ -64,10 +65,23 @@ final class Program {
             throw QuorateException.refused(
                     request.code.className() + " declares no stripe key, so it has one stripe: see Plan.stripedBy");
         }
+        if (stripes > 1 && !mayHaveStripes()) {
+            throw QuorateException.refused(request.code.className()
+                    + (Jobs.isBuiltIn(request.code.className())
+                            ? " has a name that is kept for the built-in jobs, but is not in their jar"
+                            : " has several rounds, whose result stripes could change")
+                    + ", so it has one stripe: leave out --stripes");
+        }
         if (!allowsStripes(stripes)) {
             throw QuorateException.refused(
                     "the number of stripes must divide the number of partitions, since each partition of this job is a part");
         }
+    }
+
+    /** The sites know a built-in job by its name, so an edited copy that has kept the name must not get stripes. */
+    private boolean mayHaveStripes() {
+        return Jobs.mayHaveStripes(code.getClassName(), plan.get())
+                && (!Jobs.isBuiltIn(code.getClassName()) || request.code.isSameAsOnClassPath());
     }
 
     /** Whoever names the number of parts gets exactly so many. */
@@ -79,9 +93,14 @@ final class Program {
 
     /** The layout for so much input, with one split for each map. */
     Specification layoutFor(long totalBytes) {
-        int stripes = plan.get().stripeKey().isEmpty()
-                ? 1
-                : request.stripes.orElseGet(() -> Defaults.stripes(totalBytes, federation, this::allowsStripes));
+        return layoutFor(
+                totalBytes,
+                mayHaveStripes()
+                        ? request.stripes.orElseGet(() -> Defaults.stripes(totalBytes, federation, this::allowsStripes))
+                        : 1);
+    }
+
+    private Specification layoutFor(long totalBytes, int stripes) {
         return code.toBuilder()
                 .setSplitBytes(request.splitBytes.orElse(Defaults.splitBytes(totalBytes)))
                 .setStripes(stripes == 1 ? 0 : stripes)
@@ -93,6 +112,10 @@ final class Program {
         Specification layout = layoutFor(totalBytes);
         long splits = Manifests.countSplits(manifest, layout.getSplitBytes());
         int splitsPerMap = Defaults.splitsPerMap(splits, layout.getSplitBytes(), Math.max(1, layout.getStripes()));
+        if (splitsPerMap > 1 && !Jobs.isBuiltIn(code.getClassName())) {
+            // A user's mapper must see one split, as it does without stripes. One stripe keeps the votes few instead.
+            return request.stripes.isPresent() ? layout : layoutFor(totalBytes, 1);
+        }
         return layout.toBuilder()
                 .setSplitsPerMap(splitsPerMap == 1 ? 0 : splitsPerMap)
                 .build();
@@ -123,7 +146,8 @@ final class Program {
     /** Whether the job's plan can be cut so. Another client may have prepared a layout in which the job would fail. */
     boolean canRunIn(Specification layout) {
         List<Integer> partitions = layout.getPartitionsList();
-        return (layout.getStripes() < 2 || plan.get().stripeKey().isPresent())
+        return (layout.getStripes() < 2 || mayHaveStripes())
+                && (layout.getSplitsPerMap() < 2 || Jobs.isBuiltIn(code.getClassName()))
                 && partitions.stream()
                         .anyMatch(count -> plan.get().partitions(count).equals(partitions));
     }

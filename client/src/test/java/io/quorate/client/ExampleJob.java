@@ -13,6 +13,9 @@ public final class ExampleJob implements Job {
         parameters.getLong("limit", 0);
         Plan plan = Plan.map(() -> (line, context) -> context.emit(line, line))
                 .reduce(Round.of(() -> (key, values, context) -> context.emit(key, key)));
+        if (parameters.find("twice").isPresent()) {
+            plan = plan.reduce(plan.rounds().get(0));
+        }
         return parameters.find("striped").isPresent() ? plan.stripedBy(StripeKey.ITSELF) : plan;
     }
 }

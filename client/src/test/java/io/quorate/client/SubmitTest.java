@@ -5,6 +5,9 @@ import static io.quorate.client.QuorateException.Kind.REFUSED;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.grpc.Status;
+import io.quorate.protocol.model.Federation;
+import io.quorate.protocol.wire.Manifest;
+import io.quorate.protocol.wire.ManifestFile;
 import io.quorate.protocol.wire.Proposal;
 import io.quorate.protocol.wire.Specification;
 import io.quorate.transport.Busy;
@@ -59,6 +62,30 @@ class SubmitTest extends WithFakeSites {
                 QuorateException.Kind.REFUSED,
                 "must divide",
                 () -> client.submit(request("odd").parameter("striped", "").stripes(3), AMPLE));
+    }
+
+    @Test
+    void keepsAUsersJobInOneStripeIfMoreCouldChangeWhatItsTasksSee() {
+        JobRequest twoRounds = request("two").parameter("striped", "").parameter("twice", "");
+        JobRequest oneRound = request("one").parameter("striped", "").splitBytes(1 << 20);
+        Federation sites = federation.notary.federation();
+        long bytes = 50L << 30;
+        Manifest manySplits = Manifest.newBuilder()
+                .addFiles(ManifestFile.newBuilder().setPath("a").setLengthBytes(bytes))
+                .build();
+
+        assertThat(new Program(oneRound, sites).layoutFor(bytes).getStripes()).isGreaterThan(1);
+        assertThat(new Program(twoRounds, sites).layoutFor(bytes).getStripes()).isZero();
+        assertThat(new Program(oneRound, sites).layoutFor(bytes, manySplits))
+                .extracting(Specification::getStripes, Specification::getSplitsPerMap)
+                .containsExactly(0, 0);
+        assertThat(new Program(oneRound.stripes(2), sites).layoutFor(bytes, manySplits))
+                .extracting(Specification::getStripes, Specification::getSplitsPerMap)
+                .containsExactly(2, 0);
+        assertFails(
+                QuorateException.Kind.REFUSED,
+                "has several rounds",
+                () -> federation.client().submit(twoRounds.stripes(2), AMPLE));
     }
 
     @Test

@@ -161,7 +161,8 @@ class RandomLayoutsTest {
     @Test
     void aStartAboveTheCountOfRejectedLinesFailsTheJobAndDoesNotLoseTheCount() {
         random = new Random(0);
-        LoadedJob job = new LoadedJob(new Settlement().plan(NONE), List.of(1, 1), 2, Map.of())
+        LoadedJob job = new LoadedJob(
+                        Settlement.class.getName(), new Settlement().plan(NONE), List.of(1, 1), 2, Map.of())
                 .withStripeStarts(List.of(new byte[] {-1, 0}));
 
         assertThatThrownBy(() -> run(job, 2, List.of(1, 1), List.of(validReport(), "invalid")))
@@ -210,7 +211,7 @@ class RandomLayoutsTest {
                 .sorted(Arrays::compareUnsigned)
                 .toList();
         return run(
-                new LoadedJob(plan, partitions, stripes, Map.of()).withStripeStarts(starts),
+                new LoadedJob(Settlement.class.getName(), plan, partitions, stripes, Map.of()).withStripeStarts(starts),
                 stripes,
                 partitions,
                 lines);

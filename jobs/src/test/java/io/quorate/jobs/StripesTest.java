@@ -36,7 +36,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** A job that declares stripes gives the result that it gives in one stripe, or else it fails. */
+/** A built-in job gives the result that it gives in one stripe, or else it fails. This package makes every job here one. */
 class StripesTest {
     private static final List<List<Integer>> THREE = List.of(List.of(0, 2), List.of(1));
     private static final byte[] LINES = IntStream.range(0, 3000)

@@ -3,6 +3,7 @@ package io.quorate.kernel;
 import static java.util.Objects.checkIndex;
 
 import io.quorate.api.BytesBuilder;
+import io.quorate.api.Combiner;
 import io.quorate.api.InvalidJobException;
 import io.quorate.api.Jobs;
 import io.quorate.api.Parameters;
@@ -34,6 +35,7 @@ import java.util.function.Supplier;
  * <p>A round's partitions are numbered through the whole job, stripe by stripe.
  */
 public final class LoadedJob {
+    private final String className;
     private final Plan plan;
     private final List<Integer> partitions;
     private final int stripes;
@@ -51,12 +53,18 @@ public final class LoadedJob {
         this(plan, partitions, 1, files);
     }
 
-    /** See {@link #load}. There is a number of partitions for each round that runs. */
+    /** A user's job. */
     public LoadedJob(Plan plan, List<Integer> partitions, int stripes, Map<String, Path> files) {
-        if (!fits(plan, partitions, stripes)) {
+        this("", plan, partitions, stripes, files);
+    }
+
+    /** See {@link #load}. There is a number of partitions for each round that runs. */
+    public LoadedJob(String className, Plan plan, List<Integer> partitions, int stripes, Map<String, Path> files) {
+        if (!fits(className, plan, partitions, stripes)) {
             throw new IllegalArgumentException("the plan's rounds cannot have the partitions " + partitions
                     + (stripes > 1 ? " in several stripes" : ""));
         }
+        this.className = className;
         this.plan = plan.sizedFor(partitions.get(0));
         this.partitions = List.copyOf(partitions);
         this.stripes = stripes;
@@ -84,18 +92,18 @@ public final class LoadedJob {
             Blame.throwIfOutOfMemory(e);
             throw new JobFailure(e, "");
         }
-        if (!fits(plan, partitions, stripes)) {
+        if (!fits(className, plan, partitions, stripes)) {
             throw new JobFailure(
                     new IllegalArgumentException(className + " cannot run with the partitions " + partitions
                             + (stripes > 1 ? " in several stripes" : "")),
                     "");
         }
-        return new LoadedJob(plan, partitions, stripes, files);
+        return new LoadedJob(className, plan, partitions, stripes, files);
     }
 
     /** The same job, with its stripes cut at these keys and not by a sample. With no keys, a sample still cuts them. */
     public LoadedJob withStripeStarts(List<byte[]> starts) {
-        LoadedJob fixed = new LoadedJob(plan, partitions, stripes, files);
+        LoadedJob fixed = new LoadedJob(className, plan, partitions, stripes, files);
         fixed.givenStarts = List.copyOf(starts);
         return fixed;
     }
@@ -129,31 +137,54 @@ public final class LoadedJob {
         try {
             SortMemory memory = new SortMemory(resources.memoryBytes() - task.mergeBytes(), scanned.size());
             SortedMap<Integer, Collector> collectors = new TreeMap<>();
+            boolean dealsPairs = stripes > 1 && !Jobs.isBuiltIn(className);
             for (int stripe : scanned) {
-                Partitioner partitioner =
-                        checked(task, sample, stripe, 1, sample.partitioners().get(stripe));
-                collectors.put(stripe, collector(task, 1, partitioner, memory));
+                Partitioner own = sample.partitioners().get(stripe);
+                collectors.put(
+                        stripe, collector(task, 1, dealsPairs ? own : checked(task, sample, stripe, 1, own), memory));
             }
-            JobRunner.map(
-                    stripes == 1 ? plan : plan.mappedBy(() -> new StripedMapper(plan, sample.ranges(), collectors)),
-                    dataset,
-                    splits,
-                    first -> LineReader.UNKNOWN_LENGTH,
-                    collectors.get(scanned.get(0)),
-                    new AdapterRun.Place(taskNumber, partitions.get(0)));
-            return new CollectedOutput(
-                    task, taskNumber, Tamper.Point.MAP_OUTPUT, plan.rounds().get(0), collectors, stripe -> {
-                        Slicer slicer = slicer(task, collectors.get(stripe), 1);
-                        if (slicer.cutsAnySegment()) {
-                            Slicer.Bounds bounds = sliceBounds(dataset, sample, resources);
-                            slicer.cutAt(partition -> bounds.of(stripe * partitions.get(0) + partition));
-                        }
-                        return slicer;
-                    });
+            if (dealsPairs) {
+                DealingContext dealing = new DealingContext(task, sample.ranges(), collectors);
+                mapWhole(plan.mappedBy(() -> StripedMapper.newMapper(plan)), taskNumber, dataset, splits, dealing);
+                dealing.giveCountersToLastStripe();
+            } else {
+                Plan dealingLines =
+                        stripes == 1 ? plan : plan.mappedBy(() -> new StripedMapper(plan, sample.ranges(), collectors));
+                mapWhole(dealingLines, taskNumber, dataset, splits, collectors.get(scanned.get(0)));
+            }
+            return new CollectedOutput(task, taskNumber, Tamper.Point.MAP_OUTPUT, firstRound(), collectors, stripe -> {
+                Slicer slicer = slicer(task, collectors.get(stripe), 1);
+                if (slicer.cutsAnySegment()) {
+                    Slicer.Bounds bounds = sliceBounds(dataset, sample, resources);
+                    slicer.cutAt(partition -> bounds.of(stripe * partitions.get(0) + partition));
+                }
+                return slicer;
+            });
         } catch (Throwable thrown) {
             task.close();
             throw thrown;
         }
+    }
+
+    private void mapWhole(Plan mapping, int taskNumber, Dataset dataset, List<Split> splits, TaskContext context)
+            throws IOException, JobFailure {
+        JobRunner.map(
+                mapping,
+                dataset,
+                splits,
+                first -> LineReader.UNKNOWN_LENGTH,
+                context,
+                new AdapterRun.Place(taskNumber, partitions.get(0)));
+    }
+
+    /** Like its reducer, the combiner of a user's job that can have stripes is new for each key, however many it has. */
+    private Round firstRound() {
+        Round round = plan.rounds().get(0);
+        if (round.combiner().isEmpty() || Jobs.isBuiltIn(className) || !Jobs.mayHaveStripes(className, plan)) {
+            return round;
+        }
+        Supplier<? extends Combiner> combiners = round.combiner().get();
+        return round.combinedBy(() -> (key, values, combined) -> combiners.get().combine(key, values, combined));
     }
 
     /** Runs a reduce of a job that has one stripe, and so needs no dataset. */
@@ -275,8 +306,8 @@ public final class LoadedJob {
         return new Collector(task, partitioner, partitions.get(round - 1), combined, memory);
     }
 
-    private static boolean fits(Plan plan, List<Integer> partitions, int stripes) {
-        if (partitions.isEmpty() || (stripes > 1 && plan.stripeKey().isEmpty())) {
+    private static boolean fits(String className, Plan plan, List<Integer> partitions, int stripes) {
+        if (partitions.isEmpty() || (stripes > 1 && !Jobs.mayHaveStripes(className, plan))) {
             return false;
         }
         List<Round> rounds = plan.sizedFor(partitions.get(0)).rounds();

@@ -29,10 +29,11 @@ final class ReducerPerKey implements Reducer {
         run(key, values);
     }
 
-    /** A reducer is started and finished even if there is no key, so that it can show its counters. */
+    /** A reducer is started and finished even if there is no key, so that it can show its counters. It adds nothing to them, since the number of empty partitions depends on the stripes. */
     @Override
     public void finish(Context unused) throws Exception {
         if (!hadKey) {
+            part.ignoreCounts();
             run(null, null);
         }
     }

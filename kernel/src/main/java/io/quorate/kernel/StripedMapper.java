@@ -17,6 +17,8 @@ import java.util.function.ToIntFunction;
 /**
  * Deals the lines of one scan out to the stripes that share it, and skips the others. Each stripe has a mapper and a
  * context of its own, so what it yields does not depend on its company. Invalid and over-long lines go to the last.
+ * That is right only for a mapper that carries nothing from line to line, so only built-in jobs get it. Users' jobs get a
+ * {@link DealingContext}.
  */
 final class StripedMapper implements Mapper {
     /** As many as a map of one stripe reads between two signs of progress. */

@@ -25,6 +25,7 @@ abstract class TaskContext implements Context {
 
     final Task task;
     private final SortedMap<String, Total> totals = new TreeMap<>();
+    private boolean ignoresCounts;
 
     TaskContext(Task task) {
         this.task = task;
@@ -47,7 +48,12 @@ abstract class TaskContext implements Context {
             total = new Total();
             totals.put(name, total);
         }
-        return total;
+        return ignoresCounts ? amount -> {} : total;
+    }
+
+    /** From now on counters are still made, but stay at zero. */
+    final void ignoreCounts() {
+        ignoresCounts = true;
     }
 
     final SortedMap<String, Long> counters() {

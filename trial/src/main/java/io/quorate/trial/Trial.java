@@ -221,7 +221,7 @@ public final class Trial {
                 writeParts(first, output.get());
             }
             Set<Variation> variations = EnumSet.allOf(Variation.class);
-            if (first.plan().stripeKey().isEmpty()) {
+            if (!Jobs.mayHaveStripes(className, first.plan())) {
                 variations.remove(Variation.STRIPES);
             }
             for (Variation variation : variations) {
@@ -292,7 +292,7 @@ public final class Trial {
             List<Integer> sizes = plan.partitions(partitions);
             int count = variation == Variation.STRIPES ? stripes : 1;
             TrialRun run = new TrialRun(
-                    plan, sizes, count, program.files(), resources(variation), variation == Variation.ORDER);
+                    className, plan, sizes, count, program.files(), resources(variation), variation == Variation.ORDER);
             try {
                 return new Ending(run.run(sample, splits), count * sizes.get(sizes.size() - 1), plan, Optional.empty());
             } catch (JobFailure failure) {

@@ -32,6 +32,7 @@ final class TrialRun {
     private String current = "the plan";
 
     TrialRun(
+            String className,
             Plan plan,
             List<Integer> partitions,
             int stripes,
@@ -40,7 +41,7 @@ final class TrialRun {
             boolean reversed) {
         Plan varied =
                 reversed ? plan.mappedBy(() -> ReversedMapper.of(plan.mapper().get())) : plan;
-        this.job = new LoadedJob(varied, partitions, stripes, files);
+        this.job = new LoadedJob(className, varied, partitions, stripes, files);
         this.partitions = partitions;
         this.stripes = stripes;
         this.resources = resources;

@@ -85,7 +85,7 @@ class TrialTest {
         }
     }
 
-    /** Declares stripes. With the flaw, its mapper numbers the lines that it sees. */
+    /** Declares stripes. With a step, its mapper numbers the lines that it sees. */
     public static final class Striped implements Job {
         @Override
         public Plan plan(Parameters parameters) {
@@ -106,8 +106,7 @@ class TrialTest {
     void comparesOneStripeWithSeveral() throws Exception {
         Trial trial = Trial.of(Striped.class).input(Files.writeString(folder.resolve("lines"), "a\nb\nc\nd\n"));
         trial.assertRepeats();
-        assertThat(trial.parameter("step", "1").run().describe())
-                .contains("it ran in several stripes", "b\\t2", "b\\t1");
+        trial.parameter("step", "1").assertRepeats();
     }
 
     @Test

@@ -8,7 +8,7 @@ import io.quorate.api.Plan;
 import io.quorate.api.Round;
 import io.quorate.api.StripeKey;
 
-/** Declares that different lines never meet, and then gives them all one key. Each stripe would see only some of them. */
+/** Declares that different lines never meet, and then gives them all one key. */
 public final class FalselyStriped implements Job {
     @Override
     public Plan plan(Parameters parameters) {

@@ -1,0 +1,39 @@
+package io.quorate.kernel;
+
+import io.quorate.api.Bytes;
+import java.util.Map;
+
+/**
+ * The context of a user's mapper in a job of several stripes. The mapper sees every line, exactly as it does without
+ * stripes, and cannot tell which stripes are computed. Each pair goes to the stripe of its key, or nowhere if this scan
+ * is not for that stripe. So whatever the mapper remembers, all stripes together get the pairs of the unstriped job.
+ */
+final class DealingContext extends TaskContext {
+    private final StripeRanges ranges;
+    /** By stripe, and null for those that are skipped. */
+    private final Collector[] collectors;
+
+    DealingContext(Task task, StripeRanges ranges, Map<Integer, Collector> byStripe) {
+        super(task);
+        this.ranges = ranges;
+        this.collectors = new Collector[ranges.count()];
+        byStripe.forEach((stripe, collector) -> collectors[stripe] = collector);
+    }
+
+    @Override
+    public void emit(Bytes key, Bytes value) {
+        checkSize(key, value);
+        Collector collector = collectors[ranges.stripeOf(key)];
+        if (collector != null) {
+            collector.emit(key, value);
+        }
+    }
+
+    /** Every scan counts the same, so only one stripe may report it. */
+    void giveCountersToLastStripe() {
+        Collector last = collectors[collectors.length - 1];
+        if (last != null) {
+            counters().forEach((name, value) -> last.counter(name).add(value));
+        }
+    }
+}
