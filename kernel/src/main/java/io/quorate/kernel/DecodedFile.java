@@ -1,10 +1,15 @@
 package io.quorate.kernel;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
 import java.io.BufferedInputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.util.Arrays;
 import org.apache.commons.compress.compressors.bzip2.BZip2CompressorInputStream;
+import org.apache.commons.compress.compressors.gzip.ExtraField;
 import org.apache.commons.compress.compressors.gzip.GzipCompressorInputStream;
+import org.apache.commons.compress.compressors.gzip.GzipParameters;
 import org.tukaani.xz.XZInputStream;
 
 /**
@@ -82,12 +87,27 @@ final class DecodedFile implements AutoCloseable {
                 GzipCompressorInputStream.builder()
                         .setInputStream(in)
                         .setDecompressConcatenated(true)
+                        .setOnMemberStart(member -> checkHeader(member.getMetaData()))
                         .get();
             case BZIP2 -> new BZip2CompressorInputStream(in, true);
             case ZSTD -> new ZstdFrames(in);
             case XZ -> new XZInputStream(in, MAX_XZ_KIBIBYTES);
             default -> throw new IllegalStateException("there is no decoder for " + compression);
         };
+    }
+
+    private static void checkHeader(GzipParameters header) throws IOException {
+        SkippedBytes skipped = new SkippedBytes();
+        for (String text : Arrays.asList(header.getFileName(), header.getComment())) {
+            if (text != null) {
+                skipped.check(text.getBytes(ISO_8859_1), text.length());
+            }
+        }
+        if (header.getExtraField() != null) {
+            for (ExtraField.SubField field : header.getExtraField()) {
+                skipped.check(field.getPayload(), field.getPayload().length);
+            }
+        }
     }
 
     private RuntimeException classify(Throwable thrown) {

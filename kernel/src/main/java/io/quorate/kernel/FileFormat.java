@@ -80,6 +80,9 @@ public enum FileFormat {
     /** How much of a file is looked at. The signature that lies deepest is tar's, at byte 257. */
     static final int HEAD_BYTES = 512;
 
+    /** A line of settlement has at least seven in its first 100 bytes. */
+    private static final int MOST_COMMAS_IN_A_NAME = 6;
+
     private final String label;
     private final Pattern suffix;
     private final Pattern signature;
@@ -107,7 +110,7 @@ public enum FileFormat {
         String bytes = new String(head, 0, Math.min(head.length, HEAD_BYTES), ISO_8859_1);
         FileFormat named = TEXT;
         for (FileFormat format : values()) {
-            if (format.signature.matcher(bytes).lookingAt()) {
+            if (format.signature.matcher(bytes).lookingAt() && (format != TAR || isTarHeader(bytes))) {
                 return format;
             }
             if (named == TEXT && format.suffix.matcher(name).find()) {
@@ -115,6 +118,24 @@ public enum FileFormat {
             }
         }
         return named;
+    }
+
+    /**
+     * Tar's signature lies so deep that a field of a valid line can hold it. So the header's checksum must be right too, and
+     * its first 100 bytes must be a name rather than a record of many fields.
+     */
+    private static boolean isTarHeader(String header) {
+        if (header.length() < HEAD_BYTES
+                || header.chars().limit(100).filter(each -> each == ',').count() > MOST_COMMAS_IN_A_NAME) {
+            return false;
+        }
+        String checksum = header.substring(148, 156).trim();
+        String summed = header.substring(0, 148) + " ".repeat(8) + header.substring(156);
+        // Old versions of tar add the bytes as signed numbers.
+        return checksum.matches("[0-7]+")
+                && (Integer.parseInt(checksum, 8) == summed.chars().sum()
+                        || Integer.parseInt(checksum, 8)
+                                == summed.chars().map(each -> (byte) each).sum());
     }
 
     /** Whether this is one of the compressions that the kernel decodes. */

@@ -3,6 +3,7 @@ package io.quorate.kernel;
 import io.quorate.api.RawSplit;
 import java.io.IOException;
 import java.io.InputStream;
+import java.util.Arrays;
 import java.util.Objects;
 import java.util.Optional;
 
@@ -14,6 +15,9 @@ import java.util.Optional;
 final class InputFiles {
     /** A dataset is read in whole chunks of this size. */
     static final int CHUNK_BYTES = 64 * 1024;
+
+    /** A LF and a header. */
+    private static final int SEAM_BYTES = 1 + AppendedStreams.HEADER_BYTES;
 
     private final Dataset dataset;
     private final Task task;
@@ -75,6 +79,7 @@ final class InputFiles {
 
         private long start;
         private int held;
+        private boolean isText;
 
         BufferedSplit(int file) {
             this.file = file;
@@ -97,6 +102,8 @@ final class InputFiles {
             }
             if (positionBytes < start || positionBytes >= start + held) {
                 task.blame().refuseAfterTrouble();
+                long heldEnd = start + held;
+                byte[] seam = Arrays.copyOfRange(buffer, Math.max(0, held - SEAM_BYTES), held);
                 held = 0;
                 start = positionBytes - positionBytes % CHUNK_BYTES;
                 int wanted = (int) Math.min(buffer.length, fileLengthBytes() - start);
@@ -106,10 +113,29 @@ final class InputFiles {
                     throw task.blame().onMachine(thrown);
                 }
                 held = wanted;
+                if (isText) {
+                    refuseAppendedStream(start == heldEnd ? seam : new byte[0]);
+                }
             }
             int count = (int) Math.min(length, start + held - positionBytes);
             System.arraycopy(buffer, (int) (positionBytes - start), target, offset, count);
             return count;
+        }
+
+        /** From now on, reading fails the job where a line starts compressed data. */
+        final void requireText(FileFormat format) {
+            format.requireText(path());
+            isText = true;
+            refuseAppendedStream(new byte[0]);
+        }
+
+        /** @param before the bytes before the buffer's, in which a header may begin */
+        private void refuseAppendedStream(byte[] before) {
+            byte[] seam = Arrays.copyOf(before, before.length + Math.min(held, SEAM_BYTES));
+            System.arraycopy(buffer, 0, seam, before.length, seam.length - before.length);
+            if (AppendedStreams.isIn(seam, seam.length) || AppendedStreams.isIn(buffer, held)) {
+                throw task.blame().insistOn(AppendedStreams.foundIn(path()));
+            }
         }
     }
 
@@ -146,7 +172,7 @@ final class InputFiles {
 
         @Override
         public void requireText() {
-            formatOf(file).requireText(path());
+            requireText(formatOf(file));
         }
 
         @Override
@@ -194,7 +220,7 @@ final class InputFiles {
 
         @Override
         public void requireText() {
-            content.format().requireText(path());
+            requireText(content.format());
         }
 
         @Override

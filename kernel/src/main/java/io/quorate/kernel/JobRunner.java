@@ -41,7 +41,7 @@ final class JobRunner {
         Blame blame = context.task.blame();
         InputFiles files = new InputFiles(dataset, context.task);
         LineReader lines = new LineReader(
-                dataset, plan.longestLineBytes(), context.task.workspace().inputBuffer());
+                dataset, plan.longestLineBytes(), context.task.workspace().inputBuffer(), plan.raw());
         AdapterRun adapter = new AdapterRun(context, place);
         run(plan.mapper(), context, mapper -> {
             for (Split split : splits) {
@@ -56,8 +56,12 @@ final class JobRunner {
                 FileFormat format = plan.raw() ? FileFormat.TEXT : blame.call(() -> files.formatOf(split.file()));
                 if (!format.isDecoded()) {
                     blame.run(() -> format.requireText(path));
-                    lines.open(split);
-                    mapLines(mapper, lines, context);
+                    try {
+                        lines.open(split);
+                        mapLines(mapper, lines, context);
+                    } catch (UnreadableInputException e) {
+                        throw blame.onJob(e, "");
+                    }
                 } else if (split.offsetBytes() == 0) {
                     try (DecodedFile content = files.decode(split.file())) {
                         content.format().requireText(path);

@@ -17,6 +17,7 @@ final class LineReader {
 
     private final Dataset dataset;
     private final int longestLineBytes;
+    private final boolean raw;
     private final Bytes line = new Bytes();
     private final LineFeeds lineFeeds = new LineFeeds();
 
@@ -36,6 +37,12 @@ final class LineReader {
     private boolean tooLong;
 
     LineReader(Dataset dataset, int longestLineBytes, byte[] buffer) {
+        this(dataset, longestLineBytes, buffer, true);
+    }
+
+    /** Unless the input is raw, a line that starts compressed data throws {@link UnreadableInputException}. */
+    LineReader(Dataset dataset, int longestLineBytes, byte[] buffer, boolean raw) {
+        this.raw = raw;
         this.dataset = dataset;
         this.longestLineBytes = longestLineBytes;
         this.buffer = buffer;
@@ -77,6 +84,15 @@ final class LineReader {
         if (lineStart >= splitEnd) {
             return false;
         }
+        if (!raw) {
+            if (limit - position < AppendedStreams.HEADER_BYTES && readEnd < fileLength) {
+                read();
+                if (lineStart == fileLength) {
+                    return false;
+                }
+            }
+            refuseAppendedStream(position);
+        }
         int end = findLineFeed(position);
         while (end == limit && readEnd < fileLength) {
             int searched = limit - position;
@@ -104,13 +120,17 @@ final class LineReader {
      * @param starts gets where each starts, and then where the line after them does
      */
     int nextLines(int[] starts) {
-        long stop = limit - (readEnd - splitEnd);
+        // A line that starts in the last bytes of the buffer is left to next(), which reads on to see a whole header.
+        long stop = Math.min(limit - (readEnd - splitEnd), limit - AppendedStreams.HEADER_BYTES);
         starts[0] = position;
         int found = position < stop ? lineFeeds.findStarts(buffer, limit, starts) : 0;
         // Usually all of them together are short enough, and lie within the split.
         int count = starts[found] - position <= longestLineBytes && starts[found] <= stop ? found : 0;
         while (count < found && starts[count] < stop && starts[count + 1] - starts[count] - 1 <= longestLineBytes) {
             count++;
+        }
+        for (int index = 0; index < count && !raw; index++) {
+            refuseAppendedStream(starts[index]);
         }
         lineFeeds.pass(count);
         position = starts[count];
@@ -133,6 +153,12 @@ final class LineReader {
 
     String describePlace() {
         return " on the line at byte " + lineStart + " of file " + file;
+    }
+
+    private void refuseAppendedStream(int start) {
+        if (AppendedStreams.startsAt(buffer, start, limit)) {
+            throw AppendedStreams.foundIn(dataset.path(file));
+        }
     }
 
     private void startAt(long offset) {
@@ -160,7 +186,7 @@ final class LineReader {
         int unread = limit - position;
         byte[] target = buffer;
         if (unread + length > buffer.length) {
-            target = new byte[(int) Math.min(2L * buffer.length, (long) longestLineBytes + READ_BYTES)];
+            target = new byte[(int) Math.min(2L * buffer.length, (long) longestLineBytes + BUFFER_BYTES)];
         }
         if (position > 0 || target != buffer) {
             System.arraycopy(buffer, position, target, 0, unread);

@@ -7,6 +7,7 @@ import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 
 /**
  * Decodes zstd, and throws unless the input ends where a frame does. The library's own stream is not used, because it
@@ -16,12 +17,20 @@ final class ZstdFrames extends InputStream {
     /** Small, since only the garbage collector frees direct buffers. */
     private static final int BUFFER_BYTES = 32 * 1024;
 
+    /** A skippable frame: | this, with any low four bits (4) | length (4) | bytes |, little-endian. */
+    private static final int SKIPPABLE = 0x184D2A50;
+
+    private static final int SKIPPABLE_HEADER_BYTES = 8;
+
     private final InputStream source;
     private final byte[] block = new byte[BUFFER_BYTES];
-    private final ByteBuffer input = ByteBuffer.allocateDirect(BUFFER_BYTES).flip();
+    private final ByteBuffer input = ByteBuffer.allocateDirect(BUFFER_BYTES)
+            .order(ByteOrder.LITTLE_ENDIAN)
+            .flip();
     private final ByteBuffer output = ByteBuffer.allocateDirect(BUFFER_BYTES).flip();
     private final ZstdDecompressCtx decoder = new ZstdDecompressCtx();
-    private boolean atEndOfFrame;
+    private boolean atEndOfFrame = true;
+    private boolean hadData;
 
     ZstdFrames(InputStream source) {
         this.source = source;
@@ -51,13 +60,10 @@ final class ZstdFrames extends InputStream {
     /** Returns false at the end of the last frame. */
     private boolean fill() throws IOException {
         while (!output.hasRemaining()) {
-            if (!input.hasRemaining()) {
-                input.clear().put(block, 0, Math.max(0, source.read(block))).flip();
-            }
-            boolean inputEnded = !input.hasRemaining();
-            if (inputEnded && atEndOfFrame) {
+            if (atEndOfFrame && !findDataFrame()) {
                 return false;
             }
+            boolean inputEnded = !hasInput(1);
             try {
                 atEndOfFrame = decoder.decompressDirectByteBufferStream(output.clear(), input);
             } catch (ZstdException e) {
@@ -72,5 +78,35 @@ final class ZstdFrames extends InputStream {
             }
         }
         return true;
+    }
+
+    /** Passes over skippable frames. Returns false if the input ends after them. */
+    private boolean findDataFrame() throws IOException {
+        while (hasInput(SKIPPABLE_HEADER_BYTES) && (input.getInt(input.position()) & ~0xF) == SKIPPABLE) {
+            input.getInt();
+            SkippedBytes skipped = new SkippedBytes();
+            for (long left = Integer.toUnsignedLong(input.getInt()); left > 0; ) {
+                if (!hasInput(1)) {
+                    throw new EOFException();
+                }
+                int count = (int) Math.min(left, input.remaining());
+                input.get(block, 0, count);
+                skipped.check(block, count);
+                left -= count;
+            }
+        }
+        hadData |= input.hasRemaining();
+        if (!hadData) {
+            throw new IOException("it has no frame with data");
+        }
+        return input.hasRemaining();
+    }
+
+    private boolean hasInput(int bytes) throws IOException {
+        if (input.remaining() < bytes) {
+            input.compact();
+            input.put(block, 0, source.readNBytes(block, 0, input.remaining())).flip();
+        }
+        return input.remaining() >= bytes;
     }
 }

@@ -141,6 +141,62 @@ class InputFormatsTest {
         }
     }
 
+    @Test
+    void linesThatADecoderWouldSkipFailTheJob() throws Exception {
+        String lines = LINES.substring(0, 2_000);
+        String frame = "P*M\u0018" + littleEndian(lines.length(), 4) + lines;
+        assertRefused("a", "P*M\u0018\2\0\0\0a\n", "no frame with data");
+        for (String stored : List.of(frame, frame + pack("zstd", ""), pack("zstd", "one\n") + frame)) {
+            assertRefused("a", stored, "decoding would skip");
+        }
+        String extra = littleEndian(lines.length() + 4, 2) + "AB" + littleEndian(lines.length(), 2) + lines;
+        for (String member : List.of(gzipWith(8, lines + "\0"), gzipWith(16, lines + "\0"), gzipWith(4, extra))) {
+            assertRefused("a", member, "decoding would skip");
+            assertRefused("a", pack("gzip", "one\n") + member, "decoding would skip");
+        }
+        assertReads("a", gzipWith(8, "the long name of a bank's file of 2027-01-05.csv\0"), "");
+        assertReads("a", gzipWith(4, "\6\0BC\2\0\n\n"), "");
+    }
+
+    /** A member without content, with the field of its header that this flag announces. */
+    private static String gzipWith(int flag, String field) throws IOException {
+        String empty = pack("gzip", "");
+        return empty.substring(0, 3) + (char) flag + empty.substring(4, 10) + field + empty.substring(10);
+    }
+
+    private static String littleEndian(int number, int bytes) {
+        return bytes == 0 ? "" : (char) (number & 0xFF) + littleEndian(number >> 8, bytes - 1);
+    }
+
+    @ParameterizedTest
+    @MethodSource("compressions")
+    void compressedDataThatWasAppendedToTextFailsTheJob(String compression) throws Exception {
+        // A header may hold a LF: here in gzip's time.
+        String packed = pack(compression, "last\n").replace("\u008b\b\0\0", "\u008b\b\0\n");
+        splitBytes = 1 << 20;
+        for (int before : List.of(0, 1, 2, 5, 12, 20, 200_000, 4 * 65_536 - 2)) {
+            String text = LINES.substring(0, 4 * 65_536 - before - 1) + "\n";
+            assertRefused("a", text + packed, "compressed data after lines");
+            assertRefused("a", pack("zstd", text + packed + "\nmore\n"), "compressed data after lines");
+        }
+        String inAField = "a,b," + packed.replace('\n', ' ') + "\nBZh91AY&SY is the start of bzip2\n\u001f\u008b\b\n";
+        assertReads("a", inAField, inAField);
+        option = Plan::rawInput;
+        assertThat(read(ofLines, "a", "first\n" + packed)).startsWith("first\n");
+    }
+
+    @Test
+    void linesAreNotTakenForTarEvenIfTheyHoldItsSignatureAndChecksum() throws Exception {
+        String signed = "x".repeat(257) + "ustar  \0\n" + LINES.substring(0, 600) + "\n";
+        assertReads("a.csv", signed, signed);
+
+        String record = "00000000-9a47-4d06-b5e1-0c7d2a96f3b8,BK01DEFF,BK01DEFF,BK02GB2L,EUR,5,2027-01-05,NEW,,,";
+        String line = record + signed.substring(record.length(), 148) + " ".repeat(8) + signed.substring(156);
+        String checksum = "%06o\0 ".formatted(line.chars().limit(512).sum());
+        String summed = line.substring(0, 148) + checksum + line.substring(156);
+        assertReads("a.csv", summed, summed);
+    }
+
     @ParameterizedTest
     @MethodSource("compressions")
     void aFileThatIsCutAnywhereInAMemberFailsTheJob(String compression) throws Exception {
