@@ -10,11 +10,12 @@ import org.apache.commons.compress.compressors.bzip2.BZip2CompressorInputStream;
 import org.apache.commons.compress.compressors.gzip.ExtraField;
 import org.apache.commons.compress.compressors.gzip.GzipCompressorInputStream;
 import org.apache.commons.compress.compressors.gzip.GzipParameters;
+import org.tukaani.xz.BasicArrayCache;
 import org.tukaani.xz.XZInputStream;
 
 /**
  * Reads the content of a compressed file from its start, through every layer of compression and every concatenated
- * member. A file that is cut short, fails a checksum or has other bytes after its end throws
+ * member. A file that is cut short, fails a checksum, passes the bounds of {@link BoundedLayer} or has other bytes after its end throws
  * {@link UnreadableInputException}. Whatever else goes wrong is noted in {@link Blame} as the machine's trouble.
  */
 final class DecodedFile implements AutoCloseable {
@@ -30,7 +31,7 @@ final class DecodedFile implements AutoCloseable {
     private FileFormat compression;
     private FileFormat format;
 
-    DecodedFile(String path, FileFormat storedFormat, InputStream stored, Blame blame) {
+    DecodedFile(String path, FileFormat storedFormat, InputStream stored, long storedBytes, Blame blame) {
         this.path = path;
         this.blame = blame;
         content = new BufferedInputStream(stored);
@@ -43,11 +44,15 @@ final class DecodedFile implements AutoCloseable {
                     throw new IOException("it is compressed more than " + MAX_LAYERS + " times over");
                 }
                 compression = format;
-                content = new BufferedInputStream(decoder(compression, content));
+                BoundedLayer decoded = new BoundedLayer(decoder(compression, content), storedBytes, blame);
+                content = new BufferedInputStream(decoded);
                 content.mark(FileFormat.HEAD_BYTES);
                 name = FileFormat.withoutCompressionSuffix(name);
                 format = FileFormat.of(name, content.readNBytes(FileFormat.HEAD_BYTES));
                 content.reset();
+                if (format.isDecoded()) {
+                    decoded.feedsAnotherDecoder();
+                }
             }
         } catch (Throwable thrown) {
             close();
@@ -91,7 +96,8 @@ final class DecodedFile implements AutoCloseable {
                         .get();
             case BZIP2 -> new BZip2CompressorInputStream(in, true);
             case ZSTD -> new ZstdFrames(in);
-            case XZ -> new XZInputStream(in, MAX_XZ_KIBIBYTES);
+            // Without the cache, every block of a few bytes could have a window of 128 MiB cleared.
+            case XZ -> new XZInputStream(in, MAX_XZ_KIBIBYTES, new BasicArrayCache());
             default -> throw new IllegalStateException("there is no decoder for " + compression);
         };
     }

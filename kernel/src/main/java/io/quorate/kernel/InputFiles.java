@@ -63,7 +63,7 @@ final class InputFiles {
                 return count;
             }
         };
-        return new DecodedFile(dataset.path(file), formatOf(file), bytes, task.blame());
+        return new DecodedFile(dataset.path(file), formatOf(file), bytes, dataset.lengthBytes(file), task.blame());
     }
 
     /** The split's bytes as they are stored. */

@@ -254,6 +254,49 @@ class InputFormatsTest {
         assertThatThrownBy(() -> read(ofSplits, "a", packed)).isSameAs(cancellation);
     }
 
+    /** Blocks of 128 KiB that each repeat one byte. */
+    private static String zstdOfRuns(int blocks) {
+        return "(\u00b5/\u00fd\0" + "8" + "\2\0\u0010x".repeat(blocks - 1) + "\3\0\u0010x";
+    }
+
+    @Test
+    void aSmallFileThatExpandsWithoutEndFailsTheJob() throws Exception {
+        String bomb = pack("bzip2", zstdOfRuns(16 << 10));
+        assertThatThrownBy(() -> read((SplitMapper) (split, context) -> {}, "bank.csv", bomb))
+                .isInstanceOf(JobFailure.class)
+                .hasMessageContainingAll("the input file bank.csv", "expands to over");
+        option = plan -> plan.longestLine(10);
+        assertThatThrownBy(() -> read(skippingLongLines(), "bank.csv", bomb))
+                .isInstanceOf(JobFailure.class)
+                .hasMessageContainingAll("the input file bank.csv", "expands to over");
+    }
+
+    @Test
+    void aFileThatWasCompressedOnceIsReadHoweverWellThatWent() throws Exception {
+        option = plan -> plan.longestLine(10);
+        assertThat(read(skippingLongLines(), "a", zstdOfRuns(16 << 10))).isEqualTo("too long");
+    }
+
+    private Mapper skippingLongLines() {
+        return new Mapper() {
+            @Override
+            public void map(Bytes line, Context context) {}
+
+            @Override
+            public void skipLongLine(Context context) {
+                seen.append("too long");
+            }
+        };
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"gzip", "bzip2", "zstd"})
+    void aDecoderThatIsFedWithoutYieldingAByteFailsTheJob(String compression) throws Exception {
+        String empty = pack(compression, "");
+        String emptyMembers = pack("zstd", empty.repeat((20 << 20) / empty.length()));
+        assertRefused("a", emptyMembers, "expands to over");
+    }
+
     @Test
     void decodingShowsProgressEvenWithoutLines() throws Exception {
         AtomicInteger ticks = new AtomicInteger();

@@ -1,0 +1,66 @@
+package io.quorate.kernel;
+
+import java.io.IOException;
+import java.io.InputStream;
+
+/**
+ * What one decoder yields, up to a bound. The bounds follow from the length of the stored file alone, so every site
+ * refuses the same files.
+ */
+final class BoundedLayer extends InputStream {
+    /** One layer of gzip, xz or zstd cannot do better, whatever it holds. A line that is repeated for ever gets 11,000. */
+    private static final long CONTENT_RATIO = 1 << 15;
+
+    /** For small files that were compressed twice. A map reads so much in some seconds. */
+    private static final long FREE_CONTENT_BYTES = 1L << 30;
+
+    /** One map reads all of a compressed file, and takes hours for so much. */
+    private static final long MOST_CONTENT_BYTES = 2L << 40;
+
+    /** Compressed data hardly shrinks again, and the next decoder may work through it without yielding a byte. */
+    private static final long INNER_RATIO = 16;
+
+    private static final long FREE_INNER_BYTES = 16 << 20;
+
+    private final InputStream decoder;
+    private final long storedBytes;
+    private final Blame blame;
+    private long mostBytes;
+    private long yieldedBytes;
+
+    BoundedLayer(InputStream decoder, long storedBytes, Blame blame) {
+        this.decoder = decoder;
+        this.storedBytes = Math.min(storedBytes, MOST_CONTENT_BYTES);
+        this.blame = blame;
+        this.mostBytes = Math.min(MOST_CONTENT_BYTES, FREE_CONTENT_BYTES + CONTENT_RATIO * this.storedBytes);
+    }
+
+    /** What this layer yields has turned out to be compressed too. */
+    void feedsAnotherDecoder() {
+        mostBytes = Math.min(mostBytes, FREE_INNER_BYTES + INNER_RATIO * storedBytes);
+    }
+
+    @Override
+    public int read() throws IOException {
+        byte[] one = new byte[1];
+        return read(one, 0, 1) < 0 ? -1 : one[0] & 0xFF;
+    }
+
+    @Override
+    public int read(byte[] target, int offset, int length) throws IOException {
+        blame.reportProgress();
+        int count = decoder.read(target, offset, length);
+        yieldedBytes += Math.max(0, count);
+        if (yieldedBytes > mostBytes) {
+            throw new IOException(
+                    "it expands to over " + mostBytes
+                            + " bytes, the most for a file of its size; real data must come in more files, each compressed once");
+        }
+        return count;
+    }
+
+    @Override
+    public void close() throws IOException {
+        decoder.close();
+    }
+}
