@@ -30,9 +30,6 @@ final class SliceSample {
     private static final int LEAST_WINDOWS = 128;
     private static final int MOST_WINDOWS = 4096;
 
-    /** Such a mapper is set up anew for each window, and may start a process. */
-    private static final int SPLIT_MAPPER_WINDOWS = 64;
-
     /** The map that takes the sample still holds its own output. */
     private static final int SHARE_OF_MEMORY = 4;
 
@@ -50,14 +47,17 @@ final class SliceSample {
         Resources resources =
                 new Resources(memoryBytes, ofMap.scratch(), ofMap.compress(), Tamper.NONE, ofMap.progress());
         try (Task task = new Task(resources, files)) {
+            if (task.blame().call(() -> plan.mapper().get() instanceof SplitMapper)) {
+                // It may rely on where the job's splits start, and do anything at all at another offset.
+                return Slicer.Bounds.NONE;
+            }
             boolean combined = plan.rounds().get(0).combiner().isPresent();
             Collector sample = new Collector(
                     task, partitioner, partitions, combined, new SortMemory(memoryBytes - task.mergeBytes(), 1));
-            boolean ofSplits = task.blame().call(() -> plan.mapper().get() instanceof SplitMapper);
             JobRunner.map(
                     plan,
                     dataset,
-                    windows(dataset, partitions, plan.rounds().get(0).sorted(), ofSplits),
+                    windows(dataset, partitions, plan.rounds().get(0).sorted()),
                     Split::lengthBytes,
                     sample,
                     new AdapterRun.Place(0, partitions));
@@ -68,11 +68,9 @@ final class SliceSample {
         }
     }
 
-    private static List<Split> windows(Dataset dataset, int partitions, boolean areRanges, boolean ofSplits) {
+    private static List<Split> windows(Dataset dataset, int partitions, boolean areRanges) {
         long bytes = Math.max(LEAST_BYTES, Math.min(MOST_BYTES, BYTES_PER_PARTITION * partitions));
-        long count = ofSplits
-                ? SPLIT_MAPPER_WINDOWS
-                : Math.max(LEAST_WINDOWS, Math.min(MOST_WINDOWS, (areRanges ? WINDOWS_PER_RANGE : 1L) * partitions));
+        long count = Math.max(LEAST_WINDOWS, Math.min(MOST_WINDOWS, (areRanges ? WINDOWS_PER_RANGE : 1L) * partitions));
         // A file that cannot be split is read whole by the window at its start, and not at all by the others.
         return KeySample.windows(dataset, count, bytes / count).stream()
                 .filter(window -> window.offsetBytes() > 0)

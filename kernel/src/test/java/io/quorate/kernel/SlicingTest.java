@@ -11,6 +11,7 @@ import io.quorate.api.PartitionReducer;
 import io.quorate.api.Plan;
 import io.quorate.api.Reducer;
 import io.quorate.api.Round;
+import io.quorate.api.SplitMapper;
 import io.quorate.api.StripeKey;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -278,6 +279,22 @@ class SlicingTest {
         assertThat(Tasks.finish(job.map(0, dataset, new Split(0, 0, 50_000), resources))
                         .pieces())
                 .hasSize(8);
+    }
+
+    @Test
+    void aMapperOfSplitsIsCalledForNoSplitButItsOwn() throws Exception {
+        List<Long> offsets = new ArrayList<>();
+        SplitMapper mapper = (split, context) -> {
+            offsets.add(split.offsetBytes());
+            IntStream.range(0, 5_000).forEach(index -> context.emit(Bytes.of("" + index), Bytes.of("a value")));
+        };
+        LoadedJob job = Tasks.job(Plan.map(() -> mapper).reduce(Tasks.copying()), 1);
+        Resources resources = resources(MEMORY_BYTES, new Slicing(8, 1_000));
+
+        assertThat(Tasks.finish(job.map(0, Tasks.dataset(Input.RANDOM.text(2_000)), new Split(0, 0, 4_096), resources))
+                        .pieces())
+                .hasSize(8);
+        assertThat(offsets).containsExactly(0L);
     }
 
     @Test
