@@ -3,6 +3,8 @@ package io.quorate.jobs;
 import io.quorate.api.BytesBuilder;
 import io.quorate.api.Context;
 import java.util.Arrays;
+import java.util.Map;
+import java.util.TreeMap;
 
 /** The totals of the netting sets that one task has seen: a hash table without an object for each set. */
 final class TotalsTable {
@@ -16,6 +18,11 @@ final class TotalsTable {
     /** Payments wait to be added together, so that the cache misses on their rows overlap. */
     private static final int BATCH_PAYMENTS = 64;
 
+    /** Honest sets hardly ever need more. A bank can choose sets that all start at one slot, since the hash is fixed. */
+    private static final int MAX_PROBES = 16;
+
+    private static final int NO_SLOT = -1;
+
     private static final long ODD_MULTIPLIER = 0x9E3779B97F4A7C15L;
 
     /** In the order first seen, which puts the busy sets close together. */
@@ -23,7 +30,11 @@ final class TotalsTable {
     /** Where a row's totals start, or zero. At most a quarter are in use, so a search seldom needs a second. */
     private int[] slots = new int[4 * FIRST_CAPACITY];
 
+    /** Where the totals start, for the sets that found no slot. A tree is quick whatever its keys are. */
+    private final Map<long[], Integer> overflow = new TreeMap<>(Arrays::compare);
+
     private int rowsLength;
+    private long probes;
 
     /** Set after set, each as its two words and a payment's reports. */
     private final long[] batch = new long[3 * BATCH_PAYMENTS];
@@ -60,13 +71,28 @@ final class TotalsTable {
             grow();
         }
         int slot = findSlot(setHigh, setLow);
-        if (slots[slot] == 0) {
+        int totals = slot == NO_SLOT ? overflow.getOrDefault(new long[] {setHigh, setLow}, 0) : slots[slot];
+        if (totals == 0) {
             rows[rowsLength] = setHigh;
             rows[rowsLength + 1] = setLow;
-            slots[slot] = rowsLength + 2;
+            totals = rowsLength + 2;
+            index(rowsLength, slot);
             rowsLength += ROW_LENGTH;
         }
-        SetTotals.addPayment(rows, slots[slot], reports);
+        SetTotals.addPayment(rows, totals, reports);
+    }
+
+    private void index(int row, int slot) {
+        if (slot == NO_SLOT) {
+            overflow.put(Arrays.copyOfRange(rows, row, row + 2), row + 2);
+        } else {
+            slots[slot] = row + 2;
+        }
+    }
+
+    /** How many slots of other sets have been looked at. */
+    long probes() {
+        return probes;
     }
 
     boolean isFull() {
@@ -83,6 +109,7 @@ final class TotalsTable {
         }
         Arrays.fill(rows, 0, rowsLength, 0);
         Arrays.fill(slots, 0);
+        overflow.clear();
         rowsLength = 0;
     }
 
@@ -95,17 +122,22 @@ final class TotalsTable {
     private int findSlot(long setHigh, long setLow) {
         int mask = slots.length - 1;
         int slot = firstSlot(setHigh, setLow);
-        while (slots[slot] != 0 && (rows[slots[slot] - 2] != setHigh || rows[slots[slot] - 1] != setLow)) {
+        for (int left = MAX_PROBES; left > 0; left--) {
+            if (slots[slot] == 0 || (rows[slots[slot] - 2] == setHigh && rows[slots[slot] - 1] == setLow)) {
+                return slot;
+            }
+            probes++;
             slot = (slot + 1) & mask;
         }
-        return slot;
+        return NO_SLOT;
     }
 
     private void grow() {
         rows = Arrays.copyOf(rows, 2 * rows.length);
         slots = new int[2 * slots.length];
+        overflow.clear();
         for (int row = 0; row < rowsLength; row += ROW_LENGTH) {
-            slots[findSlot(rows[row], rows[row + 1])] = row + 2;
+            index(row, findSlot(rows[row], rows[row + 1]));
         }
     }
 }
