@@ -16,7 +16,7 @@ If the disk had under 32 MiB free at any look, or the task printed or threw a di
 since a class may have been initialised from a file that was cut short.
 
 A task that hides a refused write, on a disk that was never seen nearly full, leaves no trace outside itself. That takes a quota, a single large `fallocate`, or a watching thread
-that did not run while the disk was full.
+that did not run while the disk was full. `IsolationTest.aTaskThatHidesARefusedWriteHasNoOutcomeToVoteOn` shows it, and is expected to fail. Only tracing the task's system calls could close it.
 
 ## The test
 

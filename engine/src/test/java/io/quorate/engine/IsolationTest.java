@@ -20,6 +20,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** No job changes another's result or causes its failure, on one real engine. */
 class IsolationTest {
@@ -211,5 +212,16 @@ class IsolationTest {
 
         assertThat(attempt.hasResult()).isFalse();
         assertThat(attempt.getTrouble().getDescription()).contains("No space left on device");
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "a refused write that a task hides, on a disk that never looks full, leaves no trace",
+            withExceptions = AssertionError.class)
+    void aTaskThatHidesARefusedWriteHasNoOutcomeToVoteOn() throws Exception {
+        assertThat(open("full-hides", Neighbours.MeetsAFullDisk.class, "hides")
+                        .run(0, false)
+                        .hasResult())
+                .isFalse();
     }
 }

@@ -219,7 +219,7 @@ public final class Neighbours {
         }
     }
 
-    /** Throws the disk's error, or goes on after a process has printed it. */
+    /** Throws the disk's error, or goes on after a process has printed or hidden it. */
     public static final class MeetsAFullDisk extends Answering {
         @Override
         String answer(String line) throws Exception {
@@ -227,7 +227,8 @@ public final class Neighbours {
                 Files.writeString(Path.of("/dev/full"), line);
             }
             new ProcessBuilder("sh", "-c", "echo data | cat > /dev/full")
-                    .redirectError(ProcessBuilder.Redirect.INHERIT)
+                    .redirectError(
+                            line.equals("hides") ? ProcessBuilder.Redirect.DISCARD : ProcessBuilder.Redirect.INHERIT)
                     .start()
                     .waitFor();
             return "what was left";
