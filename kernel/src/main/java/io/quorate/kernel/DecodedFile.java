@@ -1,15 +1,21 @@
 package io.quorate.kernel;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
 import java.io.BufferedInputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.util.Arrays;
 import org.apache.commons.compress.compressors.bzip2.BZip2CompressorInputStream;
+import org.apache.commons.compress.compressors.gzip.ExtraField;
 import org.apache.commons.compress.compressors.gzip.GzipCompressorInputStream;
+import org.apache.commons.compress.compressors.gzip.GzipParameters;
+import org.tukaani.xz.BasicArrayCache;
 import org.tukaani.xz.XZInputStream;
 
 /**
  * Reads the content of a compressed file from its start, through every layer of compression and every concatenated
- * member. A file that is cut short, fails a checksum or has other bytes after its end throws
+ * member. A file that is cut short, fails a checksum, passes the bounds of {@link BoundedLayer} or has other bytes after its end throws
  * {@link UnreadableInputException}. Whatever else goes wrong is noted in {@link Blame} as the machine's trouble.
  */
 final class DecodedFile implements AutoCloseable {
@@ -25,7 +31,7 @@ final class DecodedFile implements AutoCloseable {
     private FileFormat compression;
     private FileFormat format;
 
-    DecodedFile(String path, FileFormat storedFormat, InputStream stored, Blame blame) {
+    DecodedFile(String path, FileFormat storedFormat, InputStream stored, long storedBytes, Blame blame) {
         this.path = path;
         this.blame = blame;
         content = new BufferedInputStream(stored);
@@ -38,11 +44,15 @@ final class DecodedFile implements AutoCloseable {
                     throw new IOException("it is compressed more than " + MAX_LAYERS + " times over");
                 }
                 compression = format;
-                content = new BufferedInputStream(decoder(compression, content));
+                BoundedLayer decoded = new BoundedLayer(decoder(compression, content), storedBytes, blame);
+                content = new BufferedInputStream(decoded);
                 content.mark(FileFormat.HEAD_BYTES);
                 name = FileFormat.withoutCompressionSuffix(name);
                 format = FileFormat.of(name, content.readNBytes(FileFormat.HEAD_BYTES));
                 content.reset();
+                if (format.isDecoded()) {
+                    decoded.feedsAnotherDecoder();
+                }
             }
         } catch (Throwable thrown) {
             close();
@@ -82,12 +92,28 @@ final class DecodedFile implements AutoCloseable {
                 GzipCompressorInputStream.builder()
                         .setInputStream(in)
                         .setDecompressConcatenated(true)
+                        .setOnMemberStart(member -> checkHeader(member.getMetaData()))
                         .get();
             case BZIP2 -> new BZip2CompressorInputStream(in, true);
             case ZSTD -> new ZstdFrames(in);
-            case XZ -> new XZInputStream(in, MAX_XZ_KIBIBYTES);
+            // Without the cache, every block of a few bytes could have a window of 128 MiB cleared.
+            case XZ -> new XZInputStream(in, MAX_XZ_KIBIBYTES, new BasicArrayCache());
             default -> throw new IllegalStateException("there is no decoder for " + compression);
         };
+    }
+
+    private static void checkHeader(GzipParameters header) throws IOException {
+        SkippedBytes skipped = new SkippedBytes();
+        for (String text : Arrays.asList(header.getFileName(), header.getComment())) {
+            if (text != null) {
+                skipped.check(text.getBytes(ISO_8859_1), text.length());
+            }
+        }
+        if (header.getExtraField() != null) {
+            for (ExtraField.SubField field : header.getExtraField()) {
+                skipped.check(field.getPayload(), field.getPayload().length);
+            }
+        }
     }
 
     private RuntimeException classify(Throwable thrown) {
