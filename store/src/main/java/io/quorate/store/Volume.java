@@ -5,11 +5,21 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.util.List;
+import java.util.SortedSet;
+import java.util.TreeSet;
 
 /** The little that a store needs of a file system. Paths obey {@link StorePaths}. Thread-safe. */
 interface Volume extends Closeable {
     /** Throws {@link java.io.FileNotFoundException} if there is no such file. */
     Source open(String path) throws IOException;
+
+    /**
+     * Opens a file whose digest is not known. Every byte comes from the one file that {@link Source#stamp} identifies,
+     * whatever is renamed meanwhile, and any later write to that file changes its version.
+     */
+    default Source openToHash(String path) throws IOException {
+        return open(path);
+    }
 
     long lengthBytes(String path) throws IOException;
 
@@ -52,6 +62,16 @@ interface Volume extends Closeable {
     /** The machines whose disks hold most of this range, best first. Empty if no machine is better than another. */
     List<String> hosts(String path, long offsetBytes, long lengthBytes) throws IOException;
 
+    /** The names of the folders, this one or below, with a file that is meant to have several replicas and has one. */
+    default SortedSet<String> foldersOnOneDisk(String folder) throws IOException {
+        return new TreeSet<>();
+    }
+
+    /** Whether the file system knows, without a read, that some of the file is gone. */
+    default boolean lacksABlock(String path) throws IOException {
+        return false;
+    }
+
     /** Not thread-safe. */
     interface Source extends Closeable {
         /** Returns the number of bytes read, which is less than asked only at the end of the file. */
@@ -59,6 +79,11 @@ interface Volume extends Closeable {
 
         /** Makes durable a file that someone else wrote. */
         void sync() throws IOException;
+
+        /** The identity is that of the open file, and the version that of the file which has its name now. */
+        default Stamp stamp() {
+            return Stamp.NONE;
+        }
     }
 
     abstract class Sink extends OutputStream {

@@ -28,9 +28,11 @@ import io.quorate.protocol.wire.Part;
 import io.quorate.protocol.wire.PrepareFiles;
 import io.quorate.protocol.wire.Proposal;
 import io.quorate.protocol.wire.Purge;
+import io.quorate.protocol.wire.ReadPiece;
 import io.quorate.protocol.wire.StoreCommand;
 import io.quorate.protocol.wire.StoreEvent;
 import io.quorate.protocol.wire.StoredItem;
+import io.quorate.protocol.wire.StoredPart;
 import io.quorate.protocol.wire.SurveyFiles;
 import io.quorate.protocol.wire.Surveyed;
 import io.quorate.protocol.wire.WritePiece;
@@ -38,6 +40,7 @@ import io.quorate.store.Outputs;
 import io.quorate.store.Store;
 import io.quorate.store.StoreKey;
 import io.quorate.store.StorePaths;
+import io.quorate.store.StoredFile;
 import io.quorate.transport.wire.BlobDigests;
 import io.quorate.transport.wire.DatasetFile;
 import io.quorate.transport.wire.DownloadRequest;
@@ -61,6 +64,7 @@ import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Future;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
@@ -80,6 +84,7 @@ class SiteFilesTest implements SiteFiles.Host {
     private final BlockingQueue<StoreEvent> events = new LinkedBlockingQueue<>();
     private final BlockingQueue<CompletableFuture<Surveyed>> surveys = new LinkedBlockingQueue<>();
     private final BlockingQueue<CompletableFuture<EngineEvent>> preparations = new LinkedBlockingQueue<>();
+    private final BlockingQueue<Long> stopped = new LinkedBlockingQueue<>();
     private final Set<ByteString> storedBlobs = ConcurrentHashMap.newKeySet();
     private final Map<String, Decision> decisions = new ConcurrentHashMap<>();
 
@@ -97,7 +102,11 @@ class SiteFilesTest implements SiteFiles.Host {
     }
 
     private void serveWithReserve(long reserveBytes) throws IOException {
-        store = Store.open(folder.toString(), Map.of(), StoreKey.of(new byte[32]));
+        serve(Store.open(folder.toString(), Map.of(), StoreKey.of(new byte[32])), reserveBytes);
+    }
+
+    private void serve(Store served, long reserveBytes) throws IOException {
+        store = served;
         worker = new StoreWorker(store, events::add);
         InetAddress loopback = InetAddress.getLoopbackAddress();
         server = NettyServerBuilder.forAddress(new InetSocketAddress(loopback, 0))
@@ -111,6 +120,7 @@ class SiteFilesTest implements SiteFiles.Host {
 
     @AfterEach
     void stop() throws InterruptedException {
+        EndlessDisk.rest.countDown();
         channel.shutdownNow();
         server.shutdownNow().awaitTermination();
         worker.close();
@@ -266,6 +276,48 @@ class SiteFilesTest implements SiteFiles.Host {
     }
 
     @Test
+    void aSurveyThatHasBegunAnswersNoLaterCallThoughTheFolderListsAsBefore() throws Exception {
+        Surveys calls = new Surveys(worker, NOTARY.signer("a", KEY), this, Runnable::run);
+        SurveyRequest request = SurveyRequest.newBuilder().setRoot("inbox").build();
+        Files.createFile(Files.createDirectories(folder.resolve("inbox")).resolve("bank"));
+        List<CompletableFuture<SurveyReply>> replies =
+                List.of(calls.answer(request), calls.answer(request), calls.answer(request));
+
+        surveys.remove()
+                .complete(
+                        Surveyed.newBuilder().setManifestDigest(KEY).setFiles(6).build());
+        assertThat(surveys).hasSize(1);
+        surveys.remove()
+                .complete(
+                        Surveyed.newBuilder().setManifestDigest(KEY).setFiles(7).build());
+
+        assertThat(replies).extracting(reply -> reply.join().getFiles()).containsExactly(6L, 7L, 7L);
+        assertThat(surveys).isEmpty();
+    }
+
+    @Test
+    void aSiteSignsForAnAdoptionOnlyWhatTheFolderHadWhenTheCallArrived() throws Exception {
+        Surveys calls = new Surveys(worker, NOTARY.signer("a", KEY), this, Runnable::run);
+        SurveyRequest request =
+                SurveyRequest.newBuilder().setRoot("inbox").setAsListed(true).build();
+        Files.createFile(Files.createDirectories(folder.resolve("inbox")).resolve("early"));
+        Files.createFile(folder.resolve("inbox/moved-aside"));
+        List<StoredFile> both = store.inputs().list("inbox");
+        Surveyed.Builder found = Surveyed.newBuilder().setManifestDigest(KEY);
+
+        CompletableFuture<SurveyReply> lacking = calls.answer(request);
+        surveys.remove()
+                .complete(found.setListingDigest(StoredFile.digestOf(both.subList(0, 1)))
+                        .build());
+        CompletableFuture<SurveyReply> whole = calls.answer(request);
+        surveys.remove()
+                .complete(found.setListingDigest(StoredFile.digestOf(both)).build());
+
+        assertFails(lacking::join, Status.Code.INVALID_ARGUMENT);
+        assertThat(whole.join().hasStatement()).isTrue();
+    }
+
+    @Test
     void aFolderIsNotHashedAgainForAClientThatKnowsItsListing() throws Exception {
         Path file = Files.createDirectories(folder.resolve("inbox")).resolve("bank");
         Files.setLastModifiedTime(Files.writeString(file, "old"), FileTime.fromMillis(0));
@@ -314,7 +366,11 @@ class SiteFilesTest implements SiteFiles.Host {
             Future<SurveyReply> interrupted =
                     FileServiceGrpc.newFutureStub(channel).prepare(request.build());
             assertThat(preparations.poll(1, TimeUnit.MINUTES)).isNotNull();
+            assertThat(stopped).isEmpty();
             interrupted.cancel(true);
+            assertThat(stopped.poll(1, TimeUnit.MINUTES))
+                    .as("the command that was stopped")
+                    .isNotNull();
         }
         assertFails(
                 () -> blocking().withDeadlineAfter(1, TimeUnit.MINUTES).prepare(request.build()),
@@ -332,6 +388,60 @@ class SiteFilesTest implements SiteFiles.Host {
                 DownloadRequest.newBuilder().setPart(PartOfJob.newBuilder().setJobId("job"));
         assertFails(() -> download(request), Status.Code.UNAVAILABLE);
 
+        commit(part);
+        assertThat(Digests.sha256(download(request))).isEqualTo(part.getSha256());
+
+        TestSite.flipBit(
+                folder.resolve(
+                        store.outputs().findIntact("job", 0, part).orElseThrow().path()),
+                4_999_999);
+        assertFails(() -> download(request), Status.Code.DATA_LOSS);
+        assertThat(events.take().getBadCopy()).isEqualTo("job");
+
+        storePart(ByteString.copyFrom(bytes));
+        assertThat(Digests.sha256(download(request))).isEqualTo(part.getSha256());
+    }
+
+    @Test
+    void aDownloadBeginsBeforeTheWholeItemHasBeenRead() throws Exception {
+        ByteString bytes = ByteString.copyFrom(new byte[5_000_000]);
+        commit(storePart(bytes));
+        ByteString blob = store.blobs().put(bytes);
+        serveFromEndlessDisk();
+        for (DownloadRequest.Builder request : List.of(
+                DownloadRequest.newBuilder().setPart(PartOfJob.newBuilder().setJobId("job")),
+                DownloadRequest.newBuilder().setBlob(blob))) {
+            assertThat(blocking()
+                            .withDeadlineAfter(30, TimeUnit.SECONDS)
+                            .download(request.build())
+                            .next()
+                            .getData())
+                    .isNotEmpty();
+        }
+    }
+
+    @Test
+    void aPeerGetsAPieceBeforeTheWholeItemHasBeenRead() throws Exception {
+        ByteString bytes = ByteString.copyFrom(new byte[5_000_000]);
+        StoredPart.Builder part = StoredPart.newBuilder().setJobId("job").setPart(storePart(bytes));
+        ByteString blob = store.blobs().put(bytes);
+        serveFromEndlessDisk();
+        for (StoredItem.Builder item : List.of(
+                StoredItem.newBuilder().setPart(part), StoredItem.newBuilder().setBlob(blob))) {
+            worker.perform(StoreCommand.newBuilder()
+                    .setRead(ReadPiece.newBuilder().setPeer("b").setItem(item))
+                    .build());
+            assertThat(events.poll(30, TimeUnit.SECONDS)).isNotNull().matches(StoreEvent::hasPiece);
+        }
+    }
+
+    private void serveFromEndlessDisk() throws Exception {
+        stop();
+        EndlessDisk.rest = new CountDownLatch(1);
+        serve(EndlessDisk.storeAt(folder), 0);
+    }
+
+    private void commit(Part part) {
         Proposal.Builder outcome = Proposal.newBuilder();
         outcome.getCommittedBuilder().addResultsBuilder().addParts(part);
         decisions.put(
@@ -339,14 +449,6 @@ class SiteFilesTest implements SiteFiles.Host {
                 Decision.newBuilder()
                         .setProposal(outcome.build().toByteString())
                         .build());
-        assertThat(Digests.sha256(download(request))).isEqualTo(part.getSha256());
-
-        TestSite.flipBit(
-                folder.resolve(
-                        store.outputs().findIntact("job", 0, part).orElseThrow().path()),
-                4_999_999);
-        assertFails(() -> download(request), Status.Code.NOT_FOUND);
-        assertThat(events.take().getBadCopy()).isEqualTo("job");
     }
 
     @Override
@@ -371,6 +473,11 @@ class SiteFilesTest implements SiteFiles.Host {
         CompletableFuture<EngineEvent> answer = new CompletableFuture<>();
         preparations.add(answer);
         return answer;
+    }
+
+    @Override
+    public void stop(long request) {
+        stopped.add(request);
     }
 
     /** A file that holds its own path. */

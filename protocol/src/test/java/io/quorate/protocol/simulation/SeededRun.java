@@ -37,6 +37,7 @@ final class SeededRun {
     private boolean housekeeping;
     private boolean amplifying;
     private boolean guessing;
+    private boolean replacingDisks;
 
     SeededRun(long seed) {
         dice = new Dice(seed);
@@ -84,6 +85,12 @@ final class SeededRun {
         return this;
     }
 
+    /** An operator replaces one disk after another while the jobs run, as far as the liars leave room among the f. */
+    SeededRun withDiskReplacements() {
+        replacingDisks = true;
+        return this;
+    }
+
     World world() {
         return world;
     }
@@ -114,6 +121,9 @@ final class SeededRun {
         }
         Nemesis nemesis = new Nemesis(world, workload, chaosMillis);
         nemesis.start();
+        if (replacingDisks) {
+            nemesis.replaceDisksInTurn();
+        }
         world.timeline().runFor(chaosMillis);
         world.oracle().resources().checkWhatIsKept();
 
