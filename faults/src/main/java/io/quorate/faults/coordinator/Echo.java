@@ -1,10 +1,10 @@
 package io.quorate.faults.coordinator;
 
+import com.google.protobuf.Message;
 import io.quorate.protocol.core.Effects;
 import io.quorate.protocol.site.Event;
 import io.quorate.protocol.wire.EngineCommand;
 import io.quorate.protocol.wire.ResultStatement;
-import io.quorate.protocol.wire.Signed;
 import io.quorate.protocol.wire.VoteBatch;
 import io.quorate.protocol.wire.VotingMessage;
 import java.util.ArrayList;
@@ -13,14 +13,14 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 
-/** A lazy site: computes nothing, and signs its peers' votes and statements as its own. */
+/** A lazy site: computes nothing, and passes off its peers' pledges, votes and statements as its own. */
 final class Echo implements Deceit {
     private final Plot plot;
     private final List<EngineCommand> shirked = new ArrayList<>();
     private final List<VotingMessage.Builder> echoes = new ArrayList<>();
 
     /** Two echoing sites would otherwise answer each other for ever. */
-    private final Set<Signed> echoed = new HashSet<>();
+    private final Set<Message> echoed = new HashSet<>();
 
     Echo(Plot plot) {
         this.plot = plot;
@@ -61,7 +61,8 @@ final class Echo implements Deceit {
                 .map(plot::sign)
                 .filter(echoed::add)
                 .ifPresent(echo::setResultStatement);
-        if (echo.getBatchesCount() > 0 || echo.hasResultStatement()) {
+        message.getPledgesList().stream().filter(echoed::add).forEach(echo::addPledges);
+        if (echo.getPledgesCount() + echo.getBatchesCount() > 0 || echo.hasResultStatement()) {
             echoes.add(echo.addAllReveals(message.getRevealsList()));
             plot.note("signed what " + from + " said on job " + message.getJobId() + " as its own");
         }

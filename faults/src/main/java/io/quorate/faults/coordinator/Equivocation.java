@@ -48,6 +48,7 @@ record Equivocation(Plot plot) implements Deceit {
                         batch -> batch.toBuilder()
                                 .setSeals(bend(batch.getSeals(), story))
                                 .build())));
+        told.getPledgesBuilderList().forEach(pledge -> pledge.setDigest(bend(pledge.getDigest(), story)));
         told.getRevealsBuilderList()
                 .forEach(reveal -> reveal.getResultBuilder()
                         .setDigest(bend(reveal.getResult().getDigest(), story)));

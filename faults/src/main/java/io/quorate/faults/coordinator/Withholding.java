@@ -40,8 +40,9 @@ final class Withholding implements Deceit {
         boolean hasLateStatement = message.hasFailureStatement()
                 || message.hasCertificate()
                 || (message.hasResultStatement() && !isAmongTheFirst(message.getResultStatement()));
-        if (message.getBatchesCount() + message.getDisputedCount() > 0 && withholds(Withheld.VOTES, whose)) {
-            rest.clearBatches().clearDisputed();
+        if (message.getPledgesCount() + message.getBatchesCount() + message.getDisputedCount() > 0
+                && withholds(Withheld.VOTES, whose)) {
+            rest.clearPledges().clearBatches().clearDisputed();
         }
         if (message.getRevealsCount() > 0 && withholds(Withheld.REVEALS, whose)) {
             rest.clearReveals();

@@ -47,9 +47,9 @@ final class Pledger {
 
     private ByteString secret;
 
-    Pledger(Surroundings site, BoundJob job, Tally tally, Announcer announcer, VoteLog log) {
-        context = site.context();
-        exposure = site.exposure();
+    Pledger(Context context, BoundJob job, Tally tally, Exposure exposure, Announcer announcer, VoteLog log) {
+        this.context = context;
+        this.exposure = exposure;
         this.job = job;
         this.tally = tally;
         this.announcer = announcer;

@@ -74,7 +74,7 @@ final class Stripe {
         recovery = new Recovery(job, context.federation(), clock, tally, results, engine, findings, site.trust());
         statements = new StatementBook(context, job);
         parts = new PartCheck(job, clock, site.host());
-        pledger = new Pledger(site, job, tally, announcer, log);
+        pledger = new Pledger(context, job, tally, site.exposure(), announcer, log);
         voter = new Voter(site, job, clock, tally, results, statements, announcer, parts, pledger);
         lineup = new Lineup(job, site.presence());
         standby = new Standby(context, job, record.getRunning(), clock, tally, lineup, recovery, statements, findings);

@@ -118,6 +118,7 @@ class ReuseScenarioTest {
         prepare(Setting.STANDARD, Sharing.ONE_STRIPE, 2);
         scenario.engine("a").kept.put(7, 13L);
         List.of("c", "d").forEach(site -> scenario.afflictAll(site, Machine.Defect.NEVER_FINISHES));
+        Setting.afflict(scenario, "a", Machine.Defect.NEVER_FINISHES, task -> task == 7);
         scenario.submit(job);
         scenario.pass(3_000);
         scenario.world.client().cancel(job.id(), false);

@@ -2,23 +2,31 @@ package io.quorate.protocol.voting;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.google.common.collect.ImmutableSortedMap;
 import com.google.protobuf.ByteString;
+import io.quorate.protocol.core.Context;
+import io.quorate.protocol.core.Recovered;
+import io.quorate.protocol.core.Timing;
 import io.quorate.protocol.model.Digests;
-import io.quorate.protocol.model.Federation;
+import io.quorate.protocol.voting.Pledger.Support;
 import io.quorate.protocol.wire.FailureKind;
+import io.quorate.protocol.wire.Pledge;
+import io.quorate.protocol.wire.Resend;
 import io.quorate.protocol.wire.TaskResult;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
-/** What a seal gives, and the limit that the README states. Site a has computed a wrong part, and b lies. */
+/** What a seal and a pledge give. Site a has computed a part, perhaps a wrong one, and b may lie. */
 class SealTest {
     private static final byte[] RIGHT = "bank-07,EUR,1250000\n".getBytes(StandardCharsets.UTF_8);
 
     private final BoundJob job = Fixtures.job("night");
+    private final Context context = Fixtures.context("a");
+    private final Tally tally = new Tally(job, Fixtures.FEDERATION);
+    private final Pledger pledger = pledgerAtA();
 
     @Test
     void aSealServesNoOtherSiteJobTaskOrResult() {
@@ -43,42 +51,90 @@ class SealTest {
     }
 
     @Test
-    void aLiarCannotSecondAnErrorThatIsNotAmongItsGuesses() {
-        TaskResult wrong = resultOf(flip(flip(RIGHT, 100), 120));
-        Tally tally = tallyAfterALiarTriedEachSingleBit(wrong, 1);
+    void aPledgeConfirmsNoGuessUntilItIsOpened() {
+        TaskResult wrong = resultOf(flip(RIGHT, 100));
+        pledger.pledge(0, wrong);
+        assertThat(pledger.open(0, wrong, false)).isFalse();
+        assertThat(sentTo("b")).singleElement().extracting(Pledge::getNonce).isEqualTo(ByteString.EMPTY);
+        assertThat(tryEachSingleBit(sentTo("b").get(0))).isEmpty();
 
+        pledgeOfB(resultOf(RIGHT));
+        pledger.open(0, wrong, false);
+        assertThat(tryEachSingleBit(sentTo("b").get(0))).contains(wrong);
+        assertThat(tryEachSingleBit(sentTo("c").get(0))).isEmpty();
+    }
+
+    @Test
+    void aLiarThatGuessesAnErrorCannotSecondIt() {
+        TaskResult wrong = resultOf(flip(RIGHT, 100));
+        pledger.pledge(0, wrong);
+        pledgeOfB(resultOf(RIGHT));
+        pledger.open(0, wrong, false);
+
+        TaskResult guess = tryEachSingleBit(sentTo("b").get(0)).orElseThrow();
+        pledgeOfB(guess);
+        tally.add(0, new Ballot.Vote("b", job.seal("b", 0, guess), Optional.empty()));
+        tally.propose("b", 0, guess);
+
+        assertThat(pledger.open(0, wrong, false)).isFalse();
+        assertThat(pledger.supportFor(0, wrong)).isEqualTo(Support.INFORMED);
         assertThat(tally.agreed(0)).isEmpty();
     }
 
-    /** This is two faulty sites. If it ever fails because the hole was closed, take the limit out of the README. */
     @Test
-    void aLiarThatGuessesAnErrorCanSecondItUnlessTwoFaultsAreTolerated() {
-        TaskResult wrong = resultOf(flip(RIGHT, 100));
+    void aPledgeThatWasMadeBeforeTheOpeningSupportsTheResult() {
+        TaskResult right = resultOf(RIGHT);
+        pledger.pledge(0, right);
+        pledgeOfB(right);
+        pledger.open(0, right, false);
 
-        assertThat(tallyAfterALiarTriedEachSingleBit(wrong, 1).agreed(0)).contains(wrong);
-        assertThat(tallyAfterALiarTriedEachSingleBit(wrong, 2).agreed(0)).isEmpty();
+        assertThat(pledger.supportFor(0, right)).isEqualTo(Support.BLIND);
     }
 
-    private Tally tallyAfterALiarTriedEachSingleBit(TaskResult wrong, int faults) {
-        ByteString seal = job.seal("a", 0, wrong);
-        TaskResult guess = IntStream.range(0, RIGHT.length * Byte.SIZE)
+    @Test
+    void aNonceServesNoOtherResult() {
+        for (TaskResult result : List.of(resultOf(RIGHT), resultOf(flip(RIGHT, 100)))) {
+            pledger.pledge(0, result);
+            pledgeOfB(result);
+            pledger.open(0, result, false);
+        }
+
+        assertThat(sentTo("b")).map(Pledge::getNonce).hasSize(2).doesNotHaveDuplicates();
+    }
+
+    private Pledger pledgerAtA() {
+        Exposure exposure = new Exposure(context.outbox(), new Recovered(new TreeMap<>()));
+        VoteLog log = new VoteLog(context.outbox(), job.id());
+        Announcer announcer = new Announcer(context, job, new JobClock(Timing.DEFAULT, 0, 0), tallies(), log);
+        return new Pledger(context, job, tally, exposure, announcer, log);
+    }
+
+    private Tallies tallies() {
+        return new Tallies(job.stripes(), List.of(tally));
+    }
+
+    private void pledgeOfB(TaskResult result) {
+        ByteString nonce = Fixtures.digest("nonce").substring(0, Digests.PLEDGE_BYTES);
+        tally.addPledge(0, new Pledges.Entry("b", Digests.pledge(nonce, job.seal("b", 0, result)), nonce));
+    }
+
+    /** All that the peer can get by asking. */
+    private List<Pledge> sentTo(String peer) {
+        Resend request = Resend.newBuilder()
+                .setTasks(ByteString.copyFrom(tally.unagreed().toByteArray()))
+                .build();
+        return new Resender(context, job, tallies())
+                .answer(peer, request, task -> false, List.of())
+                .get(0)
+                .getPledgesList();
+    }
+
+    private Optional<TaskResult> tryEachSingleBit(Pledge pledge) {
+        return IntStream.range(0, RIGHT.length * Byte.SIZE)
                 .mapToObj(bit -> resultOf(flip(RIGHT, bit)))
-                .filter(each -> job.seal("a", 0, each).equals(seal))
-                .findFirst()
-                .orElse(resultOf(RIGHT));
-        Tally tally = new Tally(job, federationTolerating(faults));
-        tally.add(0, new Ballot.Vote("a", seal, Optional.empty()));
-        tally.add(0, new Ballot.Vote("b", job.seal("b", 0, guess), Optional.empty()));
-        tally.propose("a", 0, wrong);
-        return tally;
-    }
-
-    private static Federation federationTolerating(int faults) {
-        ImmutableSortedMap.Builder<String, ByteString> keys = ImmutableSortedMap.naturalOrder();
-        IntStream.rangeClosed(0, 3 * faults)
-                .mapToObj(index -> Character.toString('a' + index))
-                .forEach(site -> keys.put(site, Fixtures.digest(site)));
-        return new Federation(Fixtures.digest("federation"), faults, keys.buildOrThrow(), ImmutableSortedMap.of());
+                .filter(each -> Digests.pledge(pledge.getNonce(), job.seal("a", 0, each))
+                        .equals(pledge.getDigest()))
+                .findFirst();
     }
 
     private static TaskResult resultOf(byte[] part) {
