@@ -23,7 +23,7 @@ final class Conspiracy {
         }
     }
 
-    /** Makes f sites guess, those that lie already among them, and has a few bits flip on every other machine. */
+    /** Makes f sites guess, those that lie already among them, and has a few bits flip on the other sites' machines. */
     static void addGuessers(World world) {
         Dice dice = world.dice();
         for (String site : dice.shuffled(world.federation().sites())) {
@@ -38,7 +38,7 @@ final class Conspiracy {
                 liar.guesser.sparesRepeatedErrors = true;
                 liar.onlyPledges = dice.chance(0.2);
                 liar.onlyOpens = dice.chance(0.2);
-            } else {
+            } else if (world.federation().faults() > 0) {
                 for (Machine machine : node.engine().machines()) {
                     int residue = dice.below(5);
                     machine.afflict(Defect.FLIPS_BITS, task -> task % 5 == residue, dice.below(3));
