@@ -63,8 +63,7 @@ class SeededRunTest {
                 .parallel()
                 .forEach(index -> {
                     long seed = index + index % 2 * SeededRun.FIRST_STRIPED_SEED;
-                    SeededRun run = new SeededRun(seed).withGuessers();
-                    assertThatCode((index % 3 == 0 ? run.withKeptMaps(seed) : run)::run)
+                    assertThatCode(Seeds.guessingRun(seed)::run)
                             .as("seed %d", seed)
                             .doesNotThrowAnyException();
                 });

@@ -52,11 +52,19 @@ public final class Seeds {
         return new Seeds(seed -> new SeededRun(seed).withDiskReplacements());
     }
 
+    static SeededRun guessingRun(long seed) {
+        SeededRun run = new SeededRun(seed).withGuessers();
+        return seed % 3 == 0 ? run.withKeptMaps(seed) : run;
+    }
+
     public static void main(String[] words) {
-        boolean isFull = words[0].equals("--full");
-        boolean replacesDisks = words[0].equals("--disks");
-        String[] arguments = Arrays.copyOfRange(words, isFull || replacesDisks ? 1 : 0, words.length);
-        Seeds seeds = isFull ? new Seeds(Seeds::fullRun) : replacesDisks ? replacingDisks() : new Seeds();
+        String[] arguments = Arrays.copyOfRange(words, words[0].startsWith("--") ? 1 : 0, words.length);
+        Seeds seeds = switch (words[0]) {
+            case "--full" -> new Seeds(Seeds::fullRun);
+            case "--disks" -> replacingDisks();
+            case "--guessing" -> new Seeds(Seeds::guessingRun);
+            default -> new Seeds();
+        };
         if (arguments.length == 1) {
             seeds.runs
                     .apply(Long.parseLong(arguments[0]))
