@@ -1,72 +1,62 @@
-# A liar that guesses a peer's error
+# A liar seconded a peer's flipped bit
 
-Date: 2027-01-05
-Status: not built; stated among the README's limits
-Problem: A seal lets anyone check a guess. A liar that has the right result can try each single flipped bit, find its peer's wrong result, and vote for it. With f = 1 that result is certified.
-Options: a slow hash; a secret key; hiding commitments that are opened after the peer's is held; running a task again; a third replica; f = 2.
-Result: Only hiding commitments attack the cause, and they are sound only if a site's second vote never counts, which breaks recovery. The documents now say what a seal gives, and `SealTest` pins it.
+## How it showed
 
-## How we knew
+One bit flipped once at a correct site. Its peer, a liar, tried each single bit of its own part against the site's seal, found the error in 0.3 s,
+and voted for it. The wrong total got a valid receipt. We had first narrowed the fault model to fit this. That is undone.
 
-A review opened the seal of a small part in 0.5 s, and the flipped total was certified. That takes a bad machine at one site and a liar at another, so it is two faults.
-But the documents allowed bad machines beside f faulty sites, and said that a peer cannot copy a sealed digest.
+## The cause
 
-A part of S bytes has 8S single flips. Each needs two hashes, the task's and the part's, over half of the part on average: 8S² bytes in all. `openssl speed` hashed 1.4 GB/s on one core of a busy
-host. The rest is arithmetic, and the search divides among any number of cores.
+A seal holds no secret, so it confirms a guess. Size is no defence: only one segment of a map's output changes, the likely bits can be tried first,
+and the search divides among any number of cores. Hiding the seal is not enough either. A liar can commit to the right result, get the nonce, find the
+error and vote again, which is just what a correct site does after it has run a disputed task on another machine.
 
-| Output of the task | Core time for every single flip |
+## The fix
+
+A step goes before the vote, and the vote stays as it was. A site sends a *pledge*, a hash of its seal and a nonce, and gives a peer the nonce only
+once it holds that peer's pledge. It votes when f peers had its result before they could learn it, or when it has computed the result again, on another
+machine if it has one, or when the result is agreed. [The protocol](../docs/protocol.md#why-results-are-pledged-and-sealed) has the rules, `Pledger` the code.
+
+The first idea was to make the vote itself hide, and to discount late votes when counting. Then "agreed" depends on the order in which a site saw the
+votes, which a standby cannot check, and a liar can show it two votes for the error. With the check before the vote, a correct site's vote for a passing
+error does not exist. So all that rests on "agreed" is unchanged: statements, the next round's input, redoing, quarantine, conflicts, and standing down.
+
+| What could tell a liar a result | Why it does not help |
 |---|---|
-| 10 KB | 0.6 s |
-| 100 KB | 1 minute |
-| 1 MB | 1.6 hours |
+| A pledge | The nonce is secret, and differs for each site, job, task and result |
+| An opening, also when it is sent again | What the liar says afterwards is not blind. The journal has that before the opening leaves |
+| An opening to an accomplice | f liars are needed, and the first that was told is not blind |
+| A vote, a reveal, a statement, a digest in `explain` | They follow the check, or the agreement |
+| A dispute, a concession, a heartbeat | They name tasks, and no result |
+| A later round | It is pledged only on agreed input, and what it consumed is never sent |
+| A stored part | Peers can fetch only the parts of an outcome |
+| An opening before a lost journal | Nothing is blind in the jobs that were open: `Exposure` |
+| An opening in another job, of the same kept map or bad machine | The site tracks opened results by their digest until they prove right: `Exposure` |
 
-Size is no defence. Only one segment of a map's output changes, a liar may try the likely bits first, and it may stay silent for an allowance while it searches.
+Two details were needed for completion. If two sites each have one bad machine of two, neither can reproduce the right result elsewhere. So a new result
+has a new nonce, and waits for the peer's new pledge. And a liar that withholds its openings must not cause second runs, so only a matching result does.
 
-## Options
-
-Nothing here was built or timed.
-
-| Option | Verdict |
+| Rejected | Why |
 |---|---|
-| A slow hash in the seal | Every site would pay it several times for each of 94,000 tasks. A liar pays it 80,000 times for one part of 10 KB, which is no more |
-| A key that the liar lacks | The liar is the peer that must compare, so it needs the key |
-| A site runs a task again if its peer voted second | One of the two always votes second: half as much work again. It does not help against an error that repeats |
-| `--replicas 3` | The threshold stays at two votes. The wrong result has them, and the third site is outvoted |
-| Hiding commitments | See below |
-| f = 2 | Works today, since the wrong result needs a third vote. It takes seven sites and three runs |
+| A slow hash in the seal | Every site pays it for 94,000 tasks. A liar pays it 80,000 times for a part of 10 KB |
+| A late vote never counts | Every disputed reduce needs a third site. With input at three sites, one of them dark, one flip stalls the job for good |
+| `--replicas 3` | The threshold stays at two votes |
+| A private equality test, as in password-based key exchange | It would need no record of openings. But it takes curve operations for each task, in the thread that sends heartbeats |
 
-## Hiding commitments
+What remains: a site that makes the same error on two machines, or twice on the only one it can use; a liar that foresees the bit, with eight blind tries;
+a rollback of the journal that no peer can expose; and an error that was opened in a job which ended before a loss of the journal, and recurs after it.
 
-A site would seal its result with a random nonce, and send a peer the nonce only once it holds that peer's seal on the task. The first exchange is then sound: the liar has
-committed before it can test a guess.
+## The test
 
-The running cost is small. Reducers do not wait for votes, so a job gains one one-way delay, 40 ms, for each round whose agreement is still awaited when the next has finished, and always for the last.
-A task gains 16 bytes for each of two nonces, and 32 in each of four reveals: 160 bytes on 400. There are up to twice as many messages. Nonces can be derived from the site's key, but which peer was given
-which nonce, and which of its seals were held by then, must be synced before sending.
+`GuessingLiarScenarioTest` has a liar whose guesses include every error: in maps, middle and last rounds, kept maps and stripes, with two liars at f = 2,
+across restarts, lost journals and jobs. 300 seeds of every build have such liars, and `scripts/simulate --guessing` runs more. `SealTest` tries real
+single bits against a pledge. Three of `CunningLiarScenarioTest`'s liars acted on a peer's first vote on a task, and now act on its first pledge.
 
-The trouble is what follows the first exchange. The liar commits to the right result, gets the nonce, finds the error, and votes again. That is exactly what a correct site does
-after it has run a disputed task on another machine. So each way of treating a second vote gives something up:
+## What it costs
 
-| A vote that arrives after its signer was given the nonce | Cost |
-|---|---|
-| counts | The hole stays |
-| counts once this site has repeated its result | The hole stays for a machine that repeats its error, at a site with one machine or with the same defect in two. The lab's bad machines repeat theirs |
-| never counts | Sound. But every disputed reduce needs a third site, which must run the whole job first. With input at three sites, one of them dark, one flipped bit stalls the job for good, against the promise of completion |
-
-In either of the last two, "agreed" would depend on the order in which each site saw the votes. A standby cannot check that order, so a liar could show it the two wrong votes, and it would stall on two agreed results. Votes
-would have to name the seals that their signer had seen. That reaches `Ballot`, `Tally`, `VoteIntake`, `Resender`, `Announcer`, `VoteLog`, `Disputes`, `Recovery`, and the timers for a nonce that is withheld. I estimate 500 lines,
-and a new version of the protocol.
-
-## What else tells a liar of an error
-
-These were found by reading, and would remain beside any commitment.
-
-- **An error that repeats.** What a liar learns in one job it can commit to blindly when the same task runs under another ID.
-- **Counters' totals.** Their digest is in a site's statement, unsealed. A task's digest covers its counters, so an error in computing them is voted on. A bit that flips later, on the way to the totals, is not, and a liar can copy that
-  digest without any search. This touches the counters only, never the output.
-
-Reveals and the result's digest in a statement follow agreement, and so tell nothing new.
-
-## The wrong guess
-
-I expected commit-then-reveal to be the cheap answer, and its latency to be the question. The latency is negligible. What makes it dear is that Quorate lets a site correct its vote.
+- About 230 bytes a task at n = 4, on 400, and two more one-way delays before a task is agreed. Reducers do not wait for those, so a job takes 80 ms longer.
+- A disputed reduce is agreed when both sites have run it again, and no longer when the one that erred has.
+- A tie-break starts one delay later. With kept maps the reducers would often have begun by then, so a few disputed kept maps run again at once, at both sites.
+- A site that loses its journal is replaced in the jobs that were open, even if it is back at once.
+- A result that was opened in a job that ended before it proved right, by a `cancel` say, is computed twice the next time.
+- Messages and the journal have new fields. A journal from before is read, but the seals that it had sent were not hidden.
