@@ -10,7 +10,9 @@ import io.quorate.protocol.wire.StatementReport;
 import io.quorate.protocol.wire.StatementRequest;
 import java.util.BitSet;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 
@@ -29,7 +31,7 @@ final class OpenOutput {
     private final Readiness readiness;
     private final SignedParts parts;
     private final Agenda.Timer asking;
-    private final Backoff retries;
+    private final Map<String, Backoff> retries = new HashMap<>();
     private final long answersDueMillis;
     private final List<String> asked;
     private final SortedMap<String, BitSet> storedAtPeers = new TreeMap<>();
@@ -45,7 +47,6 @@ final class OpenOutput {
         this.readiness = readiness;
         this.parts = new SignedParts(site, job, recovered, this::review);
         this.asking = site.agenda().timer(this::ask);
-        this.retries = new Backoff(2 * site.timing().heartbeatMillis(), site.allowances(1));
         this.answersDueMillis = site.nowMillis() + site.allowances(OutputKeeper.ALLOWANCES_UNTIL_GONE);
         this.asked = atStart ? site.peers() : List.of();
         if (atStart) {
@@ -83,7 +84,6 @@ final class OpenOutput {
             }
         }
         storedAtPeers.put(peer, BitSet.valueOf(report.getStoredParts().toByteArray()));
-        asking.within(site.allowances(1));
         review();
     }
 
@@ -98,12 +98,20 @@ final class OpenOutput {
                 .toList();
         StatementRequest.Builder request =
                 StatementRequest.newBuilder().setJobId(job.id()).setIncarnation(site.incarnation());
-        peers.stream()
-                .filter(peer -> !site.host().isSilent(peer))
-                .forEach(peer -> site.send(peer, CustodyMessage.newBuilder().setStatementRequest(request)));
-        if (!peers.isEmpty() || state != Loss.State.MADE_UP) {
-            asking.after(retries.nextMillis());
+        for (String peer : peers) {
+            Backoff backoff = retries.computeIfAbsent(
+                    peer, any -> new Backoff(pollMillis(), site.timing().scrubMillis()));
+            if (!site.host().isSilent(peer) && backoff.fire(site.nowMillis())) {
+                site.send(peer, CustodyMessage.newBuilder().setStatementRequest(request));
+            }
         }
+        if (!peers.isEmpty()) {
+            asking.within(pollMillis());
+        }
+    }
+
+    private long pollMillis() {
+        return 2 * site.timing().heartbeatMillis();
     }
 
     private void review() {
@@ -123,11 +131,13 @@ final class OpenOutput {
             state = Loss.State.UNCHECKED;
         } else if (!missing.isEmpty() || !perhapsSigned.isEmpty()) {
             state = Loss.State.MISSING_BEFORE_COMMIT;
-            asking.within(site.allowances(1));
         } else {
             state = awaitsAnswers() ? Loss.State.UNCONFIRMED : Loss.State.MADE_UP;
         }
         readiness.report(job.id(), state);
+        if (state != Loss.State.MADE_UP) {
+            asking.within(pollMillis());
+        }
     }
 
     private void recompute(BitSet missing) {
