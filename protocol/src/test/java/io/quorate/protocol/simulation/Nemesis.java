@@ -125,7 +125,7 @@ final class Nemesis {
     /** Once all else is over: one more site loses its output, perhaps with no input left to recompute it from. */
     void loseOutput(List<Node> living) {
         Node node = dice.pick(living);
-        if (budget.charge(node, this::isOutputSafe)) {
+        if (!replacesDisks && budget.charge(node, this::isOutputSafe)) {
             world.timeline().note("fault", () -> "the output rots at " + node);
             node.store().rotParts();
             if (dice.chance(0.4)) {
