@@ -1,5 +1,8 @@
 # Counters that a driver can believe
 
+This is the first design. Three bugs have changed it since: [lost totals](counters-lost-with-their-signers.md),
+[a flipped counter](flipped-counter.md) and [too many counters](too-many-counters.md).
+
 ## The problem
 
 A Hadoop driver may loop until a counter is zero, so the totals are part of its answer. Each task's counters are inside its digest, so a

@@ -1,6 +1,8 @@
 package io.quorate.client;
 
+import io.quorate.protocol.evidence.Limits;
 import io.quorate.protocol.model.Stripes;
+import io.quorate.protocol.wire.FailureKind;
 import io.quorate.protocol.wire.FailureStatement;
 import java.util.Comparator;
 import java.util.List;
@@ -18,6 +20,9 @@ public record Failure(String summary, List<Account> accounts) {
 
     static Failure of(Stripes stripes, SortedMap<String, FailureStatement> statements) {
         FailureStatement any = statements.get(statements.firstKey());
+        if (any.getKind() == FailureKind.FAILURE_KIND_TOO_MANY_COUNTERS) {
+            return new Failure("job " + any.getJobId() + " " + Limits.TOO_MANY_COUNTERS, List.of());
+        }
         String kind = switch (any.getKind()) {
             case FAILURE_KIND_EXIT_CODE -> "exited with an error";
             case FAILURE_KIND_HANG -> "hung";

@@ -88,14 +88,14 @@ public final class Outcome {
     }
 
     /**
-     * The job's totals, if for each stripe some view shows those that its witnesses signed for. A site knows only the
-     * totals of the stripes that it ran, so they are added up here.
+     * The job's totals, added up over its stripes. An outcome from before version 4 of the protocol has only their
+     * digests, and then for each stripe some view must show the totals that its witnesses signed for.
      */
     Optional<SortedMap<String, Long>> openCounters(Collection<JobView> views) {
         SortedMap<String, Long> totals = new TreeMap<>();
         for (int stripe = 0; stripe < output.stripes(); stripe++) {
             ByteString signedFor = output.countersDigest(stripe);
-            List<List<Counter>> claims = new ArrayList<>(List.of(List.of()));
+            List<List<Counter>> claims = new ArrayList<>(List.of(output.counters(stripe)));
             for (JobView view : views) {
                 claims.add(ViewMerger.stripeIn(view, stripe).getCountersList());
             }

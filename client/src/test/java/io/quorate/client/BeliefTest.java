@@ -7,10 +7,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.grpc.Status;
 import io.grpc.stub.StreamObserver;
+import io.quorate.protocol.model.Stripes;
 import io.quorate.protocol.wire.Counter;
 import io.quorate.protocol.wire.Decision;
+import io.quorate.protocol.wire.FailureKind;
+import io.quorate.protocol.wire.FailureStatement;
 import io.quorate.protocol.wire.JobView;
 import io.quorate.protocol.wire.Proposal;
+import io.quorate.protocol.wire.Specification;
+import io.quorate.protocol.wire.StripeCounters;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -164,6 +169,35 @@ class BeliefTest extends WithFakeSites {
         assertThat(status.warnings()).containsExactly("according to site a alone: forged line");
     }
 
+    @Test
+    void theTotalsInAnOutcomeNeedNoSitesView() {
+        federation.signedCounters =
+                List.of(Counter.newBuilder().setName("lines").setValue(2).build());
+        Proposal.Builder outcome = federation.committed("job", "x", "y").toBuilder();
+        outcome.getCommittedBuilder().addCounters(StripeCounters.newBuilder().addAllTotals(federation.signedCounters));
+        federation.register.put(outcome.getName(), outcome.build());
+        federation.sites.values().forEach(site -> site.view = JobView.getDefaultInstance());
+
+        JobStatus status = federation.client().status("job");
+        assertThat(status.counters()).isEqualTo(Map.of("lines", 2L));
+        assertThat(status.warnings()).isEmpty();
+    }
+
+    @Test
+    void aJobWithTooManyCountersIsNamedAndToldWhatToDo() {
+        FailureStatement statement = FailureStatement.newBuilder()
+                .setJobId("greedy")
+                .setKind(FailureKind.FAILURE_KIND_TOO_MANY_COUNTERS)
+                .build();
+        Stripes stripes = new Stripes(
+                Specification.newBuilder().setMaps(1).addPartitions(1).build());
+
+        assertThat(Failure.of(stripes, new TreeMap<>(Map.of("a", statement, "b", statement)))
+                        .summary())
+                .contains("job greedy has too many counters", "256 KiB", "Emit such figures as output");
+    }
+
+    /** As in an outcome from before outcomes held the totals. */
     @Test
     void oneSiteThatHasTheSignedCountersIsEnoughAndNoOtherTotalsAreBelieved() {
         Counter lines = Counter.newBuilder().setName("lines").setValue(2).build();

@@ -2,6 +2,7 @@ package io.quorate.check.judge;
 
 import com.google.common.collect.Maps;
 import com.google.protobuf.ByteString;
+import com.google.protobuf.CodedInputStream;
 import io.quorate.check.record.Event.Part;
 import io.quorate.check.record.Event.Specification;
 import io.quorate.check.record.Federation;
@@ -86,6 +87,7 @@ record Receipt(
             requireWitnesses(statements, 4, result.repeated(4).size(), federation, "stored part");
             allParts.addAll(result.messages(4));
             countersDigests.add(statements.get(0).bytes(5));
+            requireTotals(outcome.message(5), stripe, statements);
         }
         List<Part> parts = new ArrayList<>();
         for (Wire part : allParts) {
@@ -102,6 +104,21 @@ record Receipt(
                 countersDigests,
                 results.stream().mapToLong(result -> result.number(5)).sum(),
                 results.size() * (specification.number(8) + reduces));
+    }
+
+    private static void requireTotals(Wire committed, int stripe, List<Wire> statements) {
+        List<Wire> shown = committed.messages(3).stream()
+                .filter(counters -> counters.number(1) == stripe)
+                .toList();
+        boolean needed = statements.stream().anyMatch(statement -> statement.number(7) != 0);
+        require(shown.size() == 1 || (shown.isEmpty() && !needed), "a stripe's totals are missing, or there twice");
+        for (Wire counters : shown) {
+            Digest digest =
+                    new Digest("quorate counters").add(counters.repeated(2).size());
+            counters.messages(2)
+                    .forEach(total -> digest.add(total.bytes(1)).add(CodedInputStream.decodeZigZag64(total.number(2))));
+            require(digest.finish().equals(statements.get(0).bytes(5)), "the totals are not those that were signed");
+        }
     }
 
     private static long stripeOf(Wire signedStatement) {

@@ -73,7 +73,7 @@ final class ResultRules {
         }
     }
 
-    /** An answer may lack the counters, since the sites that have them may be down, but then it must warn of that. */
+    /** The totals are part of the outcome, so no fault and no warning excuses an answer without them. */
     private static void rightCounters(History history, Verdict verdict) {
         history.jobs.forEach((id, calls) -> history.receiptOf(id)
                 .flatMap(history::asked)
@@ -82,10 +82,7 @@ final class ResultRules {
                         .filter(call ->
                                 call.verb() == Verb.SUBMIT && call.ending() == Ending.EXITED && History.isCommit(call))
                         .forEach(call -> verdict.expect(
-                                call.counters().isEmpty()
-                                        ? String.valueOf(call.reply().get("warnings"))
-                                                .contains("counters")
-                                        : rejected.equals(call.counters().get("rejected lines")),
+                                rejected.equals(call.counters().get("rejected lines")),
                                 () -> "the oracle rejects " + rejected + " lines: " + call.describe()))));
     }
 

@@ -2,6 +2,7 @@ package io.quorate.check.judge;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.gson.JsonArray;
 import com.google.gson.JsonObject;
 import org.junit.jupiter.api.Test;
 
@@ -40,6 +41,14 @@ class DoctoredRejectionsTest extends Doctoring {
 
     @Test
     void noCountAndNoWarning() {
+        assertBroken(Promise.RIGHT_BYTES, "the oracle rejects 7 lines");
+    }
+
+    @Test
+    void noCountAndAWarning() {
+        JsonArray warnings = new JsonArray();
+        warnings.add("the job has counters, but no site that holds them has answered");
+        submission.getAsJsonObject("reply").add("warnings", warnings);
         assertBroken(Promise.RIGHT_BYTES, "the oracle rejects 7 lines");
     }
 

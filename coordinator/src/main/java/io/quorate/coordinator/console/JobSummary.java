@@ -1,8 +1,10 @@
 package io.quorate.coordinator.console;
 
+import io.quorate.protocol.evidence.Limits;
 import io.quorate.protocol.model.Corrections;
 import io.quorate.protocol.model.Federation;
 import io.quorate.protocol.model.Stripes;
+import io.quorate.protocol.wire.FailureKind;
 import io.quorate.protocol.wire.JobChart;
 import io.quorate.protocol.wire.JobView;
 import io.quorate.protocol.wire.Specification;
@@ -197,6 +199,9 @@ record JobSummary(
                 .findFirst()
                 .map(Bound.Account::statement)
                 .map(failure -> {
+                    if (failure.getKind() == FailureKind.FAILURE_KIND_TOO_MANY_COUNTERS) {
+                        return "job " + failure.getJobId() + " " + Limits.TOO_MANY_COUNTERS;
+                    }
                     String how = switch (failure.getKind()) {
                         case FAILURE_KIND_EXIT_CODE -> " exited with an error";
                         case FAILURE_KIND_HANG -> " hung";

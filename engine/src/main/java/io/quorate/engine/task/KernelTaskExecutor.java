@@ -292,10 +292,8 @@ final class KernelTaskExecutor implements TaskExecutor, Closeable {
         }
 
         private Attempt attemptOf(TaskOutcome outcome) {
-            TaskResult.Builder result = TaskResult.newBuilder()
-                    .setDigest(bytesOf(outcome.digest()))
-                    .setOutputBytes(outcome.outputBytes())
-                    .setHasCounters(!outcome.counters().isEmpty());
+            TaskResult.Builder result =
+                    TaskResult.newBuilder().setDigest(bytesOf(outcome.digest())).setOutputBytes(outcome.outputBytes());
             outcome.partSha256().ifPresent(sha256 -> result.setPartSha256(bytesOf(sha256)));
             Attempt.Builder attempt = spec.attempt().setResult(result);
             outcome.counters()

@@ -61,6 +61,9 @@ final class Echo implements Deceit {
                 .map(plot::sign)
                 .filter(echoed::add)
                 .ifPresent(echo::setResultStatement);
+        if (message.hasCounters()) {
+            echo.setCounters(message.getCounters());
+        }
         if (echo.getBatchesCount() > 0 || echo.hasResultStatement()) {
             echoes.add(echo.addAllReveals(message.getRevealsList()));
             plot.note("signed what " + from + " said on job " + message.getJobId() + " as its own");

@@ -47,7 +47,7 @@ final class Withholding implements Deceit {
             rest.clearReveals();
         }
         if (hasLateStatement && withholds(Withheld.STATEMENTS, whose)) {
-            rest.clearResultStatement().clearFailureStatement().clearCertificate();
+            rest.clearResultStatement().clearCounters().clearFailureStatement().clearCertificate();
         }
         return rest;
     }

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import io.quorate.protocol.model.Digests;
 import io.quorate.protocol.model.Unpadded;
 import io.quorate.protocol.wire.Committed;
+import io.quorate.protocol.wire.Counter;
 import io.quorate.protocol.wire.JobResult;
 import io.quorate.protocol.wire.Part;
 import io.quorate.protocol.wire.ResultStatement;
@@ -65,6 +66,14 @@ public final class JobOutput {
     /** All statements on one stripe vouch for the same counters. */
     public ByteString countersDigest(int stripe) {
         return parse(statementsOn(stripe).findFirst().orElseThrow()).getCountersDigest();
+    }
+
+    /** The stripe's totals. Outcomes from before version 4 of the protocol have only their digest. */
+    public List<Counter> counters(int stripe) {
+        return committed.getCountersList().stream()
+                .filter(counters -> counters.getStripe() == stripe)
+                .flatMap(counters -> counters.getTotalsList().stream())
+                .toList();
     }
 
     /** The parts that each witness had stored when the job committed. */

@@ -1,6 +1,7 @@
 package io.quorate.protocol.evidence;
 
 import com.google.protobuf.ByteString;
+import io.quorate.protocol.wire.Counter;
 
 /** The bounds on what the register binds. They keep every decision within one message of 4 MiB. */
 public final class Limits {
@@ -43,7 +44,31 @@ public final class Limits {
     /** One, unless a job puts an end to rival corrections. Every site remembers each link for ever. */
     public static final int MAX_SUPERSEDED = 4;
 
+    /**
+     * For the totals of a job's counters, which are part of its outcome. That is about 5,000 counters with short names,
+     * and more than any one task may have.
+     */
+    public static final int MAX_COUNTER_BYTES = 256 << 10;
+
+    /** What a counter takes beside its name: more than its value and framing do on the wire. */
+    public static final int BYTES_PER_COUNTER = 24;
+
+    /** For people, after the job's name. */
+    public static final String TOO_MANY_COUNTERS =
+            ("has too many counters: they may take %d KiB, shared equally among the job's stripes, and each takes %d bytes"
+                            + " and its name. Emit such figures as output, or use fewer stripes, and submit it under a new ID")
+                    .formatted(MAX_COUNTER_BYTES >> 10, BYTES_PER_COUNTER);
+
     private Limits() {}
+
+    /** No site knows the names in all stripes, so each stripe has its own share. */
+    public static int counterBytesPerStripe(int stripes) {
+        return MAX_COUNTER_BYTES / stripes;
+    }
+
+    public static int bytesOf(Counter counter) {
+        return BYTES_PER_COUNTER + counter.getNameBytes().size();
+    }
 
     /** As much of the text as a failure statement may carry. */
     public static String clipFailureText(String text) {

@@ -20,9 +20,11 @@ import io.quorate.protocol.wire.Proposal;
 import io.quorate.protocol.wire.Request;
 import io.quorate.protocol.wire.ResultStatement;
 import io.quorate.protocol.wire.Signed;
+import io.quorate.protocol.wire.StripeCounters;
 import io.quorate.protocol.wire.SubmitJob;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -69,6 +71,26 @@ record OutcomeRules(Notary notary, SubmitJob job) {
             checkShape(result, stripes.layout());
             checkWitnesses(result, statements.row(stripe), stripes);
         }
+        checkCounters(committed, statements);
+    }
+
+    /** Statements from before outcomes held the totals do not ask for them. */
+    private static void checkCounters(Committed committed, Table<Integer, String, ResultStatement> statements)
+            throws Flaw {
+        BitSet shown = new BitSet();
+        for (StripeCounters counters : committed.getCountersList()) {
+            Collection<ResultStatement> ofStripe =
+                    statements.row(counters.getStripe()).values();
+            require(
+                    counters.getStripe() >= shown.length()
+                            && !ofStripe.isEmpty()
+                            && Statements.signsFor(ofStripe.iterator().next(), counters, committed.getResultsCount()),
+                    "the counters are not those that the statements vouch for");
+            shown.set(counters.getStripe());
+        }
+        require(
+                statements.values().stream().allMatch(each -> !each.getNeedsCounters() || shown.get(each.getStripe())),
+                "the outcome lacks the counters that its statements vouch for");
     }
 
     private void checkWitnesses(JobResult result, Map<String, ResultStatement> statements, Stripes stripes)

@@ -11,6 +11,7 @@ import io.quorate.protocol.wire.FailureStatement;
 import io.quorate.protocol.wire.ResultStatement;
 import io.quorate.protocol.wire.Signed;
 import io.quorate.protocol.wire.Specification;
+import io.quorate.protocol.wire.StripeCounters;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
@@ -33,6 +34,15 @@ public final class Statements {
                         && Integer.toUnsignedLong(statement.getStripe()) < stripes.count()
                         && fits(statement.getComputed(), stripes.layout().reduces())
                         && fits(statement.getStored(), stripes.partsInEachStripe()));
+    }
+
+    /** Whether these are the totals that the statement signs for, and within the limit for a job of so many stripes. */
+    public static boolean signsFor(ResultStatement statement, StripeCounters counters, int stripes) {
+        return counters.getStripe() == statement.getStripe()
+                && counters.getTotalsCount() > 0
+                && counters.getTotalsList().stream().mapToLong(Limits::bytesOf).sum()
+                        <= Limits.counterBytesPerStripe(stripes)
+                && Digests.ofCounters(counters.getTotalsList()).equals(statement.getCountersDigest());
     }
 
     /** The statement, if it is a site's, about a task of this job, of a known kind, and within the limits. */

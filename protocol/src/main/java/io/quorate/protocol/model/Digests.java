@@ -77,7 +77,7 @@ public final class Digests {
                 .add(result.getOutputBytes())
                 .add(result.getPartSha256())
                 .add(result.getFailureValue());
-        return (result.getHasCounters() ? hasher.add(1) : hasher).finish();
+        return (result.hasCountersChecksum() ? hasher.add(result.getCountersChecksum()) : hasher).finish();
     }
 
     /** Of a job's totals, in order of name. Empty if it has none. */

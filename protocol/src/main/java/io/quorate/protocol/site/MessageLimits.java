@@ -53,6 +53,7 @@ public final class MessageLimits {
             .put("JobResult.job_id", NAME)
             .put("JobResult.specification_digest", Digests.BYTES)
             .put("JobResult.round_digests", Digests.BYTES)
+            .put("Counter.name", Limits.MAX_COUNTER_BYTES)
             .put("Part.sha256", Digests.BYTES)
             .put("Resend.tasks", Limits.MAX_TASKS / Byte.SIZE)
             .put("Standing.name", NAME)
@@ -88,6 +89,8 @@ public final class MessageLimits {
             // The certificate of one stripe.
             .put("Committed.results", 1)
             .put("Committed.statements", Federation.MAX_SITES)
+            .put("Committed.counters", 1)
+            .put("StripeCounters.totals", Limits.MAX_COUNTER_BYTES / Limits.BYTES_PER_COUNTER)
             .put("JobResult.round_digests", Limits.MAX_ROUNDS + 1)
             .put("JobResult.parts", Limits.MAX_PARTITIONS)
             .put("VotingMessage.reveals", 4_096)

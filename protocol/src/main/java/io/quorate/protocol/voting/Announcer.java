@@ -64,10 +64,12 @@ final class Announcer {
         hurry();
     }
 
-    void stateResult(int stripe, Signed statement) {
+    /** @param statement a message with nothing but a result statement and its counters */
+    void stateResult(int stripe, VotingMessage statement) {
         statements
                 .computeIfAbsent(stripe, any -> VotingMessage.newBuilder().setStripe(stripe))
-                .setResultStatement(statement);
+                .clearCounters()
+                .mergeFrom(statement);
         hurry();
     }
 

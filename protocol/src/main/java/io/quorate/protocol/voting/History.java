@@ -3,7 +3,6 @@ package io.quorate.protocol.voting;
 import com.google.common.base.Strings;
 import io.quorate.protocol.core.Archive;
 import io.quorate.protocol.core.JournalKeys;
-import io.quorate.protocol.wire.Counter;
 import io.quorate.protocol.wire.Incident;
 import io.quorate.protocol.wire.JobChart;
 import io.quorate.protocol.wire.JobView;
@@ -82,16 +81,7 @@ final class History {
         return archive.read(VIEWS + jobId, JobView.parser());
     }
 
-    /** The receipt has only their digest, and a restart forgets the attempts that they were added up from. */
-    void keepCounters(String jobId, int stripe, List<Counter> totals) {
-        if (!totals.isEmpty()) {
-            archive.save(
-                    countersKey(jobId, stripe),
-                    JobView.newBuilder().addAllCounters(totals).build());
-        }
-    }
-
-    /** Adds the kept counters to the view of one stripe, if it has none. */
+    /** Adds the totals that this site kept when it signed for the stripe, before outcomes held them. */
     JobView withCounters(JobView stripeView, int stripe) {
         JobView.Builder view = stripeView.toBuilder();
         if (view.getStripes(0).getCountersCount() == 0) {

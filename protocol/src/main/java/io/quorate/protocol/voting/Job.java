@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import io.quorate.protocol.core.Context;
 import io.quorate.protocol.core.Recovered;
 import io.quorate.protocol.evidence.Requests;
+import io.quorate.protocol.model.CounterChecksums;
 import io.quorate.protocol.model.Names;
 import io.quorate.protocol.model.Stripes;
 import io.quorate.protocol.wire.Attempt;
@@ -143,8 +144,9 @@ final class Job {
                     .clearJobId()
                     .setTask(numbers.taskInStripe(task))
                     .setMachine(attempt.getMachine().intern());
-            inStripe.getCountersBuilderList()
-                    .forEach(counter -> counter.setName(counter.getName().intern()));
+            if (attempt.hasResult()) {
+                inStripe.setResult(CounterChecksums.addTo(attempt.getResult(), attempt.getCountersList()));
+            }
             stripes.get(numbers.stripeOf(task)).onAttempt(inStripe.build());
         }
     }

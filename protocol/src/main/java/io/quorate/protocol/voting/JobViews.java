@@ -39,6 +39,9 @@ final class JobViews {
                 .setCertified(true)
                 .setMapsAgreed(stripe.layout().maps())
                 .setReducesAgreed(stripe.layout().reduces());
+        if (detail.getCountersCount() == 0) {
+            detail.addAllCounters(output.counters(stripe.stripe()));
+        }
         output.witnesses(stripe.stripe()).stream()
                 .filter(signer -> !detail.getActiveSitesList().contains(signer))
                 .forEach(detail::addActiveSites);

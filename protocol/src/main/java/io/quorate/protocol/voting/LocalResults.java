@@ -2,16 +2,12 @@ package io.quorate.protocol.voting;
 
 import io.quorate.protocol.model.TaskLayout;
 import io.quorate.protocol.wire.Attempt;
-import io.quorate.protocol.wire.Counter;
 import io.quorate.protocol.wire.TaskResult;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.List;
 import java.util.Optional;
 import java.util.Queue;
-import java.util.SortedMap;
-import java.util.TreeMap;
 
 /** What this site computed for one job, and how that compares with what is agreed. */
 final class LocalResults {
@@ -21,6 +17,7 @@ final class LocalResults {
     private final TaskLayout layout;
     private final Tally tally;
     private final Findings findings;
+    private final CounterTotals counters;
     private final TaskState[] states;
 
     /** For a map that has the agreed result and no state: the machine that ran it. */
@@ -33,12 +30,12 @@ final class LocalResults {
     private final int[] matchingInRound;
     private final BitSet confirmed = new BitSet();
     private final BitSet lostParts = new BitSet();
-    private final SortedMap<String, Long> counters = new TreeMap<>();
 
-    LocalResults(TaskLayout layout, Tally tally, Findings findings) {
+    LocalResults(TaskLayout layout, Tally tally, Findings findings, CounterTotals counters) {
         this.layout = layout;
         this.tally = tally;
         this.findings = findings;
+        this.counters = counters;
         states = new TaskState[layout.tasks()];
         mapMachines = new String[layout.maps()];
         matchingInRound = new int[layout.lastRound() + 1];
@@ -105,10 +102,8 @@ final class LocalResults {
             }
             if (!attempt.getResult().equals(agreed.get())) {
                 findings.attemptLost(attempt, agreed.get());
-            } else if (!confirmed.get(task)) {
+            } else {
                 confirmed.set(task);
-                attempt.getCountersList()
-                        .forEach(counter -> counters.merge(counter.getName(), counter.getValue(), Long::sum));
             }
         }
         setMatching(
@@ -166,21 +161,12 @@ final class LocalResults {
         Arrays.fill(mapMachines, null);
     }
 
-    /** Whether the job has counters, and some task is not confirmed. */
+    /** Whether the job has counters, and some task is not confirmed, or is not in the totals. */
     boolean lacksCounters() {
-        return tally.hasCounters() && confirmed.cardinality() < layout.tasks();
+        return tally.hasCounters() && (confirmed.cardinality() < layout.tasks() || !counters.isComplete());
     }
 
-    /** Empty unless every task is confirmed. */
-    List<Counter> counterTotals() {
-        if (confirmed.cardinality() < layout.tasks()) {
-            return List.of();
-        }
-        return counters.entrySet().stream()
-                .map(total -> Counter.newBuilder()
-                        .setName(total.getKey())
-                        .setValue(total.getValue())
-                        .build())
-                .toList();
+    CounterTotals counters() {
+        return counters;
     }
 }

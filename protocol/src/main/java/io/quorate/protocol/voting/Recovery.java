@@ -90,12 +90,12 @@ final class Recovery {
 
     /** Whether this site has reduces to run, and has confirmed them all; and the maps too, if it needs their counters. */
     boolean isDone() {
-        if (!tally.isAllAgreed() || wanted.length() <= layout.maps()) {
+        if (!tally.isAllAgreed() || wanted.length() <= layout.maps() || results.lacksCounters()) {
             return false;
         }
         BitSet left = (BitSet) wanted.clone();
         left.andNot(results.confirmed());
-        return left.nextSetBit(tally.hasCounters() ? 0 : layout.maps()) < 0;
+        return left.nextSetBit(layout.maps()) < 0;
     }
 
     /**
@@ -117,6 +117,14 @@ final class Recovery {
 
     void reviewRound(int round) {
         toReview.set(layout.first(round), layout.end(round));
+    }
+
+    /** The engine repeats its reports, and computes only the tasks whose outputs it has lost. */
+    void addCountersAgain() {
+        findings.ofJob("The counters of" + (job.inWords().isEmpty() ? " the job" : job.inWords())
+                + " do not fit the agreed results here, and are added up again.");
+        results.counters().clear();
+        toReview.or(wanted);
     }
 
     /** A peer's vote does not open with this site's result. */
@@ -215,6 +223,8 @@ final class Recovery {
         } else if (tally.agreed(task).isPresent()) {
             if (!results.matches(task)) {
                 redo(task, true);
+            } else if (results.counters().awaits(task)) {
+                engine.ask(task, false, List.of());
             }
         } else if (results.votable(task).isEmpty()) {
             redo(task, true);

@@ -12,18 +12,21 @@ import io.quorate.protocol.model.Digests;
 import io.quorate.protocol.model.TaskLayout;
 import io.quorate.protocol.wire.Attempt;
 import io.quorate.protocol.wire.Committed;
-import io.quorate.protocol.wire.Counter;
 import io.quorate.protocol.wire.Failed;
+import io.quorate.protocol.wire.FailureKind;
 import io.quorate.protocol.wire.FailureStatement;
 import io.quorate.protocol.wire.JobResult;
 import io.quorate.protocol.wire.Part;
 import io.quorate.protocol.wire.ResultStatement;
 import io.quorate.protocol.wire.Signed;
+import io.quorate.protocol.wire.StripeCounters;
 import io.quorate.protocol.wire.TaskResult;
 import io.quorate.protocol.wire.VotingMessage;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -45,6 +48,9 @@ final class StatementBook {
     private final TaskLayout layout;
     private final SortedMap<String, OnResult> onResult = new TreeMap<>();
     private final SortedMap<String, OnFailure> onFailure = new TreeMap<>();
+    /** The totals that the statements sign for, by their digest. */
+    private final Map<ByteString, StripeCounters> counters = new HashMap<>();
+
     private Optional<Committed> certificate = Optional.empty();
     private JobResult result;
     private ByteString resultDigest;
@@ -67,11 +73,16 @@ final class StatementBook {
         return result.getPartsList();
     }
 
-    /** False unless the statement is genuine and says more than its signer's last. */
-    boolean addResult(Signed signed) {
+    /** False unless the statement is genuine, comes with the totals that it needs, and says more than its signer's last. */
+    boolean addResult(Signed signed, StripeCounters totals) {
         Optional<ResultStatement> opened =
                 Statements.openResult(context.notary(), signed, job.id(), job.specification());
         if (opened.isEmpty() || opened.get().getStripe() != job.stripe()) {
+            return false;
+        }
+        boolean hasTotals =
+                Statements.signsFor(opened.get(), totals, job.stripes().count());
+        if (opened.get().getNeedsCounters() && !hasTotals) {
             return false;
         }
         BitSet computed = BitSet.valueOf(opened.get().getComputed().toByteArray());
@@ -90,6 +101,12 @@ final class StatementBook {
                 signed.getSigner(),
                 new OnResult(
                         signed, opened.get().getJobResultDigest(), opened.get().getCountersDigest(), tasks));
+        if (hasTotals) {
+            counters.put(opened.get().getCountersDigest(), totals);
+        }
+        counters.keySet()
+                .retainAll(
+                        onResult.values().stream().map(OnResult::countersDigest).toList());
         return true;
     }
 
@@ -98,33 +115,56 @@ final class StatementBook {
         Optional<FailureStatement> opened = Statements.openFailure(
                         context.notary(), signed, job.id(), job.specification())
                 .filter(statement -> job.stripes().stripeOf(statement.getTask()) == job.stripe())
-                .filter(statement -> isLowerFailure(signed.getSigner(), statement.getTask()));
+                .filter(statement -> isLowerFailure(signed.getSigner(), statement));
         opened.ifPresent(statement -> onFailure.put(signed.getSigner(), new OnFailure(signed, statement)));
         return opened.isPresent();
     }
 
-    private boolean isLowerFailure(String site, int task) {
+    private boolean isLowerFailure(String site, FailureStatement statement) {
         return !onFailure.containsKey(site)
-                || task < onFailure.get(site).statement().getTask();
+                || rankOf(statement) < rankOf(onFailure.get(site).statement());
+    }
+
+    /** Too many counters come last: beside a task that fails, some sites may never see enough of them. */
+    private static int rankOf(FailureStatement statement) {
+        return isAboutCounters(statement) ? Integer.MAX_VALUE : statement.getTask();
+    }
+
+    private static boolean isAboutCounters(FailureStatement statement) {
+        return statement.getKind() == FailureKind.FAILURE_KIND_TOO_MANY_COUNTERS;
     }
 
     /** Signs for the confirmed reduces, whose parts the store has just shown, unless that adds nothing. */
-    Optional<Signed> signResult(BitSet confirmed, List<Counter> totals) {
+    Optional<Signed> signResult(BitSet confirmed, CounterTotals.Checked checked) {
         Signed signed = context.signer()
                 .sign(statementOf(
-                        Digests.ofCounters(totals),
+                        checked.digest(),
                         confirmed.get(layout.maps(), layout.tasks()),
                         confirmed.get(layout.first(layout.lastRound()), layout.tasks())));
-        return addResult(signed) ? Optional.of(signed) : Optional.empty();
+        StripeCounters totals = StripeCounters.newBuilder()
+                .setStripe(job.stripe())
+                .addAllTotals(checked.totals())
+                .build();
+        return addResult(signed, totals) ? Optional.of(signed) : Optional.empty();
     }
 
     Optional<Signed> signFailure(Attempt attempt) {
         int task = job.jobTask(attempt.getTask());
-        if (!isLowerFailure(context.self(), task)) {
+        return sign(failureOf(task, attempt.getResult(), attempt.getInput(), attempt.getDetail()));
+    }
+
+    Optional<Signed> signTooManyCounters() {
+        TaskResult failure = TaskResult.newBuilder()
+                .setFailure(FailureKind.FAILURE_KIND_TOO_MANY_COUNTERS)
+                .build();
+        return sign(failureOf(job.jobTask(0), failure, "", ""));
+    }
+
+    private Optional<Signed> sign(FailureStatement statement) {
+        if (!isLowerFailure(context.self(), statement)) {
             return Optional.empty();
         }
-        Signed signed =
-                context.signer().sign(failureOf(task, attempt.getResult(), attempt.getInput(), attempt.getDetail()));
+        Signed signed = context.signer().sign(statement);
         return addFailure(signed) ? Optional.of(signed) : Optional.empty();
     }
 
@@ -134,6 +174,7 @@ final class StatementBook {
                 .setStripe(job.stripe())
                 .setJobResultDigest(resultDigest)
                 .setCountersDigest(countersDigest)
+                .setNeedsCounters(!countersDigest.isEmpty())
                 .setComputed(ByteString.copyFrom(computed.toByteArray()))
                 .setStored(ByteString.copyFrom(stored.toByteArray()))
                 .build();
@@ -156,10 +197,22 @@ final class StatementBook {
         VotingMessage.Builder message = VotingMessage.newBuilder();
         toHandOn().ifPresent(message::setCertificate);
         if (!message.hasCertificate() && onResult.containsKey(context.self())) {
-            message.setResultStatement(onResult.get(context.self()).signed());
+            message.mergeFrom(ownResult());
         }
         Optional.ofNullable(onFailure.get(context.self())).ifPresent(own -> message.setFailureStatement(own.signed()));
         return message.build();
+    }
+
+    /** This site's result statement with its totals. Only once it has one. */
+    VotingMessage ownResult() {
+        OnResult own = onResult.get(context.self());
+        VotingMessage.Builder message = VotingMessage.newBuilder().setResultStatement(own.signed());
+        countersOf(own).ifPresent(message::setCounters);
+        return message.build();
+    }
+
+    private Optional<StripeCounters> countersOf(OnResult statement) {
+        return Optional.ofNullable(counters.get(statement.countersDigest()));
     }
 
     /** The most that vouch for the same counters too. Only the right counters can have f+1. */
@@ -214,6 +267,7 @@ final class StatementBook {
         }
         Committed.Builder committed = Committed.newBuilder().addResults(result);
         onAgreedResult().forEach(statement -> committed.addStatements(statement.signed()));
+        countersOf(onAgreedResult().get(0)).ifPresent(committed::addCounters);
         certificate = Optional.of(committed.build());
         return true;
     }
@@ -228,7 +282,9 @@ final class StatementBook {
         }
         StatementBook apart = new StatementBook(context, job);
         apart.allAgreed(offered.getResults(0), hasCounters);
-        offered.getStatementsList().forEach(apart::addResult);
+        StripeCounters totals =
+                offered.getCountersList().stream().findFirst().orElse(StripeCounters.getDefaultInstance());
+        offered.getStatementsList().forEach(statement -> apart.addResult(statement, totals));
         apart.certify();
         certificate = apart.certificate;
         return certificate.isPresent();
@@ -242,7 +298,7 @@ final class StatementBook {
                     .filter(other -> Statements.match(other.statement(), claim.statement()))
                     .map(OnFailure::signed)
                     .toList();
-            if (tally.failures().containsKey(task)
+            if ((isAboutCounters(claim.statement()) || tally.failures().containsKey(task))
                     && alike.size() >= Evidence.witnessesFor(claim.statement().getKind(), context.federation())) {
                 return Optional.of(Failed.newBuilder().addAllStatements(alike).build());
             }

@@ -49,6 +49,7 @@ final class Stripe {
     private final Chart chart;
     private boolean statementsChanged = true;
     private boolean hasBegun;
+    private boolean hasTooManyCounters;
     private Optional<Failed> failure = Optional.empty();
 
     Stripe(Surroundings site, BoundJob job, Tally tally, JobRecord record, Job.Shared shared) {
@@ -62,7 +63,7 @@ final class Stripe {
         clock = shared.clock();
         announcer = shared.announcer();
         findings = new Findings(job, clock, site.trust(), site.history());
-        results = new LocalResults(layout, tally, findings);
+        results = new LocalResults(layout, tally, findings, new CounterTotals(job, tally));
         engine = new EngineRequests(job, shared.engine());
         recovery = new Recovery(job, context.federation(), clock, tally, results, engine, findings);
         statements = new StatementBook(context, job);
@@ -108,7 +109,8 @@ final class Stripe {
     }
 
     void onStatements(VotingMessage message) {
-        statementsChanged |= message.hasResultStatement() && statements.addResult(message.getResultStatement());
+        statementsChanged |= message.hasResultStatement()
+                && statements.addResult(message.getResultStatement(), message.getCounters());
         statementsChanged |= message.hasFailureStatement() && statements.addFailure(message.getFailureStatement());
         if (statements.addCertificate(message.getCertificate())) {
             onCertified();
@@ -137,7 +139,8 @@ final class Stripe {
             chart.ranAgainHere(task);
         }
         boolean hadTrouble = state.trouble().isPresent();
-        state.record(attempt);
+        results.counters().add(attempt);
+        state.record(attempt.toBuilder().clearCounters().build());
         if (attempt.hasTrouble()) {
             onTrouble(attempt, hadTrouble);
         } else {
@@ -286,6 +289,12 @@ final class Stripe {
     void advance() {
         parts.takeAnswer().ifPresent(this::onPartsChecked);
         chart.watchSites();
+        if (!hasTooManyCounters
+                && results.counters().seemTooLarge()
+                && checkCounters().isPresent()) {
+            hasTooManyCounters = true;
+            statementsChanged |= voter.stateTooManyCounters();
+        }
         statementsChanged |= voter.state(recovery.isDone());
         if (progress.isStuck()) {
             recovery.stopAwaitingTieBreaks();
@@ -324,10 +333,15 @@ final class Stripe {
             results.partLost(task);
             recovery.review(task);
         });
-        if (voter.stateResult(answer)) {
-            statementsChanged = true;
-            site.history().keepCounters(job.id(), job.stripe(), results.counterTotals());
+        checkCounters().ifPresent(counters -> statementsChanged |= voter.stateResult(answer, counters));
+    }
+
+    private Optional<CounterTotals.Checked> checkCounters() {
+        Optional<CounterTotals.Checked> checked = results.counters().check();
+        if (checked.isEmpty()) {
+            recovery.addCountersAgain();
         }
+        return checked;
     }
 
     private void followStatements() {
@@ -408,8 +422,7 @@ final class Stripe {
                         .addAllActiveSites(lineup.running())
                         .setMapsAgreed(tally.mapsAgreed())
                         .setReducesAgreed(tally.reducesAgreed())
-                        .setCertified(isCertified())
-                        .addAllCounters(results.counterTotals()));
+                        .setCertified(isCertified()));
         job.order().forEach(each -> view.putAttempts(each, lineup.claimOf(each).getAttempts()));
         job.order().stream()
                 .filter(each -> lineup.claimOf(each).getReusedMaps() != 0)

@@ -167,7 +167,7 @@ final class Tally {
         agreed[task] = result;
         unagreed.clear(task);
         toCompact.add(task);
-        hasCounters |= result.getHasCounters();
+        hasCounters |= result.hasCountersChecksum();
         federation.sites().forEach(site -> pendingEntries.remove(site, ballots[task].entriesOf(site)));
         ballot(task).dropCandidates();
         // A task that f+1 sites finished does not fail, whatever happened to it earlier.

@@ -95,12 +95,19 @@ final class Voter {
     }
 
     /** Signs for what the store has just been seen to hold. Returns whether that said anything new. */
-    boolean stateResult(PartCheck.Answer answer) {
+    boolean stateResult(PartCheck.Answer answer, CounterTotals.Checked counters) {
         stated = (BitSet) answer.asked().clone();
         stated.andNot(answer.lost());
         Optional<Signed> signed =
-                tally.conflict().isEmpty() ? statements.signResult(stated, results.counterTotals()) : Optional.empty();
-        signed.ifPresent(statement -> announcer.stateResult(job.stripe(), statement));
+                tally.conflict().isEmpty() ? statements.signResult(stated, counters) : Optional.empty();
+        signed.ifPresent(statement -> announcer.stateResult(job.stripe(), statements.ownResult()));
+        return signed.isPresent();
+    }
+
+    /** Returns whether a new statement was signed. */
+    boolean stateTooManyCounters() {
+        Optional<Signed> signed = statements.signTooManyCounters();
+        signed.ifPresent(statement -> announcer.stateFailure(job.stripe(), statement));
         return signed.isPresent();
     }
 

@@ -8,11 +8,13 @@ import io.quorate.protocol.model.Digests;
 import io.quorate.protocol.model.Unpadded;
 import io.quorate.protocol.wire.BindDataset;
 import io.quorate.protocol.wire.Committed;
+import io.quorate.protocol.wire.Counter;
 import io.quorate.protocol.wire.JobResult;
 import io.quorate.protocol.wire.Proposal;
 import io.quorate.protocol.wire.ResultStatement;
 import io.quorate.protocol.wire.Signed;
 import io.quorate.protocol.wire.Specification;
+import io.quorate.protocol.wire.StripeCounters;
 import io.quorate.protocol.wire.SubmitJob;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -98,6 +100,33 @@ class StripedReceiptsTest {
     @Test
     void theSitesOfOneStripeVouchForTheSameCounters() {
         assertRejected(it -> it.setStatements(3, changed(3, said -> said.clearCountersDigest())), "different counters");
+    }
+
+    /** The other tests' statements are from before outcomes held the totals, and need none. */
+    @Test
+    void totalsThatAStatementAsksForCanNeitherBeLeftOutNorChanged() {
+        StripeCounters totals = StripeCounters.newBuilder()
+                .setStripe(1)
+                .addTotals(Counter.newBuilder().setName("lines").setValue(7))
+                .build();
+        ByteString digest = Digests.ofCounters(totals.getTotalsList());
+        Consumer<Committed.Builder> counting = it -> it.setStatements(
+                        2, changed(2, said -> said.setCountersDigest(digest)))
+                .setStatements(
+                        3, changed(3, said -> said.setCountersDigest(digest).setNeedsCounters(true)))
+                .addCounters(totals);
+        Committed.Builder whole = valid.toBuilder();
+        counting.accept(whole);
+
+        assertThat(verify(whole.build())).isInstanceOf(Receipts.Proven.class);
+        assertRejected(counting.andThen(Committed.Builder::clearCounters), "lacks the counters");
+        assertRejected(
+                counting.andThen(
+                        it -> it.getCountersBuilder(0).getTotalsBuilder(0).setValue(6)),
+                "not those");
+        assertRejected(counting.andThen(it -> it.getCountersBuilder(0).setStripe(2)), "not those");
+        assertRejected(counting.andThen(it -> it.getCountersBuilder(0).setStripe(-1)), "not those");
+        assertRejected(counting.andThen(it -> it.addCounters(totals)), "not those");
     }
 
     /** Negative figures are large ones on the wire. */

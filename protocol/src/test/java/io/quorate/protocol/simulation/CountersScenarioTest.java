@@ -4,16 +4,25 @@ import static io.quorate.protocol.simulation.Scenario.ALL_TASKS;
 import static io.quorate.protocol.simulation.Scenario.TASKS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.base.Strings;
 import com.google.protobuf.ByteString;
+import io.quorate.protocol.core.Timing;
+import io.quorate.protocol.evidence.JobOutput;
 import io.quorate.protocol.model.Digests;
+import io.quorate.protocol.simulation.Machine.Defect;
+import io.quorate.protocol.wire.FailureKind;
+import io.quorate.protocol.wire.FailureStatement;
 import io.quorate.protocol.wire.PeerMessage;
 import io.quorate.protocol.wire.ResultStatement;
 import io.quorate.protocol.wire.Signed;
+import io.quorate.protocol.wire.VotingMessage;
 import java.util.List;
+import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
-/** Whichever sites certify a result, the receipt pins its counters, and a correct site among them has the totals. */
+/** Whichever sites certify a result, its outcome holds the right totals of its counters, and so every site does. */
 class CountersScenarioTest {
     private final Scenario scenario = new Scenario();
     private final FakeJob job = scenario.job("night").countingIn(task -> true);
@@ -79,6 +88,157 @@ class CountersScenarioTest {
         assertCertifiedBy("a", "b");
     }
 
+    @Test
+    void theyOutliveTheDisksOfBothSigners() {
+        scenario.run(job);
+        for (String site : List.of("a", "b")) {
+            scenario.site(site).crash();
+            scenario.site(site).replaceJournal(new TreeMap<>());
+            scenario.engine(site).forgetEverything();
+            scenario.site(site).start();
+            scenario.pass(60_000);
+        }
+
+        assertCertifiedBy("a", "b");
+    }
+
+    @Test
+    void aLiarCannotSecondAFlippedCounter() {
+        scenario.strikeOnce("a", 3, Defect.FLIPS_A_COUNTER);
+        copyStatementsOfAAtB();
+        scenario.run(job);
+
+        assertThat(scenario.tasksRerunAt("a")).contains(3);
+        assertCertifiedBy("a");
+    }
+
+    @Test
+    void flippedCountersAtTwoSitesBesideADarkOneOnlyRunTheirTasksAgain() {
+        List.of("b", "d").forEach(site -> scenario.afflictAll(site, Defect.NEVER_FINISHES));
+        scenario.site("b").crash();
+        scenario.strikeOnce("a", 3, Defect.FLIPS_A_COUNTER);
+        scenario.strikeOnce("c", Scenario.FIRST_FINAL, Defect.FLIPS_A_COUNTER);
+        scenario.run(job);
+
+        assertCertifiedBy("a", "c");
+    }
+
+    @Test
+    void addingThemUpAgainComputesNothing() {
+        scenario.strikeOnce("a", 3, Defect.FLIPS_A_COUNTER);
+        scenario.run(job);
+
+        assertThat(scenario.explanation("a", job)).containsOnlyOnce("added up again");
+        assertThat(scenario.tasksRerunAt("a")).containsExactly(3);
+        assertCertifiedBy("a", "b");
+    }
+
+    @Test
+    void aKeptMapWithAFlippedCounterIsRunAgain() {
+        scenario.engine("a").kept.put(3, 1L << 12 | 1);
+        scenario.run(job);
+
+        assertThat(scenario.attempts("a"))
+                .filteredOn(attempt -> attempt.getTask() == 3)
+                .hasSize(1);
+        assertThat(scenario.view("a", job).getDisputes()).isOne();
+        assertCertifiedBy("a", "b");
+    }
+
+    @Test
+    void tooManyFailTheJobEarlyAndNoOther() {
+        FakeJob greedy = scenario.submit(scenario.job("greedy").countingTooMuch());
+        assertHasTooManyCounters(greedy);
+        assertThat(scenario.tasksRunAt("a")).doesNotContain(Scenario.FIRST_REDUCE);
+
+        scenario.run(job);
+    }
+
+    @Test
+    void tooManyFailAStripedJobWithASiteDark() {
+        scenario.site("b").crash();
+        assertHasTooManyCounters(
+                scenario.submit(scenario.stripedJob("greedy", 6, List.of(2)).countingTooMuch()));
+    }
+
+    /** No quorum is left to bind the outcome until both have forgotten their attempts and their statements. */
+    @Test
+    void tooManyFailTheJobAfterARestartToo() {
+        FakeJob greedy = scenario.submit(scenario.job("greedy").countingTooMuch());
+        scenario.awaitAttempts("a", 1);
+        List.of("c", "d").forEach(site -> scenario.site(site).crash());
+        scenario.pass(30_000);
+        List.of("a", "b").forEach(site -> scenario.site(site).crash());
+        scenario.world.nodes().forEach(Node::start);
+
+        assertHasTooManyCounters(greedy);
+    }
+
+    @Test
+    void everyStripeMayHaveAsManyAsHadoopAllowsAJob() {
+        FakeJob many = scenario.stripedJob("many", 6, List.of(2)).counting(task -> names(120, 256));
+        scenario.run(many);
+
+        assertThat(new JobOutput(scenario.outcome(many).getCommitted()).counters(5))
+                .hasSize(120);
+    }
+
+    /** Site a has run every map, and none is agreed yet. */
+    @Test
+    void noneIsKeptForASingleTask() {
+        assertThat(bytesKeptWith(256) - bytesKeptWith(1)).isLessThan(100_000);
+    }
+
+    private static long bytesKeptWith(int counters) {
+        Scenario large = new Scenario(new World.Shape(4, 1, 50, Timing.DEFAULT, 250), 500);
+        List.of("b", "c", "d").forEach(site -> large.afflictAll(site, Defect.NEVER_FINISHES));
+        List<String> names = names(counters, 20);
+        large.submit(large.job("night").counting(task -> names));
+        large.awaitAttempts("a", 500);
+        large.pass(1_000);
+        return large.site("a").bytesInMemory();
+    }
+
+    private static List<String> names(int count, int characters) {
+        return IntStream.range(0, count)
+                .mapToObj(number -> Strings.padStart(Integer.toString(number), characters, '0'))
+                .toList();
+    }
+
+    private void assertHasTooManyCounters(FakeJob greedy) {
+        assertThat(scenario.outcome(greedy).getFailed().getStatementsList())
+                .extracting(signed -> scenario.world
+                        .keys()
+                        .contentOf(signed, FailureStatement.class)
+                        .orElseThrow()
+                        .getKind())
+                .hasSizeGreaterThan(1)
+                .containsOnly(FailureKind.FAILURE_KIND_TOO_MANY_COUNTERS);
+    }
+
+    /** Site b votes as it should, hides its own statement, and signs whatever a signs. */
+    private void copyStatementsOfAAtB() {
+        Liar liar = scenario.site("b").turnByzantine();
+        liar.withheld.add(Liar.Withheld.STATEMENTS);
+        liar.withheld.add(Liar.Withheld.REGISTER);
+        scenario.world.oracle().onSigning = (node, signed) -> {
+            if (node.site().equals("a") && signed instanceof ResultStatement statement) {
+                VotingMessage.Builder copy = VotingMessage.newBuilder()
+                        .setJobId(job.id())
+                        .setResultStatement(scenario.world
+                                .keys()
+                                .sign(
+                                        "b",
+                                        statement.toBuilder()
+                                                .clearNeedsCounters()
+                                                .build()));
+                PeerMessage message = PeerMessage.newBuilder().setVoting(copy).build();
+                List.of("a", "c", "d")
+                        .forEach(site -> scenario.world.network().send(scenario.site("b"), site, message));
+            }
+        };
+    }
+
     /** The liar's own core would offer its true statement, so it is kept out of the register. */
     private void alterStatementsOfA(Consumer<ResultStatement.Builder> lie) {
         Keys keys = scenario.world.keys();
@@ -109,6 +269,8 @@ class CountersScenarioTest {
                         .orElseThrow()
                         .getCountersDigest())
                 .containsOnly(Digests.ofCounters(job.counterTotals()));
+        assertThat(new JobOutput(scenario.outcome(job).getCommitted()).counters(0))
+                .isEqualTo(job.counterTotals());
         for (String site : sites) {
             assertThat(scenario.view(site, job).getCountersList()).isNotEmpty().isEqualTo(job.counterTotals());
         }

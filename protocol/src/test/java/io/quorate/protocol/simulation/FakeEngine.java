@@ -4,8 +4,10 @@ import static io.quorate.protocol.simulation.Violation.Promise.ENGINE_CONTRACT;
 import static io.quorate.protocol.simulation.Violation.require;
 
 import com.google.protobuf.ByteString;
+import io.quorate.protocol.model.CounterChecksums;
 import io.quorate.protocol.simulation.Machine.Defect;
 import io.quorate.protocol.wire.Attempt;
+import io.quorate.protocol.wire.Counter;
 import io.quorate.protocol.wire.DamagedInput;
 import io.quorate.protocol.wire.EngineCommand;
 import io.quorate.protocol.wire.EngineEvent;
@@ -203,11 +205,17 @@ final class FakeEngine {
             return;
         }
         long error = kept.get(task);
-        TaskResult result = error == 0 ? open.job.truth(task) : open.job.output(task, error);
+        Output output = hitsOnlyACounter(open.job, task, error)
+                ? flipCounter(outputOf(open.job, task, machine, 0, 0), error)
+                : outputOf(open.job, task, machine, error, 0);
         machine.spoiledATask |= error != 0;
         open.waiting.clear(task);
-        open.keep(task, new Output(result, machine, error, spoiledBy(error), 0));
-        report(attempt(open, task, machine).setResult(result).setReused(true).build());
+        open.keep(task, output);
+        report(attempt(open, task, machine)
+                .setResult(output.result())
+                .addAllCounters(output.counters())
+                .setReused(true)
+                .build());
     }
 
     private void startTasks() {
@@ -231,6 +239,7 @@ final class FakeEngine {
             open.waiting.clear(task);
             report(attempt(open, task, held.machine())
                     .setResult(held.result())
+                    .addAllCounters(held.counters())
                     .setRepeated(true)
                     .build());
         }
@@ -352,18 +361,50 @@ final class FakeEngine {
         } else if (failure != null) {
             attempt.setResult(failure).setInput("input of " + task).setDetail("at Job.run");
         } else {
-            long error = inputError + errorOf(job, task, machine, defect);
-            TaskResult result = error == 0 ? job.truth(task) : job.output(task, error);
-            open.keep(task, new Output(result, machine, error, spoiledBy(error), inputError));
+            long error = errorOf(job, task, machine, defect);
+            Output output = defect == Defect.FLIPS_A_COUNTER
+                            || (defect == Defect.FLIPS_BITS && hitsOnlyACounter(job, task, error))
+                    ? flipCounter(outputOf(job, task, machine, inputError, inputError), error)
+                    : outputOf(job, task, machine, inputError + error, inputError);
+            open.keep(task, output);
             if (job.isLast(task)) {
-                node.store().write(FakeStore.partOf(job, task, result));
+                node.store().write(FakeStore.partOf(job, task, output.result()));
             }
-            attempt.setResult(result);
+            attempt.setResult(output.result()).addAllCounters(output.counters());
         }
         machine.spoiledATask |= defect != null && defect != Defect.FULL_DISK && defect != Defect.LACKS_MEMORY;
         Attempt finished = attempt.build();
         computed.add(finished);
         report(finished);
+    }
+
+    private Output outputOf(FakeJob job, int task, Machine machine, long error, long inputError) {
+        TaskResult result = error == 0 ? job.truth(task) : job.output(task, error);
+        return new Output(result, job.counters(task, error), machine, error, spoiledBy(error), inputError);
+    }
+
+    /** Half of the random errors do, in a task that has counters and would otherwise repeat. */
+    private static boolean hitsOnlyACounter(FakeJob job, int task, long error) {
+        return error % 2 != 0
+                && !job.isNondeterministicAt(task)
+                && !job.counters(task, 0).isEmpty();
+    }
+
+    /** Several bits flip, so that two sites are never wrong alike by chance. The task's digest stays as it is. */
+    private static Output flipCounter(Output right, long bits) {
+        List<Counter> counters = new ArrayList<>(right.counters());
+        counters.set(
+                0,
+                counters.get(0).toBuilder()
+                        .setValue(counters.get(0).getValue() ^ bits)
+                        .build());
+        return new Output(
+                CounterChecksums.addTo(right.result(), counters),
+                counters,
+                right.machine(),
+                right.error(),
+                right.spoiledPartitions(),
+                right.inputError());
     }
 
     private Trouble troubleOf(FakeJob job, int task, Defect defect) {
@@ -422,7 +463,7 @@ final class FakeEngine {
         if (defect == null && job.wavers() && job.isNondeterministicAt(task)) {
             return world.dice().chance(0.5) ? 0 : WAVERED_ERROR;
         }
-        if (defect == Defect.FLIPS_BITS || job.isNondeterministicAt(task)) {
+        if (defect == Defect.FLIPS_BITS || defect == Defect.FLIPS_A_COUNTER || job.isNondeterministicAt(task)) {
             return world.dice().anyLong();
         }
         if (defect == Defect.REPEATS_ERROR) {
@@ -445,10 +486,13 @@ final class FakeEngine {
                 .setConsumed(consumed);
     }
 
+    /** The oracle is told the result that the site should vote for. The checksum in it is the coordinator's to set. */
     private void report(Attempt attempt) {
         world.oracle().attempted(node, attempt);
-        node.fromEngine(EngineEvent.newBuilder()
-                .setAttempt(attempt.toBuilder().addAllCounters(FakeJob.countersOf(attempt.getResult())))
-                .build());
+        Attempt.Builder reported = attempt.toBuilder();
+        if (attempt.hasResult()) {
+            reported.getResultBuilder().clearCountersChecksum();
+        }
+        node.fromEngine(EngineEvent.newBuilder().setAttempt(reported).build());
     }
 }

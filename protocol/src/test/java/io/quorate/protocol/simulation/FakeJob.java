@@ -1,6 +1,7 @@
 package io.quorate.protocol.simulation;
 
 import com.google.protobuf.ByteString;
+import io.quorate.protocol.model.CounterChecksums;
 import io.quorate.protocol.model.Digests;
 import io.quorate.protocol.model.Hasher;
 import io.quorate.protocol.model.Stripes;
@@ -15,6 +16,9 @@ import io.quorate.protocol.wire.SubmitJob;
 import io.quorate.protocol.wire.TaskResult;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 
@@ -35,7 +39,8 @@ final class FakeJob {
     private FailureKind failure = FailureKind.FAILURE_KIND_NONE;
     private int nondeterministicTask = -1;
     private boolean wavers;
-    private IntPredicate counts = task -> false;
+    private IntFunction<List<String>> counterNames = task -> List.of();
+    private boolean countsTooMuch;
 
     /** Jobs with one ID and different {@code code} race for the ID. */
     FakeJob(String id, String code, FakeDataset dataset, List<Integer> partitions) {
@@ -100,15 +105,32 @@ final class FakeJob {
     }
 
     FakeJob countingIn(IntPredicate tasks) {
-        counts = tasks;
+        return counting(task -> tasks.test(task) ? List.of("records") : List.of());
+    }
+
+    FakeJob counting(IntFunction<List<String>> namesOfTask) {
+        counterNames = namesOfTask;
         return this;
     }
 
-    /** They follow from the result, so a wrong result has wrong counters. */
-    static List<Counter> countersOf(TaskResult result) {
-        return result.getHasCounters()
-                ? List.of(records(result.getDigest().asReadOnlyByteBuffer().getInt()))
-                : List.of();
+    /** Every task has 256 counters of its own, so that four tasks exceed the limit. */
+    FakeJob countingTooMuch() {
+        countsTooMuch = true;
+        return counting(task -> IntStream.range(0, 256)
+                .mapToObj(account -> "account %0240d".formatted(task * 256 + account))
+                .toList());
+    }
+
+    boolean countsTooMuch() {
+        return countsTooMuch;
+    }
+
+    /** A wrong output has wrong counters too. */
+    List<Counter> counters(int task, long error) {
+        return counterNames.apply(task).stream()
+                .map(name -> counter(
+                        name, digestOf(task, error).asReadOnlyByteBuffer().getInt()))
+                .toList();
     }
 
     List<Counter> counterTotals() {
@@ -116,18 +138,18 @@ final class FakeJob {
     }
 
     List<Counter> counterTotals(int stripe) {
-        List<Counter> all = IntStream.range(0, layout.tasks())
-                .map(task -> stripes.jobTask(stripe, task))
-                .mapToObj(this::truth)
-                .flatMap(result -> countersOf(result).stream())
+        SortedMap<String, Long> totals = new TreeMap<>();
+        for (int task = 0; task < layout.tasks(); task++) {
+            counters(stripes.jobTask(stripe, task), 0)
+                    .forEach(counter -> totals.merge(counter.getName(), counter.getValue(), Long::sum));
+        }
+        return totals.entrySet().stream()
+                .map(total -> counter(total.getKey(), total.getValue()))
                 .toList();
-        return all.isEmpty()
-                ? all
-                : List.of(records(all.stream().mapToLong(Counter::getValue).sum()));
     }
 
-    private static Counter records(long count) {
-        return Counter.newBuilder().setName("records").setValue(count).build();
+    private static Counter counter(String name, long value) {
+        return Counter.newBuilder().setName(name).setValue(value).build();
     }
 
     FakeJob preferring(List<String> sites) {
@@ -235,16 +257,16 @@ final class FakeJob {
 
     /** Error 0 is none. Two sites are wrong in the same way only if they make the same error. */
     TaskResult output(int task, long error) {
-        ByteString digest =
-                new Hasher("task").add(specificationDigest).add(task).add(error).finish();
-        TaskResult.Builder result = TaskResult.newBuilder()
-                .setDigest(digest)
-                .setOutputBytes(segmentBytes)
-                .setHasCounters(counts.test(task));
+        ByteString digest = digestOf(task, error);
+        TaskResult.Builder result = TaskResult.newBuilder().setDigest(digest).setOutputBytes(segmentBytes);
         if (isLast(task)) {
             result.setOutputBytes(partBytes).setPartSha256(Digests.sha256(digest));
         }
-        return result.build();
+        return CounterChecksums.addTo(result.build(), counters(task, error));
+    }
+
+    private ByteString digestOf(int task, long error) {
+        return new Hasher("task").add(specificationDigest).add(task).add(error).finish();
     }
 
     static TaskResult failure(FailureKind kind, String cause) {

@@ -223,7 +223,10 @@ final class Liar {
             message.clearDisputed();
         }
         if (withheld.contains(Withheld.STATEMENTS)) {
-            message.clearResultStatement().clearFailureStatement().clearCertificate();
+            message.clearResultStatement()
+                    .clearCounters()
+                    .clearFailureStatement()
+                    .clearCertificate();
         }
         return message.build();
     }

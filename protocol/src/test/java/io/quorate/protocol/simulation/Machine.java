@@ -9,6 +9,8 @@ final class Machine {
         REPEATS_ERROR,
         /** A wrong output, another one each time. */
         FLIPS_BITS,
+        /** The right output, and a counter that went wrong after the task's digest was taken. */
+        FLIPS_A_COUNTER,
         /** The wrong output that every other colluding machine gives, at whatever site. */
         COLLUDES,
         /** An exception that no other machine throws. */

@@ -282,6 +282,7 @@ final class Oracle {
             audits.put(subject, new WorkAudit(world, job));
         } else if (value.hasCommitted()) {
             auditOf(null, subject).committed(value.getCommitted().getResultsList());
+            auditOf(null, subject).requireRightCounters(value.getCommitted());
             value.getCommitted()
                     .getStatementsList()
                     .forEach(signed -> world.keys()

@@ -1,6 +1,8 @@
 package io.quorate.protocol.simulation;
 
+import io.quorate.protocol.wire.Counter;
 import io.quorate.protocol.wire.TaskResult;
+import java.util.List;
 
 /**
  * What an engine keeps of a successful attempt.
@@ -10,7 +12,13 @@ import io.quorate.protocol.wire.TaskResult;
  *     partitions, they are counted from a place that the error chooses; -1 is always all
  * @param inputError what was wrong with the segments that it read, or 0
  */
-record Output(TaskResult result, Machine machine, long error, long spoiledPartitions, long inputError) {
+record Output(
+        TaskResult result,
+        List<Counter> counters,
+        Machine machine,
+        long error,
+        long spoiledPartitions,
+        long inputError) {
 
     long errorIn(int partition, int partitions) {
         if (error == 0 || spoiledPartitions == -1) {

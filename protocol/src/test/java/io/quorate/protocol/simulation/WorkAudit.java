@@ -11,11 +11,14 @@ import static io.quorate.protocol.simulation.Violation.require;
 import com.google.common.collect.HashMultimap;
 import com.google.common.collect.SetMultimap;
 import com.google.protobuf.ByteString;
+import io.quorate.protocol.evidence.JobOutput;
 import io.quorate.protocol.model.Digests;
 import io.quorate.protocol.model.Hasher;
 import io.quorate.protocol.model.Stripes;
 import io.quorate.protocol.model.TaskLayout;
 import io.quorate.protocol.wire.Attempt;
+import io.quorate.protocol.wire.Committed;
+import io.quorate.protocol.wire.FailureKind;
 import io.quorate.protocol.wire.FailureStatement;
 import io.quorate.protocol.wire.JobResult;
 import io.quorate.protocol.wire.ResultStatement;
@@ -73,7 +76,7 @@ final class WorkAudit {
                 .add(result.getOutputBytes())
                 .add(result.getPartSha256())
                 .add(result.getFailureValue());
-        return (result.getHasCounters() ? fields.add(1) : fields).finish();
+        return (result.hasCountersChecksum() ? fields.add(result.getCountersChecksum()) : fields).finish();
     }
 
     void attempted(Node node, Attempt attempt) {
@@ -181,8 +184,23 @@ final class WorkAudit {
                 job.id());
     }
 
+    void requireRightCounters(Committed outcome) {
+        JobOutput output = new JobOutput(outcome);
+        for (int stripe = 0; stripe < stripes.count() && !job.wavers(); stripe++) {
+            require(
+                    output.counters(stripe).equals(job.counterTotals(stripe)),
+                    NO_WRONG_RESULT,
+                    "the outcome of %s lacks its right counters",
+                    job.id());
+        }
+    }
+
     void stated(Node node, FailureStatement statement) {
-        requireRepeatedFailure(node, statement.getTask(), statement.getDigest());
+        if (statement.getKind() == FailureKind.FAILURE_KIND_TOO_MANY_COUNTERS) {
+            failed(statement);
+        } else {
+            requireRepeatedFailure(node, statement.getTask(), statement.getDigest());
+        }
     }
 
     private void requireRepeatedFailure(Node node, int task, ByteString digest) {
@@ -225,7 +243,9 @@ final class WorkAudit {
 
     void failed(FailureStatement statement) {
         require(
-                statement.getTask() == job.failingTask() && statement.getKind() == job.failure(),
+                statement.getKind() == FailureKind.FAILURE_KIND_TOO_MANY_COUNTERS
+                        ? job.countsTooMuch()
+                        : statement.getTask() == job.failingTask() && statement.getKind() == job.failure(),
                 NO_FALSE_FAILURE,
                 "%s was failed for task %s, which does not fail so",
                 job.id(),

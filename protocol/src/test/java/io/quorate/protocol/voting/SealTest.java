@@ -28,7 +28,7 @@ class SealTest {
                 result.toBuilder().setOutputBytes(1),
                 result.toBuilder().setPartSha256(Fixtures.digest("other")),
                 result.toBuilder().setFailure(FailureKind.FAILURE_KIND_EXCEPTION),
-                result.toBuilder().setHasCounters(true));
+                result.toBuilder().setCountersChecksum(0));
 
         assertThat(others)
                 .as("one for each field")
