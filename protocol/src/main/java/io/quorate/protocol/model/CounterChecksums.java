@@ -34,7 +34,7 @@ public final class CounterChecksums {
         return result.toBuilder().setCountersChecksum(checksum).build();
     }
 
-    /** @param total what so many tasks counted under the name, without overflow */
+    /** Of what so many tasks counted under one name, added up without overflow. */
     public static long of(String name, BigInteger total, int tasks) {
         LongBuffer factors = new Hasher("quorate counter")
                 .add(name)

@@ -64,7 +64,7 @@ final class Announcer {
         hurry();
     }
 
-    /** @param statement a message with nothing but a result statement and its counters */
+    /** The message has nothing but a result statement and its counters. */
     void stateResult(int stripe, VotingMessage statement) {
         statements
                 .computeIfAbsent(stripe, any -> VotingMessage.newBuilder().setStripe(stripe))

@@ -7,6 +7,7 @@ import static java.util.stream.Collectors.toList;
 import com.google.protobuf.ByteString;
 import io.quorate.protocol.core.Context;
 import io.quorate.protocol.evidence.Evidence;
+import io.quorate.protocol.evidence.Limits;
 import io.quorate.protocol.evidence.Statements;
 import io.quorate.protocol.model.Digests;
 import io.quorate.protocol.model.TaskLayout;
@@ -157,7 +158,7 @@ final class StatementBook {
         TaskResult failure = TaskResult.newBuilder()
                 .setFailure(FailureKind.FAILURE_KIND_TOO_MANY_COUNTERS)
                 .build();
-        return sign(failureOf(job.jobTask(0), failure, "", ""));
+        return sign(failureOf(job.jobTask(0), failure, "", "the job " + Limits.TOO_MANY_COUNTERS));
     }
 
     private Optional<Signed> sign(FailureStatement statement) {
