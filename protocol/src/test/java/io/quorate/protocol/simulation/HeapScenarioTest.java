@@ -1,5 +1,6 @@
 package io.quorate.protocol.simulation;
 
+import static com.google.common.base.Preconditions.checkState;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
@@ -9,7 +10,9 @@ import io.quorate.protocol.model.Names;
 import io.quorate.protocol.site.SiteCore;
 import io.quorate.protocol.voting.QueueLimits;
 import io.quorate.protocol.wire.Announcements;
+import io.quorate.protocol.wire.Heartbeat;
 import io.quorate.protocol.wire.JobBinding;
+import io.quorate.protocol.wire.JobProgress;
 import io.quorate.protocol.wire.PeerMessage;
 import io.quorate.protocol.wire.Proposal;
 import io.quorate.protocol.wire.Request;
@@ -18,6 +21,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Neither what clients ask for, nor a loss of all output, fills a site's heap. */
 class HeapScenarioTest {
@@ -64,6 +68,31 @@ class HeapScenarioTest {
         FakeJob second = bind(scenario.stripedJob("second", 6, List.of(667)).taking(HOUR_MILLIS));
 
         assertThat(List.of(first, second)).filteredOn(this::waits).containsExactly(second);
+    }
+
+    /** Each of these jobs may take two thirds of the heap before it is agreed, and a liar's votes see to it that it does. */
+    @Test
+    @ExpectedToFail(
+            value = "one liar's word makes a site begin a second job of the target's size, and two do not fit its heap",
+            withExceptions = AssertionError.class)
+    void aLiarCannotMakeASiteBeginASecondJobOfTheTargetsSize() {
+        scenario = scenarioOf(TARGET_MAPS);
+        bind(scenario.stripedJob("first", 6, List.of(667)).taking(HOUR_MILLIS));
+        FakeJob second = bind(scenario.stripedJob("second", 6, List.of(667)).taking(HOUR_MILLIS));
+        checkState(waits(second), "the second job began without the liar");
+
+        scenario.site("d").turnByzantine();
+        Heartbeat.Builder claim = Heartbeat.newBuilder()
+                .addJobs(JobProgress.newBuilder().setJobId(second.id()).setRunning(true));
+        scenario.world
+                .network()
+                .send(
+                        scenario.site("d"),
+                        "a",
+                        PeerMessage.newBuilder().setHeartbeat(claim).build());
+        scenario.pass(1_000);
+
+        assertThat(waits(second)).as("the second job still waits").isTrue();
     }
 
     @Test
