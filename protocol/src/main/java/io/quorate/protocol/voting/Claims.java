@@ -98,8 +98,9 @@ final class Claims {
         return allStripes.stream().anyMatch(each -> each.recovery.isBlocked())
                 || allStripes.stream()
                         .filter(each -> each == this || each.job.active().contains(self))
-                        .allMatch(each ->
-                                each.hasRunLastRound || each.standby.progress().hasEnded());
+                        .allMatch(each -> each.hasRunLastRound
+                                || each.recovery.isHeldUpByRedos()
+                                || each.standby.progress().hasEnded());
     }
 
     private Optional<String> reasonToStepAside() {

@@ -32,6 +32,11 @@ final class EngineRequests {
         return next < 0 || next >= job.layout().end(round);
     }
 
+    /** Whether every task below {@code end} is answered, but for those that are excused. */
+    boolean isAnsweredBelow(int end, BitSet excused) {
+        return unanswered.stream().takeWhile(task -> task < end).allMatch(excused::get);
+    }
+
     void connectionLost() {
         unanswered.clear();
     }

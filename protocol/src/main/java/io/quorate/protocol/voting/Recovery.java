@@ -313,6 +313,14 @@ final class Recovery {
         return failed.stream().anyMatch(task -> stuck.get(task) || !engine.isUnanswered(task));
     }
 
+    /**
+     * Whether nothing but disputed tasks, which are run again, keeps the engine from its next round or its end. A liar can
+     * keep that up for as long as it has tasks to dispute.
+     */
+    boolean isHeldUpByRedos() {
+        return isRedoing() && engine.isAnsweredBelow(layout.end(layout.roundOf(redone.nextSetBit(0))), redone);
+    }
+
     boolean isRedoing() {
         return !redone.isEmpty();
     }
