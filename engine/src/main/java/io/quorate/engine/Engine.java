@@ -20,7 +20,6 @@ import io.quorate.protocol.wire.SurveyFiles;
 import io.quorate.protocol.wire.Surveyed;
 import java.io.IOException;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -48,7 +47,6 @@ final class Engine implements ControlServer.Listener, SparkDriver.Owner {
     private final SplitLocator locator;
     private final Preparer preparer;
     private final Map<Long, Assignment> markedRuns = new HashMap<>();
-    private final Set<SurveyFiles> surveys = new HashSet<>();
 
     /** Null while Spark starts, when executors may call already. */
     private final SparkDriver spark;
@@ -80,6 +78,7 @@ final class Engine implements ControlServer.Listener, SparkDriver.Owner {
 
     private void tick() {
         planner.kept().setTime(System.currentTimeMillis());
+        planner.setHashing(spark.isHashing());
         planner.tick();
         spark.keepOnly(planner.keptShuffles());
         if (planner.awaitsExecutor()) {
@@ -202,6 +201,7 @@ final class Engine implements ControlServer.Listener, SparkDriver.Owner {
             coordinator.ifPresent(Connection::close);
             coordinator = Optional.of(connection);
             planner.connected();
+            preparer.stopAll();
         });
     }
 
@@ -242,6 +242,7 @@ final class Engine implements ControlServer.Listener, SparkDriver.Owner {
             case SURVEY -> survey(command.getSurvey());
             case PREPARE -> preparer.prepare(command.getPrepare());
             case CUT_STRIPES -> preparer.cut(command.getCutStripes());
+            case STOP_PREPARING -> preparer.stop(command.getStopPreparing());
             case KEEP_OUTPUTS ->
                 planner.find(command.getKeepOutputs().getJobId())
                         .ifPresent(job -> job.reuse().ended(command.getKeepOutputs()));
@@ -262,15 +263,11 @@ final class Engine implements ControlServer.Listener, SparkDriver.Owner {
     }
 
     private void survey(SurveyFiles request) {
-        if (surveys.add(request)) {
-            survey(
-                    request,
-                    listed -> listed,
-                    answer -> act(() -> {
-                        surveys.remove(request);
-                        send(EngineEvent.newBuilder().setSurveyed(answer).build());
-                    }));
-        }
+        survey(
+                request,
+                listed -> listed,
+                answer -> act(
+                        () -> send(EngineEvent.newBuilder().setSurveyed(answer).build())));
     }
 
     void survey(SurveyFiles request, UnaryOperator<HashingResult.Listed> afterListing, Consumer<Surveyed> answer) {

@@ -1,10 +1,12 @@
 package io.quorate.engine;
 
 import static com.google.common.base.Preconditions.checkArgument;
+import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.collect.Interner;
 import com.google.common.collect.Interners;
 import com.google.common.collect.Lists;
+import com.google.common.collect.Maps;
 import com.google.common.util.concurrent.ThreadFactoryBuilder;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.quorate.engine.model.HashingResult;
@@ -23,16 +25,21 @@ import io.quorate.protocol.wire.StripesCut;
 import io.quorate.protocol.wire.SurveyFiles;
 import io.quorate.protocol.wire.Surveyed;
 import io.quorate.store.HashMemory;
+import io.quorate.store.Stamp;
+import io.quorate.store.StoredFile;
 import io.quorate.store.UnhashedFile;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import java.util.function.Consumer;
+import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
 
@@ -40,9 +47,15 @@ import java.util.function.UnaryOperator;
 final class Preparer {
     private static final Duration POLL_INTERVAL = Duration.ofMillis(20);
 
+    private static final String NO_CALLER = "its caller has gone";
+
     private final Engine engine;
     private final SplitLocator locator;
     private final Interner<String> locks = Interners.newWeakInterner();
+
+    /** The numbers of the commands that have been neither answered nor stopped. */
+    private final Set<Long> wanted = ConcurrentHashMap.newKeySet();
+
     private final ExecutorService threads = Executors.newCachedThreadPool(new ThreadFactoryBuilder()
             .setNameFormat("prepare-%d")
             .setDaemon(true)
@@ -53,16 +66,27 @@ final class Preparer {
         this.locator = locator;
     }
 
+    void stop(long request) {
+        wanted.remove(request);
+    }
+
+    /** A coordinator fails its calls when its connection ends. */
+    void stopAll() {
+        wanted.clear();
+    }
+
     /** Returns at once. It is a survey whose new files are mapped after the listing. That hashes what the maps did not. */
     void prepare(PrepareFiles request) {
-        inTurn(request.getRoot(), id -> {
+        inTurn(request.getRequest(), request.getRoot(), id -> {
             Prepared.Builder answer = Prepared.newBuilder().setRequest(request.getRequest());
             long[] rememberedBytes = {0};
             UnaryOperator<HashingResult.Listed> mapping = listed -> {
                 rememberedBytes[0] = listed.known().values().stream()
                         .mapToLong(ManifestFile::getLengthBytes)
                         .sum();
-                return listed.files().isEmpty() ? listed : map(id, request, listed, answer);
+                HashingResult.Listed mapped = listed.files().isEmpty() ? listed : map(id, request, listed, answer);
+                checkState(wanted.contains(request.getRequest()), NO_CALLER);
+                return mapped;
             };
             CompletableFuture<Surveyed> surveyed = new CompletableFuture<>();
             SurveyFiles survey = SurveyFiles.newBuilder()
@@ -89,8 +113,16 @@ final class Preparer {
             Manifest files = Manifests.of(Lists.transform(
                     listed.files(),
                     file -> known.getOrDefault(file.path(), unhashed(file.path(), file.lengthBytes()))));
-            answer.mergeFrom(run(id, request, files, 1, file -> known.put(file.getPath(), file), Preparation::finish)
-                    .build());
+            Map<String, StoredFile> byPath = Maps.uniqueIndex(listed.files(), StoredFile::path);
+            BiConsumer<ManifestFile, Set<Stamp>> hashed = (file, read) -> {
+                // Otherwise the survey reads the file again. The maps are kept under the digest of what they read.
+                Stamp stamp = Stamp.parse(byPath.get(file.getPath()).stamp());
+                if (!stamp.isTrusted() || read.stream().allMatch(stamp::isConfirmedBy)) {
+                    known.put(file.getPath(), file);
+                }
+            };
+            answer.mergeFrom(
+                    run(id, request, files, 1, hashed, Preparation::finish).build());
             if (known.size() < listed.files().size()) {
                 // The survey fails if one of the other files has been renamed meanwhile, and this work should not be
                 // lost.
@@ -109,7 +141,7 @@ final class Preparer {
 
     /** Returns at once. The sample runs the job's code, so it is taken by a job of one map. */
     void cut(CutStripes request) {
-        inTurn(request.getRoot(), id -> {
+        inTurn(request.getRequest(), request.getRoot(), id -> {
             StripesCut.Builder answer = StripesCut.newBuilder();
             try {
                 List<ManifestFile> files = request.getFilesCount() > 0
@@ -120,6 +152,7 @@ final class Preparer {
                                 file -> unhashed(file.path(), file.lengthBytes()));
                 checkArgument(!files.isEmpty(), "the store has no files under %s", request.getRoot());
                 PrepareFiles sample = PrepareFiles.newBuilder()
+                        .setRequest(request.getRequest())
                         .setRoot(request.getRoot())
                         .setSpecification(request.getSpecification().toBuilder()
                                 .clearStripeStarts()
@@ -131,7 +164,7 @@ final class Preparer {
                         .addStripes(0)
                         .build();
                 if (request.getSpecification().getStripes() > 1) {
-                    answer = run(id, sample, Manifests.of(files), files.size(), file -> {}, Preparation::cut);
+                    answer = run(id, sample, Manifests.of(files), files.size(), (file, read) -> {}, Preparation::cut);
                 }
             } catch (IOException | RuntimeException e) {
                 answer.setError(describe(e));
@@ -141,11 +174,13 @@ final class Preparer {
     }
 
     /** No client can give a job such an ID. */
-    private void inTurn(String root, Function<String, EngineEvent.Builder> work) {
+    private void inTurn(long request, String root, Function<String, EngineEvent.Builder> work) {
+        wanted.add(request);
         String id = locks.intern("prepare:" + root.replaceAll("\\W", "-"));
         threads.execute(() -> {
             synchronized (id) {
                 EngineEvent answer = work.apply(id).build();
+                wanted.remove(request);
                 engine.act(() -> engine.send(answer));
             }
         });
@@ -156,9 +191,10 @@ final class Preparer {
             PrepareFiles request,
             Manifest files,
             int splitsPerMap,
-            Consumer<ManifestFile> hashed,
+            BiConsumer<ManifestFile, Set<Stamp>> hashed,
             Function<Preparation, T> finish)
             throws IOException {
+        checkArgument(wanted.contains(request.getRequest()), NO_CALLER);
         Specification.Builder job = request.getSpecification().toBuilder();
         checkArgument(job.getSplitBytes() > 0 && job.getPartitionsCount() > 0, "the layout is malformed");
         long maps = Manifests.countSplits(files, job.getSplitBytes()) / splitsPerMap;
@@ -178,12 +214,17 @@ final class Preparer {
         });
         try {
             for (boolean running = true; running; ) {
+                if (!wanted.contains(request.getRequest())) {
+                    engine.act(() -> preparation.interrupt(NO_CALLER));
+                }
+                Optional<String> overdue = decide(planner -> preparation.whyOverdue());
+                checkArgument(overdue.isEmpty(), overdue.orElse(""));
                 running = decide(planner -> preparation.isRunning());
                 for (Preparation.Hashed file : decide(planner -> preparation.advance())) {
                     ManifestFile indexed =
                             locator.store().inputs().index(file.path(), file.lengthBytes(), List.of(file.sums()));
                     engine.act(() -> preparation.indexed(file.file(), indexed));
-                    hashed.accept(indexed);
+                    hashed.accept(indexed, file.stamps());
                 }
                 Uninterruptibles.sleepUninterruptibly(running ? POLL_INTERVAL : Duration.ZERO);
             }

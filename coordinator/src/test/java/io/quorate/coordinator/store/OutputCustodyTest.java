@@ -130,6 +130,15 @@ class OutputCustodyTest {
     }
 
     @Test
+    void aSiteIsNotReadyWhileAPartLiesOnOneDisk() throws IOException {
+        commit(MEDIUM);
+        a.custody().onStoreEvent(StoreEvent.newBuilder().setJobOnOneDisk("job").build(), federation.nowMillis);
+        assertThat(a.custody().view().getRestoring()).contains("job job lies on one disk");
+        a.custody().onStoreEvent(StoreEvent.newBuilder().setJobOnOneDisk("").build(), federation.nowMillis);
+        assertThat(a.custody().view().getRestoring()).isEmpty();
+    }
+
+    @Test
     void aFailedDownloadStartsAScrubAndASpentBudgetLeadsToRecomputing() throws IOException {
         commit(MEDIUM);
         for (int loss = 0; loss < 2; loss++) {
@@ -235,13 +244,14 @@ class OutputCustodyTest {
     }
 
     @Test
-    void outputThatNobodyCanRestoreIsReportedAndNotWaitedFor() throws IOException {
+    void outputThatNobodyCanRestoreIsReportedAndKeepsTheSiteUnready() throws IOException {
         commit(LARGE);
         federation.remove("night");
+        federation.run(20_000);
         a.wipe();
         b.wipe();
         federation.run(10_000);
-        assertThat(a.custody().view().getRestoring()).isEmpty();
+        assertThat(a.custody().view().getRestoring()).contains("too few copies");
         assertThat(a.custody().view().getGivenUpList())
                 .singleElement()
                 .asString()
@@ -249,7 +259,7 @@ class OutputCustodyTest {
     }
 
     @Test
-    void aClaimToHoldWhatIsLostDoesNotKeepASiteWaitingForEver() throws IOException {
+    void aRestorationThatMakesNoProgressIsReportedAndKeepsTheSiteUnready() throws IOException {
         commit(LARGE);
         federation.remove("night");
         b.lie = message -> Optional.empty();
@@ -258,11 +268,11 @@ class OutputCustodyTest {
         assertThat(a.custody().view().getRestoring()).contains("too few copies");
 
         federation.run(2 * TIMING.scrubMillis());
-        assertThat(a.custody().view().getRestoring()).isEmpty();
+        assertThat(a.custody().view().getRestoring()).contains("too few copies");
         assertThat(a.custody().view().getGivenUpList())
                 .singleElement()
                 .asString()
-                .contains("no longer waits");
+                .contains("nobody restores");
     }
 
     @Test

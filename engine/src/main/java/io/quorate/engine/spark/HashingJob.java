@@ -5,8 +5,11 @@ import io.quorate.engine.model.HashingStep;
 import io.quorate.engine.plan.HashingPlan;
 import io.quorate.protocol.wire.SurveyFiles;
 import io.quorate.protocol.wire.Surveyed;
+import io.quorate.store.FileSums;
+import io.quorate.store.StoredFile;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -24,6 +27,7 @@ final class HashingJob {
      * Returns when it has answered.
      *
      * @param locations the only executors that may hash; if there are none, a step prefers the hosts that have its bytes
+     * @param unfinishedJobs counts this while it has a Spark job
      * @param afterListing may hash some of the files itself, and add them to the known ones
      */
     static void run(
@@ -32,6 +36,7 @@ final class HashingJob {
             Supplier<List<String>> locations,
             Function<List<HashingStep>, Map<Integer, List<String>>> hosts,
             UnaryOperator<HashingResult.Listed> afterListing,
+            AtomicInteger unfinishedJobs,
             Consumer<Surveyed> answer) {
         HashingPlan plan = new HashingPlan(request, answer);
         while (!plan.isAnswered()) {
@@ -39,21 +44,40 @@ final class HashingJob {
             Map<Integer, List<String>> preferred = hosts.apply(steps);
             List<String> executors = locations.get();
             try {
-                List<HashingResult> reports = new PlacedRdd<HashingStep, HashingResult>(
-                                spark.parallelize(steps, steps.size()),
-                                step -> executors.isEmpty() ? preferred.getOrDefault(step, List.of()) : executors,
-                                (index, context, step) -> List.of(ExecutorAgent.services()
-                                                .taskRunner()
-                                                .hash(step.get().next()))
-                                        .iterator())
-                        .toJavaRDD()
-                        .collect();
+                List<HashingResult> reports;
+                unfinishedJobs.incrementAndGet();
+                try {
+                    reports = new PlacedRdd<HashingStep, HashingResult>(
+                                    spark.parallelize(steps, steps.size()),
+                                    step -> executors.isEmpty() ? preferred.getOrDefault(step, List.of()) : executors,
+                                    (index, context, step) -> List.of(ExecutorAgent.services()
+                                                    .taskRunner()
+                                                    .hash(step.get().next()))
+                                            .iterator())
+                            .toJavaRDD()
+                            .collect();
+                } finally {
+                    unfinishedJobs.decrementAndGet();
+                }
                 reports.forEach(report -> plan.ended(
-                        report instanceof HashingResult.Listed listed ? afterListing.apply(listed) : report));
+                        report instanceof HashingResult.Listed listed ? check(listed, afterListing) : report));
             } catch (Exception e) {
                 String description = "Spark could not hash the files: " + SparkDriver.firstLineOf(e);
                 plan.ended(new HashingResult.Failed(description));
             }
         }
+    }
+
+    /** The sums of all of a file's chunks meet in this process. */
+    private static HashingResult check(HashingResult.Listed listed, UnaryOperator<HashingResult.Listed> afterListing) {
+        long mostBytes = FileSums.longestFileBytes(Runtime.getRuntime().maxMemory());
+        for (StoredFile file : listed.files()) {
+            if (file.lengthBytes() > mostBytes && !listed.known().containsKey(file.path())) {
+                return new HashingResult.Failed(file.path() + " has " + (file.lengthBytes() >> 30)
+                        + " GiB, and this site's engine has memory to hash a file of " + (mostBytes >> 30)
+                        + " GiB; deliver it as several files");
+            }
+        }
+        return afterListing.apply(listed);
     }
 }

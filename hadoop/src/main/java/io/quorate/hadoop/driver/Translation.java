@@ -67,7 +67,9 @@ final class Translation {
         SortedMap<String, String> settings = Settings.of(job);
         IgnoredSettings.refuse(settings);
         Inputs inputs = new Inputs(session, job);
-        long splitBytes = program.splitBytes().orElseGet(() -> splitBytes(inputs.lengths()));
+        long splitBytes = Math.max(
+                job.getLong(FileInputFormat.SPLIT_MINSIZE, 1),
+                program.splitBytes().orElseGet(() -> splitBytes(inputs.lengths())));
         List<String> classes = classesOfTasks(settings, inputs);
         // A job need not declare these in its configuration. Where a helper class makes them, the task fails later.
         if (new CodeSearch(job.getClassLoader(), classes, false).finds(".*/MultipleOutputs\\.(<init>|write)")) {
@@ -81,9 +83,7 @@ final class Translation {
         files.put(Description.FILE, Files.write(program.scratch().resolve("job-" + number), description.toBytes()));
 
         boolean mapOnly = job.getNumReduceTasks() == 0;
-        long maps = inputs.lengths().stream()
-                .mapToLong(length -> Math.max(0, length - 1) / splitBytes + 1)
-                .sum();
+        long maps = inputs.maps(splitBytes);
         SortedMap<String, String> parameters = new TreeMap<>(Map.of(
                 HadoopJob.MAP_ONLY, String.valueOf(mapOnly),
                 HadoopJob.PARTITIONS, String.valueOf(mapOnly ? Math.min(maps, MOST_PARTS) : job.getNumReduceTasks())));
@@ -112,8 +112,7 @@ final class Translation {
         }
         // A driver can move Hadoop's working directory, though not the JVM's.
         URI working = FileSystem.getLocal(job).getWorkingDirectory().toUri();
-        return DriverFileSystem.stored(
-                Path.of(working.getPath()).resolve(place.getPath()).normalize());
+        return Path.of(working.getPath()).resolve(place.getPath()).normalize();
     }
 
     private String outputFormat() throws Unsupported {
@@ -136,7 +135,7 @@ final class Translation {
         }
         org.apache.hadoop.fs.Path path = new org.apache.hadoop.fs.Path(job.get(FileOutputFormat.OUTDIR));
         if (!ReadOnlyFileSystem.SCHEME.equals(path.toUri().getScheme())) {
-            return new Step.Folder(localPath(job, path.toUri(), "output"));
+            return new Step.Folder(localPath(job, path.toUri(), "output"), job.getNumReduceTasks() == 0);
         }
         if (path.toUri().getAuthority() != null) {
             throw new Unsupported("an output with two slashes, " + path + " in place of quorate:/NAME,");
@@ -191,8 +190,7 @@ final class Translation {
         for (int index = 0; index < places.size(); index++) {
             Path file = local.get(index);
             String link = Objects.requireNonNullElse(
-                    places.get(index).getFragment(),
-                    DriverFileSystem.shown(file).getFileName().toString());
+                    places.get(index).getFragment(), file.getFileName().toString());
             if (link.contains("/")
                     || !byLink.computeIfAbsent(link, unused -> file).equals(file)) {
                 throw new Unsupported("a cached file called " + link + ", which is no plain name or is another's too,");
@@ -238,8 +236,6 @@ final class Translation {
         long total = lengths.stream().mapToLong(Long::longValue).sum();
         long usual = Math.max(SMALLEST_SPLIT_BYTES, Math.min(USUAL_SPLIT_BYTES, total / MAPS_TO_FILL_A_MACHINE));
         long block = Math.max(usual, total / MOST_MAPS + 1);
-        return Math.max(
-                Math.max(1, job.getLong(FileInputFormat.SPLIT_MINSIZE, 1)),
-                Math.min(block, job.getLong(FileInputFormat.SPLIT_MAXSIZE, Long.MAX_VALUE)));
+        return Math.max(1, Math.min(block, job.getLong(FileInputFormat.SPLIT_MAXSIZE, Long.MAX_VALUE)));
     }
 }

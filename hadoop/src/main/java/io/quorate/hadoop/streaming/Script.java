@@ -3,6 +3,7 @@ package io.quorate.hadoop.streaming;
 import io.quorate.api.AdapterContext;
 import io.quorate.api.Bytes;
 import io.quorate.api.BytesBuilder;
+import io.quorate.api.DiskErrors;
 import io.quorate.api.ProcessFailure;
 import java.io.IOException;
 import java.io.InputStream;
@@ -52,6 +53,7 @@ final class Script implements AutoCloseable {
     private final LineEnds outputEnds;
     private final Lines output;
     private final ErrorOutput errors;
+    private final DiskErrors diskErrors = new DiskErrors();
     private final WorkingFolder folder;
     private final ProcessGroup processes;
     private final List<Thread> threads;
@@ -79,9 +81,8 @@ final class Script implements AutoCloseable {
         try {
             folder = new WorkingFolder(context, settings, role);
             processes = new ProcessGroup(
-                    command,
-                    folder.environment(variables),
-                    settings.allowUnreadInput,
+                    Shell.launcher(
+                            command, folder.environment(variables), settings.allowUnreadInput, folder.failedStages()),
                     folder.launchFile(),
                     folder.path());
         } catch (IOException e) {
@@ -133,16 +134,25 @@ final class Script implements AutoCloseable {
         int status = processes.leader.waitFor();
         errors.finish();
         checkLimits();
-        if (status > SIGNALS) {
-            throw failure(
-                    ProcessFailure.Kind.KILLED, "ended with " + status + ", as after signal " + (status - SIGNALS));
-        }
+        int ofStage;
         try {
+            ofStage = folder.worstStage();
+            int worst = Math.max(status, ofStage);
+            if (worst > SIGNALS) {
+                throw failure(
+                        ProcessFailure.Kind.KILLED, "ended with " + worst + ", as after signal " + (worst - SIGNALS));
+            }
             folder.unservedAccess().ifPresent(what -> {
                 throw failure(ProcessFailure.Kind.EXITED, what);
             });
         } catch (IOException e) {
             throw context.machineTrouble(e);
+        }
+        if (ofStage != 0) {
+            throw failure(
+                    ProcessFailure.Kind.EXITED,
+                    "exited with " + ofStage + " in a stage of a pipeline. If that stage may fail, as grep does when it"
+                            + " finds nothing, write it as (STAGE || true)");
         }
         if (status != 0) {
             throw failure(ProcessFailure.Kind.EXITED, "exited with " + status);
@@ -176,6 +186,9 @@ final class Script implements AutoCloseable {
     /** Whether the event shows progress. */
     private boolean handle(Event event) {
         if (event instanceof ErrorText text) {
+            diskErrors.inNext(text.chunk()).ifPresent(error -> {
+                throw context.machineTrouble(new IOException(name + " has printed a disk's error: " + error));
+            });
             return errors.accept(text.chunk());
         }
         if (event instanceof Output text) {
