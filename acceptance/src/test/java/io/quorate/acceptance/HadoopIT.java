@@ -41,6 +41,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Unchanged Hadoop jobs give what Hadoop's local runner gives. The lab is its own, since a site loses its good name here. */
 @Order(55)
@@ -420,6 +421,17 @@ class HadoopIT {
                 "hadoop --timeout 4m unserved",
                 "unserved-files",
                 List.of("exists", "glob", "io-relative", "create", "work-output", "common-pool"));
+    }
+
+    @Test
+    @Execution(CONCURRENT)
+    @ExpectedToFail(
+            value = "the calls of a class that a task loads with a loader of its own are not checked",
+            withExceptions = AssertionError.class)
+    void aClassThatATaskLoadsItselfCannotGoOnWithoutAFile() {
+        assertThat(sideFiles("try --hadoop", "own-loader", List.of(SideFiles.OWN_LOADER))
+                        .out())
+                .doesNotContain("found\tfalse");
     }
 
     private static void assertUnservedFilesFail(String command, String folder, List<String> names) {

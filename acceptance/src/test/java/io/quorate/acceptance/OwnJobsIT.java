@@ -23,6 +23,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Scripts as jobs, and the guide for a new author. */
 @Order(11)
@@ -141,6 +142,25 @@ class OwnJobsIT {
         String job = " --mapper map.sh --file map.sh --reducer cat";
         for (String command : List.of("submit own-unshipped --input own-numbers", "try --input ../own-numbers")) {
             assertThat(lab.startIn(here, command + job).await().expect(2).err()).contains("map.sh names rates");
+        }
+    }
+
+    @Test
+    @Execution(CONCURRENT)
+    @ExpectedToFail(
+            value = "a script may go on without a file whose whole name it computes as it runs",
+            withExceptions = AssertionError.class)
+    void aScriptThatTakesAFilesNameFromItsInputCannotGoOnWithoutIt() {
+        Path here = lab.write("own-computed", Map.of("euro", "7\n", "input/a", "euro 100\n"));
+        lab.run("dataset put own-computed %s", here.resolve("input")).expect(0);
+        String mapper = "read -r file amount; rate=1; [ ! -f $file ] || rate=$(cat $file); echo $((amount * rate))";
+        Finished run = lab.startIn(
+                        here,
+                        "submit own-computed --input own-computed --timeout 4m --reducer NONE --mapper %s",
+                        mapper)
+                .await();
+        if (run.exitCode() == 0) {
+            assertThat(lab.result("own-computed")).isEqualTo("700\n");
         }
     }
 

@@ -111,9 +111,9 @@ final class JobOptions {
     }
 
     /** Refuses a streaming job that names a file which it does not ship. */
-    void checkFiles(Supplier<Collection<String>> inputs, Terminal terminal) {
+    void checkFiles(Supplier<Collection<String>> inputs) {
         if (mapper.isPresent()) {
-            new UnshippedFiles(parameters(), files).check(Path.of(""), inputs, terminal::warn);
+            new UnshippedFiles(parameters(), files, Path.of("")).check(inputs);
         }
     }
 

@@ -83,7 +83,7 @@ final class SubmitCommand extends Subcommand {
 
     private int submit(Client client, Terminal terminal) {
         long startNanos = System.nanoTime();
-        job.checkFiles(() -> client.filesOf(dataset).keySet(), terminal);
+        job.checkFiles(() -> client.filesOf(dataset).keySet());
         Accepted accepted = client.submit(
                 request(),
                 timeout.map(time -> Comparators.max(time, LEAST_BINDING_PATIENCE))

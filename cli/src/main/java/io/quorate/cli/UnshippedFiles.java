@@ -11,15 +11,14 @@ import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Consumer;
 import java.util.function.Supplier;
-import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /**
  * Looks for files of the submitter's that a streaming job names and does not ship. Such a file is missing at every site
  * alike, so a command like {@code [ -f rates ] && ...} would commit a wrong result. The sites cannot see what a command
- * opens, so this reads the commands, the parameters and the shipped scripts. A name that is computed escapes it.
+ * opens, so this reads the commands, the parameters and the shipped scripts. A name that is computed whole escapes it.
  */
 final class UnshippedFiles {
     private static final String ALLOW = "quorate.allow.unshipped.files";
@@ -30,55 +29,63 @@ final class UnshippedFiles {
     private static final String NAME = "[\\w./+@-]{1,255}+";
     private static final Pattern WORD = Pattern.compile("(?<![\\w./+@$-])" + NAME);
 
+    /** A command does not go without a file that it only writes. */
+    private static final Pattern WRITTEN = Pattern.compile("> ?" + NAME);
+
     /** Outside the shell, a bare word is more likely a variable than a file. */
     private static final Pattern QUOTED = Pattern.compile("(?<=['\"])" + NAME + "(?=['\"])");
 
     private static final Pattern SCRIPT = Pattern.compile(".*\\.(py|pl|rb|awk|js|php|lua|[rR])");
 
     /** Every site has these, with its own interpreters and libraries in them. */
-    private static final Pattern SYSTEM = Pattern.compile("/(usr|s?bin|lib\\w*|dev|proc|sys)/.*");
+    private static final Pattern SYSTEM = Pattern.compile("/(usr|s?bin|lib\\w*|dev|proc|sys)/.*|/var/tmp/?");
 
     private final Map<String, String> parameters;
     private final List<Path> shipped;
 
-    /** Each word that may be the name of a file, and where it was found. */
+    private final Path here;
+    private final ComputedNames computed;
+
+    /** Each word that may be the name of a file, and how the job comes by it. */
     private final Map<String, String> words = new LinkedHashMap<>();
 
-    UnshippedFiles(Map<String, String> parameters, List<Path> shipped) {
+    /** @param here the submitter's working directory */
+    UnshippedFiles(Map<String, String> parameters, List<Path> shipped, Path here) {
         this.parameters = parameters;
         this.shipped = shipped;
-        parameters.values().forEach(value -> note(WORD, value, "the command line"));
+        this.here = here;
+        this.computed =
+                new ComputedNames(parameters.values(), folders().distinct().toList());
+        parameters.values().forEach(value -> note(true, value, "the command line"));
         shipped.stream().filter(Files::isRegularFile).forEach(this::readScript);
     }
 
-    /**
-     * Refuses a relative name, which no task has. An absolute one gets a warning, since sites may have installed it.
-     *
-     * @param here the submitter's working directory
-     * @param inputs the paths of the input's files, which a mapper may well name in order to tell them apart
-     */
-    void check(Path here, Supplier<Collection<String>> inputs, Consumer<String> warnings) {
+    /** @param inputs the paths of the input's files, which a mapper may well name in order to tell them apart */
+    void check(Supplier<Collection<String>> inputs) {
         if (Boolean.parseBoolean(parameters.get(ALLOW))) {
             return;
         }
-        words.forEach((word, place) -> {
+        words.forEach((word, naming) -> {
             Path file = Path.of(word).normalize();
-            boolean exists = Files.isRegularFile(here.resolve(file))
-                    || shipped.stream().anyMatch(script -> Files.isRegularFile(script.resolveSibling(file)));
+            boolean exists = folders().anyMatch(folder -> Files.isRegularFile(folder.resolve(file)))
+                    || (file.isAbsolute() && file.getNameCount() > 1 && Files.isDirectory(file));
             if (!exists
                     || SYSTEM.matcher(word).matches()
                     || shipped.stream().anyMatch(other -> file.equals(other.getFileName()))
-                    || inputs.get().stream().anyMatch(input -> Path.of(input).endsWith(file.getFileName()))) {
+                    || (!file.isAbsolute()
+                            && inputs.get().stream()
+                                    .anyMatch(input -> Path.of(input).endsWith(file.getFileName())))) {
                 return;
             }
-            String problem = place + " names " + word
-                    + ", which is a file here and is not shipped to the tasks. Ship it" + " with --file and open it as "
-                    + file.getFileName() + ", or add -D " + ALLOW + "=true if no task needs it";
-            if (!file.isAbsolute()) {
-                throw QuorateException.refused(problem);
-            }
-            warnings.accept(problem);
+            throw QuorateException.refused(naming + " " + word
+                    + ", which is here and is not shipped to the tasks. Ship each file that they read with --file, and"
+                    + " open it by its name alone. Or add -D " + ALLOW + "=true if no task needs it"
+                    + (file.isAbsolute() ? ", or if every site has it" : ""));
         });
+    }
+
+    private Stream<Path> folders() {
+        return Stream.concat(Stream.of(here), shipped.stream().map(script -> script.resolveSibling("")));
     }
 
     private void readScript(Path file) {
@@ -87,14 +94,20 @@ final class UnshippedFiles {
             String text = new String(content.readNBytes(SCRIPT_BYTES), ISO_8859_1);
             boolean shell = name.matches(".*\\.(ba)?sh") || text.matches("(?s)#![^\\n]*\\b(ba|da|k|z)?sh\\b.*");
             if (shell || text.startsWith("#!") || SCRIPT.matcher(name).matches()) {
-                note(shell ? WORD : QUOTED, text.replaceAll("(?m)^[ \\t]*#.*", ""), name);
+                note(shell, text.replaceAll("(?m)^[ \\t]*#.*", ""), name);
             }
         } catch (IOException e) {
             throw QuorateException.refused("cannot read " + file + ": " + e);
         }
     }
 
-    private void note(Pattern names, String text, String place) {
-        names.matcher(text).results().map(MatchResult::group).forEach(word -> words.putIfAbsent(word, place));
+    private void note(boolean shell, String whole, String place) {
+        String text = shell ? WRITTEN.matcher(whole).replaceAll(" ") : whole;
+        (shell ? WORD : QUOTED)
+                .matcher(text)
+                .results()
+                .forEach(word -> words.putIfAbsent(word.group(), place + " names"));
+        (shell ? computed.inShell(text) : computed.inStrings(text))
+                .forEach(word -> words.putIfAbsent(word, place + " may put together the name"));
     }
 }

@@ -1,18 +1,17 @@
 package io.quorate.cli;
 
-import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class UnshippedFilesTest {
     @TempDir
@@ -38,30 +37,53 @@ class UnshippedFilesTest {
             /bin/sh map.sh        % map.sh % echo $rates > /dev/null
             grep -f rates         % rates  % 2
             grep -f words absent  % words  % "rates"
+            sort > $TMPDIR/rates  % map.py % print(f'{key}.txt')
+            echo $1.txt > /tmp/$$ % map.sh % case $file in *EUR*|*.txt) echo "$a $b";; esac
+            tee >(wc) >> rates    % map.py % pass
+            cat rates-$c.txt      % rates-EUR.txt % 2
             """)
     void variablesCommentsInputsAndShippedFilesAreAccepted(String command, String script, String text)
             throws IOException {
-        assertThat(check(Map.of("mapper", command), script, text)).isEmpty();
+        check(Map.of("mapper", command), script, text);
     }
 
-    @Test
-    void anAbsolutePathGetsAWarningSinceTheSitesMayHaveIt() throws IOException {
-        assertThat(check(Map.of("table", here + "/rates"), "map.py", "pass")).hasSize(1);
+    @ParameterizedTest
+    @CsvSource(delimiter = '#', quoteCharacter = '`', textBlock = """
+            f=rates-$(head -n 1).txt; cat $f            # map.py # pass                           # rates-EUR.txt
+            cat rates-"${c}".txt                        # map.py # pass                           # rates-EUR.txt
+            cat rates-*.txt                             # map.py # pass                           # rates-EUR.txt
+            cat $currency.txt                           # map.py # pass                           # EUR.txt
+            awk '{ getline r < ("rates-" $1 ".txt") }'  # map.py # pass                           # rates-EUR.txt
+            map.sh                                      # map.sh # cat $(dirname $0)/rates        # rates
+            map.sh                                      # map.sh # cat tables/$c                  # tables/USD
+            map.py                                      # map.py # open("rates-%s.txt" % c)       # rates-EUR.txt
+            map.py                                      # map.py # open(f'rates-{c}.txt')         # rates-EUR.txt
+            map.py                                      # map.py # open('rates-' + c + '.txt')    # rates-EUR.txt
+            map.py                                      # map.py # open(environ[c] + '.txt')      # EUR.txt
+            """)
+    void aFileWhoseNameIsPutTogetherIsRefused(String command, String script, String text, String name) {
+        assertThatThrownBy(() -> check(Map.of("mapper", command, "currency", "EUR"), script, text))
+                .hasMessageContainingAll("the name " + name + ",", "--file");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"/rates", "/users.csv", "/tables", "/rates-$c.txt"})
+    void anAbsolutePathIsRefused(String ending) {
+        assertThatThrownBy(() -> check(Map.of("table", here + ending), "map.py", "pass"))
+                .hasMessageContainingAll(here.toString(), "if every site has it");
     }
 
     @Test
     void theSubmitterCanOverruleTheRefusal() throws IOException {
-        assertThat(check(Map.of("mapper", "grep rates", "quorate.allow.unshipped.files", "true"), "map.py", "pass"))
-                .isEmpty();
+        check(Map.of("mapper", "grep rates", "quorate.allow.unshipped.files", "true"), "map.py", "pass");
     }
 
-    /** Returns the warnings. */
-    private List<String> check(Map<String, String> parameters, String script, String text) throws IOException {
-        Files.writeString(here.resolve("rates"), "2");
-        Files.writeString(here.resolve("users.csv"), "input");
-        List<String> warnings = new ArrayList<>();
-        new UnshippedFiles(parameters, List.of(Files.writeString(here.resolve(script), text)))
-                .check(here, () -> List.of("night/users.csv"), warnings::add);
-        return warnings;
+    private void check(Map<String, String> parameters, String script, String text) throws IOException {
+        Files.createDirectory(here.resolve("tables"));
+        for (String name : List.of("rates", "rates-EUR.txt", "EUR.txt", "tables/USD", "users.csv")) {
+            Files.writeString(here.resolve(name), "2");
+        }
+        new UnshippedFiles(parameters, List.of(Files.writeString(here.resolve(script), text)), here)
+                .check(() -> List.of("night/users.csv"));
     }
 }

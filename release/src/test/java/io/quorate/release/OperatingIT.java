@@ -139,7 +139,8 @@ class OperatingIT {
                         "keys", "settings", "journal", "memory", "files", "descriptors", "attach", "jars", "tried");
         office.expect(
                 0,
-                "quorate submit burglary --input night --file burglar --mapper 'cat > /dev/null; bash burglar' --reducer uniq");
+                "quorate submit burglary --input night --file burglar --mapper 'cat > /dev/null; bash burglar' --reducer uniq"
+                        + " -D quorate.allow.unshipped.files=true");
         office.expect(0, "quorate get burglary loot");
         assertThat(Files.readString(root.resolve("office/loot/part-r-00000")).strip())
                 .isEqualTo("tried");

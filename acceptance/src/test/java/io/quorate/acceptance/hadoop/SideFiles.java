@@ -9,6 +9,9 @@ import java.io.InputStream;
 import java.io.OutputStream;
 import java.io.PrintWriter;
 import java.io.RandomAccessFile;
+import java.lang.invoke.MethodHandleProxies;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.MethodType;
 import java.net.URI;
 import java.net.URL;
 import java.net.URLClassLoader;
@@ -22,6 +25,7 @@ import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.FutureTask;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import javax.xml.parsers.DocumentBuilderFactory;
 import org.apache.hadoop.conf.Configuration;
@@ -68,6 +72,9 @@ public final class SideFiles extends Mapper<LongWritable, Text, Text, Text> {
 
     public static final Map<String, Case> UNSERVED = new LinkedHashMap<>();
     public static final Map<String, Access> SERVED = new LinkedHashMap<>();
+
+    /** The case in which a class that the task has defined itself looks for the file. */
+    public static final String OWN_LOADER = "own-loader";
 
     static {
         throughHadoop();
@@ -169,6 +176,24 @@ public final class SideFiles extends Mapper<LongWritable, Text, Text, Text> {
                 "process",
                 "start a process",
                 task -> new ProcessBuilder("cat", "rates").start().waitFor());
+        unserved("reflection", "./rates", task -> File.class.getMethod("exists").invoke(new File("rates")));
+        unserved(
+                "reflected-constructor",
+                "./rates",
+                task -> FileInputStream.class.getConstructor(String.class).newInstance("rates"));
+        unserved(
+                "reflected-process",
+                "start a process",
+                task -> ProcessBuilder.class.getMethod("start").invoke(new ProcessBuilder("true")));
+        unserved(
+                "handle",
+                "./rates",
+                task -> MethodHandleProxies.asInterfaceInstance(
+                                BooleanSupplier.class,
+                                MethodHandles.lookup()
+                                        .findVirtual(File.class, "exists", MethodType.methodType(boolean.class))
+                                        .bindTo(new File("rates")))
+                        .getAsBoolean());
         unserved("thread", "/rates", task -> {
             FutureTask<Boolean> work = new FutureTask<>(() -> task.files().exists(task.rates()));
             new Thread(work).start();
@@ -206,6 +231,26 @@ public final class SideFiles extends Mapper<LongWritable, Text, Text, Text> {
                                         + task.context().getCacheFiles()[1].getPath())
                                 .getDocumentElement()
                                 .getTextContent()));
+        SERVED.put(
+                "reflected",
+                task -> List.of(
+                        Files.class
+                                .getMethod("readString", java.nio.file.Path.class)
+                                .invoke(null, Paths.get("link")),
+                        File.class.getMethod("getName").invoke(new File("rates")),
+                        MethodHandleProxies.asInterfaceInstance(
+                                        Callable.class,
+                                        MethodHandles.lookup()
+                                                .unreflect(File.class.getMethod("length"))
+                                                .bindTo(new File("link")))
+                                .call(),
+                        SideFiles.class
+                                .getDeclaredMethod("read", InputStream.class)
+                                .invoke(
+                                        null,
+                                        FileInputStream.class
+                                                .getConstructor(String.class)
+                                                .newInstance("link"))));
         SERVED.put("private", task -> {
             File left = File.createTempFile("scratch", null);
             try (RandomAccessFile file = new RandomAccessFile(left.getPath(), "rw")) {
@@ -280,8 +325,11 @@ public final class SideFiles extends Mapper<LongWritable, Text, Text, Text> {
     @Override
     protected void setup(Context context) throws IOException, InterruptedException {
         String name = context.getConfiguration().get("case");
-        Access access =
-                SERVED.containsKey(name) ? SERVED.get(name) : UNSERVED.get(name).access();
+        Access access = name.equals(OWN_LOADER)
+                ? task -> new OwnLoader().load().call()
+                : SERVED.containsKey(name)
+                        ? SERVED.get(name)
+                        : UNSERVED.get(name).access();
         Object found;
         try {
             found = access.run(new Probe(context));
@@ -294,6 +342,28 @@ public final class SideFiles extends Mapper<LongWritable, Text, Text, Text> {
 
     @Override
     protected void map(LongWritable offset, Text line, Context context) {}
+
+    public static final class LooksForRates implements Callable<Boolean> {
+        @Override
+        public Boolean call() {
+            return new File("rates").exists();
+        }
+    }
+
+    private static final class OwnLoader extends ClassLoader {
+        OwnLoader() {
+            super(SideFiles.class.getClassLoader());
+        }
+
+        Callable<?> load() throws IOException, ReflectiveOperationException {
+            try (InputStream code = SideFiles.class.getResourceAsStream("SideFiles$LooksForRates.class")) {
+                byte[] bytes = code.readAllBytes();
+                return (Callable<?>) defineClass(null, bytes, 0, bytes.length)
+                        .getConstructor()
+                        .newInstance();
+            }
+        }
+    }
 
     record Probe(Mapper<LongWritable, Text, Text, Text>.Context context) {
         Configuration settings() {

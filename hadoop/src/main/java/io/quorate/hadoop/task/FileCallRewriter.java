@@ -40,6 +40,7 @@ import org.objectweb.asm.Type;
  */
 final class FileCallRewriter extends ClassVisitor {
     private static final String HOOKS = Type.getInternalName(FileCalls.class);
+    private static final String REFLECTION_HOOKS = Type.getInternalName(ReflectiveCalls.class);
     private static final Set<String> FILE_TYPES =
             Set.of("Ljava/io/File;", "Ljava/nio/file/Path;", "Ljava/net/URL;", "[Ljava/net/URL;");
 
@@ -71,6 +72,12 @@ final class FileCallRewriter extends ClassVisitor {
     /** {@link FileCalls} has a method of the same name and type for each of these. */
     private static final Pattern REPLACED = Pattern.compile("java/lang/System\\.getProperty\\(.*"
             + "|java/(io/File|nio/file/Files)\\.createTemp\\w+\\(Ljava/lang/String;(?!.*Ljava/io/File;\\)).*");
+
+    private static final Pattern REFLECTS =
+            Pattern.compile("java/lang/reflect/(Method\\.invoke|Constructor\\.newInstance)");
+
+    private static final Pattern FINDS_A_HANDLE = Pattern.compile(
+            "java/lang/invoke/MethodHandles\\$Lookup\\.(find(Virtual|Static|Constructor)|unreflect(Constructor)?)");
 
     /** For each method, the number of local variables that it has. The ones after those are free. */
     private final Map<String, Integer> locals;
@@ -197,7 +204,7 @@ final class FileCallRewriter extends ClassVisitor {
         super.visitEnd();
     }
 
-    private record Call(int opcode, String owner, String name, String descriptor, boolean onInterface) {
+    record Call(int opcode, String owner, String name, String descriptor, boolean onInterface) {
         /** The arguments, after the receiver if that can be replaced. */
         List<Type> operands() {
             List<Type> operands = new ArrayList<>(List.of(Type.getArgumentTypes(descriptor)));
@@ -214,10 +221,27 @@ final class FileCallRewriter extends ClassVisitor {
         }
 
         boolean needsCheck() {
-            return isReplaced() || is(STARTS_A_PROCESS) || !fileOperands().isEmpty();
+            return isReplaced()
+                    || startsAProcess()
+                    || is(REFLECTS)
+                    || is(FINDS_A_HANDLE)
+                    || !fileOperands().isEmpty();
         }
 
-        private boolean isReplaced() {
+        boolean startsAProcess() {
+            return is(STARTS_A_PROCESS);
+        }
+
+        /** The method of {@link FileCalls} through which each file passes. */
+        String hook() {
+            return is(MAKES_ABSOLUTE) ? "resolve" : "use";
+        }
+
+        String operation() {
+            return name.equals("<init>") ? owner.substring(owner.lastIndexOf('/') + 1) : name;
+        }
+
+        boolean isReplaced() {
             return REPLACED.matcher(owner + "." + name + descriptor).matches();
         }
 
@@ -225,7 +249,7 @@ final class FileCallRewriter extends ClassVisitor {
             return methods.matcher(owner + "." + name).matches();
         }
 
-        private List<Integer> fileOperands() {
+        List<Integer> fileOperands() {
             List<Type> operands = operands();
             int firstArgument = operands.size() - Type.getArgumentCount(descriptor);
             List<Integer> found = new ArrayList<>();
@@ -242,7 +266,9 @@ final class FileCallRewriter extends ClassVisitor {
 
         /** Writes the call with its checks. The local variables from {@code freeSlot} on hold the operands meanwhile. */
         void write(MethodVisitor out, int freeSlot) {
-            if (is(STARTS_A_PROCESS)) {
+            if (is(REFLECTS)) {
+                checkReflection(out);
+            } else if (startsAProcess()) {
                 out.visitMethodInsn(INVOKESTATIC, HOOKS, "refuseProcess", "()V", false);
             }
             List<Integer> files = fileOperands();
@@ -257,12 +283,30 @@ final class FileCallRewriter extends ClassVisitor {
                 out.visitVarInsn(type.getOpcode(ILOAD), slot);
                 slot += type.getSize();
                 if (files.contains(index)) {
-                    out.visitLdcInsn(name.equals("<init>") ? owner.substring(owner.lastIndexOf('/') + 1) : name);
-                    String hook = is(MAKES_ABSOLUTE) ? "resolve" : "use";
-                    out.visitMethodInsn(INVOKESTATIC, HOOKS, hook, "(" + type + "Ljava/lang/String;)" + type, false);
+                    out.visitLdcInsn(operation());
+                    out.visitMethodInsn(INVOKESTATIC, HOOKS, hook(), "(" + type + "Ljava/lang/String;)" + type, false);
                 }
             }
             out.visitMethodInsn(opcode, isReplaced() ? HOOKS : owner, name, descriptor, onInterface);
+            if (is(FINDS_A_HANDLE)) {
+                String handle = "Ljava/lang/invoke/MethodHandle;";
+                out.visitMethodInsn(INVOKESTATIC, REFLECTION_HOOKS, "checked", "(" + handle + ")" + handle, false);
+            }
+        }
+
+        /** Replaces the operands on the stack with the array that the hook makes of them. The call stays the job's own. */
+        private void checkReflection(MethodVisitor out) {
+            List<Type> operands = operands();
+            String hook = Type.getMethodDescriptor(Type.getType(Object[].class), operands.toArray(Type[]::new));
+            out.visitMethodInsn(INVOKESTATIC, REFLECTION_HOOKS, name, hook, false);
+            for (int index = 0; index < operands.size(); index++) {
+                out.visitInsn(DUP);
+                out.visitLdcInsn(index);
+                out.visitInsn(Opcodes.AALOAD);
+                out.visitTypeInsn(Opcodes.CHECKCAST, operands.get(index).getInternalName());
+                out.visitInsn(Opcodes.SWAP);
+            }
+            out.visitInsn(Opcodes.POP);
         }
     }
 }
