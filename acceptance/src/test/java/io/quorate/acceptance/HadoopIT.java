@@ -50,7 +50,7 @@ class HadoopIT {
     private static final String HADOOP_JARS = Checkout.ROOT.resolve("cli/target/lib/hadoop") + "/*";
 
     /** Two or three splits a file, so that records straddle them. */
-    private static final String SMALL_SPLITS = "mapreduce.input.fileinputformat.split.maxsize=150000";
+    private static final String SMALL_SPLITS = "mapreduce.input.fileinputformat.split.maxsize=140000";
 
     /** These write in an order that follows from their keys alone. */
     private static final List<String> ORDERED =
@@ -429,7 +429,7 @@ class HadoopIT {
             value = "the calls of a class that a task loads with a loader of its own are not checked",
             withExceptions = AssertionError.class)
     void aClassThatATaskLoadsItselfCannotGoOnWithoutAFile() {
-        assertThat(sideFiles("try --hadoop", "own-loader", List.of(SideFiles.OWN_LOADER))
+        assertThat(sideFiles("hadoop --timeout 4m own-loader", "own-loader", List.of(SideFiles.OWN_LOADER))
                         .out())
                 .doesNotContain("found\tfalse");
     }

@@ -49,6 +49,8 @@ final class Settings {
     /** Hadoop replaces such a reference in a value with the setting or the system property that it names. */
     private static final Pattern REFERENCE = Pattern.compile("\\$\\{([^}$ ]+)}");
 
+    private static final Pattern NUMBER_OF_MAPS = Pattern.compile("mapreduce_job_maps|mapred_map_tasks");
+
     /** The names that the constructor has asked for. */
     private final Set<String> honoured = new HashSet<>();
 
@@ -104,6 +106,10 @@ final class Settings {
         timeoutMillis = number(0, TIMEOUT, "mapred.task.timeout").orElse(DEFAULT_TIMEOUT_MILLIS);
         stderrLimitBytes = number(0, STDERR_LIMIT).orElse(DEFAULT_STDERR_LIMIT_BYTES);
         parameters.asMap().forEach(this::refuseIfIgnored);
+        if (reducer.filter(NUMBER_OF_MAPS.asPredicate()).isPresent()) {
+            throw new IllegalArgumentException(
+                    "a reducer is not told mapreduce_job_maps. Have each mapper write a line, and count those");
+        }
         if (mapper.isBlank()
                 || reducer.filter(String::isBlank)
                         .or(() -> combiner.filter(String::isBlank))

@@ -129,7 +129,8 @@ final class WorkingFolder {
         variables.put("mapreduce_task_id", "task_" + task);
         variables.put("mapreduce_task_attempt_id", "attempt_" + task + "_0");
         settings.parameters.asMap().forEach((name, value) -> variables.put(Shell.variableFor(name), value));
-        // A parameter can only suggest a number of maps, so a map is told the real one.
+        // A parameter can only suggest a number of maps, so a map is told the real one, and a reduce none.
+        variables.keySet().removeAll(List.of("mapreduce_job_maps", "mapred_map_tasks"));
         variables.putAll(ofTask);
         OLDER_NAMES.forEach((name, older) ->
                 Optional.ofNullable(variables.get(name)).ifPresent(value -> variables.put(older, value)));

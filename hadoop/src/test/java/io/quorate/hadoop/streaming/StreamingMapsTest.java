@@ -63,6 +63,16 @@ class StreamingMapsTest {
                 .containsExactly("0 000000 4 4 1", "1 000001 4 4 4", "2 000002 4 4 4", "3 000003 4 4 0");
     }
 
+    @Test
+    void aReducerIsNeverToldAWrongNumberOfMaps() throws Exception {
+        run.input("a", "x\n")
+                .with("mapreduce.job.maps", "9")
+                .ship("show", "cat > /dev/null; echo ${mapreduce_job_maps-unset}");
+        assertThat(run.result("cat", "show")).isEqualTo("unset\n");
+        assertThatThrownBy(() -> run.result("cat", "cat; echo $mapreduce_job_maps"))
+                .hasMessageContaining("not told");
+    }
+
     @ParameterizedTest
     @CsvSource({
         "mapreduce.job.output.group.comparator.class, org.apache.hadoop.mapred.lib.KeyFieldBasedComparator",
