@@ -11,6 +11,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.ClosedChannelException;
 import java.nio.channels.FileChannel;
+import java.nio.file.FileSystemLoopException;
 import java.nio.file.FileVisitOption;
 import java.nio.file.FileVisitResult;
 import java.nio.file.Files;
@@ -20,12 +21,13 @@ import java.nio.file.Path;
 import java.nio.file.SimpleFileVisitor;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.BasicFileAttributes;
-import java.nio.file.attribute.FileTime;
-import java.time.Instant;
 import java.util.ArrayList;
 import java.util.EnumSet;
+import java.util.HashSet;
 import java.util.List;
-import java.util.function.Consumer;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.BiConsumer;
 
 /**
  * A {@code file://} store. Hadoop's own local file system will not do: it cannot sync a folder, it
@@ -35,8 +37,14 @@ final class LocalVolume implements Volume {
     // The JDK copies through a native buffer as large as the call; this much stays in the L2 cache.
     private static final int STEP_BYTES = 256 * 1024;
 
+    private static final String NOT_A_FILE =
+            "is neither a file nor a folder, nor a link to one inside the store; mend it or remove it";
+    private static final String REACHED_TWICE =
+            "is a folder that links lead to more than once, so its files would count twice; remove the links";
+
     private final Path base;
     private final Fence fence;
+    private final LocalStamps stamps = new LocalStamps();
     private volatile boolean baseIsSynced;
 
     LocalVolume(Path base) {
@@ -52,7 +60,7 @@ final class LocalVolume implements Volume {
     }
 
     @Override
-    public Source open(String path) throws IOException {
+    public LocalSource open(String path) throws IOException {
         Path file = base.resolve(path);
         if (!Files.isRegularFile(file)) {
             throw new FileNotFoundException(file + " is missing");
@@ -61,6 +69,20 @@ final class LocalVolume implements Volume {
             return new LocalSource(file, fence.open(file));
         } catch (NoSuchFileException justDeleted) {
             throw new FileNotFoundException(file + " is missing");
+        }
+    }
+
+    @Override
+    public Source openToHash(String path) throws IOException {
+        LocalSource source = open(path);
+        try {
+            LocalStamps.awaitNextTick(source.file);
+            // A page that is dirty in a memory map can be written again without a trace, until it is synced.
+            source.channel.force(false);
+            return source;
+        } catch (IOException | RuntimeException e) {
+            source.close();
+            throw e;
         }
     }
 
@@ -115,18 +137,18 @@ final class LocalVolume implements Volume {
 
     @Override
     public List<StoredFile> list(String folder, FileListLimit limit) throws IOException {
-        return list(folder, limit, unusedOddity -> {});
+        return list(folder, limit, (unusedPath, unusedFlaw) -> {});
     }
 
     @Override
     public List<StoredFile> listWithoutGaps(String folder, FileListLimit limit) throws IOException {
-        return list(folder, limit, oddity -> {
-            throw new IllegalArgumentException(base.relativize(oddity)
-                    + " is neither a file nor a folder, nor a link to one inside the store; mend it or remove it");
+        return list(folder, limit, (path, flaw) -> {
+            throw new IllegalArgumentException(base.relativize(path) + " " + flaw);
         });
     }
 
-    private List<StoredFile> list(String folder, FileListLimit limit, Consumer<Path> notAFile) throws IOException {
+    private List<StoredFile> list(String folder, FileListLimit limit, BiConsumer<Path, String> skipped)
+            throws IOException {
         Path top = base.resolve(folder);
         List<StoredFile> found = new ArrayList<>();
         if (!Files.isDirectory(top)) {
@@ -134,13 +156,19 @@ final class LocalVolume implements Volume {
         }
         // Whoever delivers files can make links, and must not get the site's own files read that way.
         Path boundary = base.toRealPath();
+        // A hundred links among a dozen folders make a million million paths, so no folder is entered twice.
+        Set<Object> folders = new HashSet<>();
         Files.walkFileTree(top, EnumSet.of(FileVisitOption.FOLLOW_LINKS), Integer.MAX_VALUE, new SimpleFileVisitor<>() {
             @Override
             public FileVisitResult preVisitDirectory(Path each, BasicFileAttributes attributes) throws IOException {
-                if (staysIn(boundary, each)) {
+                limit.addFolder();
+                if (!staysIn(boundary, each)) {
+                    skipped.accept(each, NOT_A_FILE);
+                } else if (folders.add(Objects.requireNonNullElse(attributes.fileKey(), each))) {
                     return FileVisitResult.CONTINUE;
+                } else {
+                    skipped.accept(each, REACHED_TWICE);
                 }
-                notAFile.accept(each);
                 return FileVisitResult.SKIP_SUBTREE;
             }
 
@@ -153,9 +181,9 @@ final class LocalVolume implements Volume {
                             path,
                             attributes.size(),
                             attributes.lastModifiedTime().toMillis(),
-                            stampOf(file, attributes)));
+                            stamps.of(file).text()));
                 } else {
-                    notAFile.accept(file);
+                    skipped.accept(file, NOT_A_FILE);
                 }
                 return FileVisitResult.CONTINUE;
             }
@@ -163,6 +191,10 @@ final class LocalVolume implements Volume {
             @Override
             public FileVisitResult visitFileFailed(Path file, IOException failure) throws IOException {
                 if (failure instanceof NoSuchFileException) {
+                    return FileVisitResult.CONTINUE;
+                }
+                if (failure instanceof FileSystemLoopException) {
+                    skipped.accept(file, REACHED_TWICE);
                     return FileVisitResult.CONTINUE;
                 }
                 throw failure;
@@ -176,19 +208,6 @@ final class LocalVolume implements Volume {
             return path.toRealPath().startsWith(boundary);
         } catch (NoSuchFileException justDeleted) {
             return false;
-        }
-    }
-
-    /** A delivery may keep the sender's time of modification, as rsync does. Nobody can set the time of change. */
-    private static String stampOf(Path file, BasicFileAttributes attributes) {
-        String stamp = attributes.lastModifiedTime() + " " + attributes.fileKey();
-        try {
-            FileTime changed = (FileTime) Files.getAttribute(file, "unix:ctime");
-            return HashMemory.mayRepeat(changed.toInstant(), Instant.now())
-                    ? StoredFile.NO_STAMP
-                    : stamp + " " + changed;
-        } catch (IOException | UnsupportedOperationException goneOrNotUnix) {
-            return StoredFile.NO_STAMP;
         }
     }
 
@@ -217,13 +236,21 @@ final class LocalVolume implements Volume {
     @Override
     public void close() {}
 
-    private final class LocalSource implements Source {
+    final class LocalSource implements Source {
         private final Path file;
         private final FileChannel channel;
+        private final Object fileKey;
 
-        LocalSource(Path file, FileChannel channel) {
+        LocalSource(Path file, Fence.Opened opened) {
             this.file = file;
-            this.channel = channel;
+            this.channel = opened.channel();
+            this.fileKey = opened.fileKey();
+        }
+
+        @Override
+        public Stamp stamp() {
+            Stamp named = stamps.of(file);
+            return new Stamp(named.isTrusted() ? LocalStamps.identityOf(fileKey) : "", named.version());
         }
 
         @Override
