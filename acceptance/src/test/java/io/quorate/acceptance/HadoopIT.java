@@ -41,6 +41,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Unchanged Hadoop jobs give what Hadoop's local runner gives. The lab is its own, since a site loses its good name here. */
 @Order(55)
@@ -49,7 +50,7 @@ class HadoopIT {
     private static final String HADOOP_JARS = Checkout.ROOT.resolve("cli/target/lib/hadoop") + "/*";
 
     /** Two or three splits a file, so that records straddle them. */
-    private static final String SMALL_SPLITS = "mapreduce.input.fileinputformat.split.maxsize=150000";
+    private static final String SMALL_SPLITS = "mapreduce.input.fileinputformat.split.maxsize=140000";
 
     /** These write in an order that follows from their keys alone. */
     private static final List<String> ORDERED =
@@ -420,6 +421,17 @@ class HadoopIT {
                 "hadoop --timeout 4m unserved",
                 "unserved-files",
                 List.of("exists", "glob", "io-relative", "create", "work-output", "common-pool"));
+    }
+
+    @Test
+    @Execution(CONCURRENT)
+    @ExpectedToFail(
+            value = "the calls of a class that a task loads with a loader of its own are not checked",
+            withExceptions = AssertionError.class)
+    void aClassThatATaskLoadsItselfCannotGoOnWithoutAFile() {
+        assertThat(sideFiles("hadoop --timeout 4m own-loader", "own-loader", List.of(SideFiles.OWN_LOADER))
+                        .out())
+                .doesNotContain("found\tfalse");
     }
 
     private static void assertUnservedFilesFail(String command, String folder, List<String> names) {
