@@ -13,15 +13,15 @@ it has been synced, but only the reader of a file's first range synced it, and t
 
 - A local file has a trusted stamp only if its device is mounted as ext3, ext4 or XFS. NFS and FUSE may answer from a cache, and an overlay can lie on anything.
 - Every reader syncs the file before its first read, and first lets the clock tick if the file has only just changed.
+- A write sets the time when it begins, and may go on for long. So every reader also waits for the inode's lock, by one direct read. If that is not possible, nothing is remembered.
 - The stamp includes the kernel's boot ID, since a power cut can keep a file's new bytes and lose its new time.
-
-One gap is left, and [docs/trusted-base.md](../docs/trusted-base.md#known-gaps) names it: a single write that lasts longer than 2 s.
 
 ## The test
 
-In `HashMemoryTest`: `aWriteThroughAMemoryMapIsNoticedOnAFileSystemThatDoesNotStampIt`, `aWriteToAPageThatWasDirtyWhenItsRangeWasHashedIsNoticed` and `onlyDisksThatStampEveryWriteAreTrusted`.
+In `HashMemoryTest`: `aWriteThroughAMemoryMapIsNoticedOnAFileSystemThatDoesNotStampIt`, `aWriteToAPageThatWasDirtyWhenItsRangeWasHashedIsNoticed`,
+`aWriteThatHadBegunBeforeTheListingIsWaitedFor` and `onlyDisksThatStampEveryWriteAreTrusted`.
 
 ## What it costs
 
 On any other local file system, which includes every store that a cluster shares by NFS, `adopt` and `derive` read everything again, and each `prepare` maps everything again. The job
-still reuses the maps. The same holds once after a machine's restart. Each range or task that reads a new file syncs it.
+still reuses the maps. The same holds once after a machine's restart. Each range or task that reads a new file syncs it, and reads 64 KiB past the cache.

@@ -3,10 +3,14 @@ package io.quorate.store;
 import com.google.common.base.Splitter;
 import com.google.common.base.Suppliers;
 import com.google.common.util.concurrent.Uninterruptibles;
+import com.sun.nio.file.ExtendedOpenOption;
 import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.FileTime;
 import java.time.Duration;
 import java.time.Instant;
@@ -30,6 +34,9 @@ final class LocalStamps {
 
     /** Linux moves the clock that it stamps files with every 10 ms at the latest. */
     private static final Duration CLOCK_TICK = Duration.ofMillis(20);
+
+    /** A multiple of any disk's block. */
+    private static final int DIRECT_READ_BYTES = 64 << 10;
 
     /** A power cut can keep a file's new bytes and lose its new time, so no identity outlasts the running kernel. */
     private static final String BOOT_ID =
@@ -70,6 +77,19 @@ final class LocalStamps {
             // Waiting is always safe.
         }
         Uninterruptibles.sleepUninterruptibly(CLOCK_TICK);
+    }
+
+    /**
+     * A write sets the time of change when it begins, and may go on for long. A direct read waits for the lock that it holds.
+     * Returns false if there could be none.
+     */
+    static boolean awaitWriteInProgress(Path file) {
+        try (FileChannel direct = FileChannel.open(file, StandardOpenOption.READ, ExtendedOpenOption.DIRECT)) {
+            direct.read(ByteBuffer.allocate(DIRECT_READ_BYTES), 0);
+            return true;
+        } catch (IOException | UnsupportedOperationException movedOrNoDirectReads) {
+            return false;
+        }
     }
 
     /** A line reads {@code 29 1 254:0 / /data rw,relatime shared:1 - ext4 /dev/vda rw}. */

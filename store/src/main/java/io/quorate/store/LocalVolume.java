@@ -77,6 +77,7 @@ final class LocalVolume implements Volume {
         LocalSource source = open(path);
         try {
             LocalStamps.awaitNextTick(source.file);
+            source.awaitedWrites = stamps.of(source.file).isTrusted() && LocalStamps.awaitWriteInProgress(source.file);
             // A page that is dirty in a memory map can be written again without a trace, until it is synced.
             source.channel.force(false);
             return source;
@@ -240,6 +241,7 @@ final class LocalVolume implements Volume {
         private final Path file;
         private final FileChannel channel;
         private final Object fileKey;
+        private boolean awaitedWrites;
 
         LocalSource(Path file, Fence.Opened opened) {
             this.file = file;
@@ -250,7 +252,8 @@ final class LocalVolume implements Volume {
         @Override
         public Stamp stamp() {
             Stamp named = stamps.of(file);
-            return new Stamp(named.isTrusted() ? LocalStamps.identityOf(fileKey) : "", named.version());
+            return new Stamp(
+                    awaitedWrites && named.isTrusted() ? LocalStamps.identityOf(fileKey) : "", named.version());
         }
 
         @Override

@@ -10,6 +10,7 @@ import io.quorate.protocol.model.Manifests;
 import io.quorate.protocol.wire.Manifest;
 import io.quorate.protocol.wire.ManifestFile;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.MappedByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -19,6 +20,7 @@ import java.nio.file.StandardOpenOption;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -94,6 +96,31 @@ class HashMemoryTest {
             ManifestFile hashed = site.inputs().index("bank", 2L * chunk, List.of(first, second));
             site.hashMemory().remember("mapped", Manifests.of(List.of(hashed)), Map.of("bank", stamp));
             return site.hashMemory().recall("mapped", site.inputs().list("mapped"));
+        }
+    }
+
+    @Test
+    void aWriteThatHadBegunBeforeTheListingIsWaitedFor() throws Exception {
+        int lengthBytes = 128 << 20;
+        int lastChunk = lengthBytes - Manifests.CHUNK_BYTES;
+        ByteBuffer correction =
+                ByteBuffer.allocateDirect(lengthBytes).put(0, (byte) 9).put(lastChunk, (byte) 9);
+        try (FileChannel writer = FileChannel.open(file, StandardOpenOption.READ, StandardOpenOption.WRITE)) {
+            writer.write(ByteBuffer.allocate(1), lengthBytes - 1);
+            writer.force(true);
+            MappedByteBuffer start = writer.map(FileChannel.MapMode.READ_ONLY, 0, 1);
+            FutureTask<Integer> oneWrite = new FutureTask<>(() -> writer.write(correction, 0));
+            new Thread(oneWrite).start();
+            while (start.get(0) != 9 && !oneWrite.isDone()) {
+                Thread.sleep(1);
+            }
+
+            byte[] found = new byte[1];
+            try (Volume.Source source = new LocalVolume(folder).openToHash("inbox/bank")) {
+                source.read(lastChunk, found, 0, 1);
+            }
+            assertThat(oneWrite.get()).isEqualTo(lengthBytes);
+            assertThat(found).containsExactly(9);
         }
     }
 
