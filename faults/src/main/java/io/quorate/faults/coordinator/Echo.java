@@ -61,6 +61,9 @@ final class Echo implements Deceit {
                 .map(plot::sign)
                 .filter(echoed::add)
                 .ifPresent(echo::setResultStatement);
+        if (message.hasCounters()) {
+            echo.setCounters(message.getCounters());
+        }
         message.getPledgesList().stream().filter(echoed::add).forEach(echo::addPledges);
         if (echo.getPledgesCount() + echo.getBatchesCount() > 0 || echo.hasResultStatement()) {
             echoes.add(echo.addAllReveals(message.getRevealsList()));

@@ -80,7 +80,7 @@ public final class Digests {
                 .add(result.getOutputBytes())
                 .add(result.getPartSha256())
                 .add(result.getFailureValue());
-        return (result.getHasCounters() ? hasher.add(1) : hasher).finish();
+        return (result.hasCountersChecksum() ? hasher.add(result.getCountersChecksum()) : hasher).finish();
     }
 
     /** Hides a seal, and so a result, from whoever lacks the nonce. */

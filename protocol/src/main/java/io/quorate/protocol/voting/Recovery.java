@@ -97,12 +97,12 @@ final class Recovery {
 
     /** Whether this site has reduces to run, and has confirmed them all; and the maps too, if it needs their counters. */
     boolean isDone() {
-        if (!tally.isAllAgreed() || wanted.length() <= layout.maps()) {
+        if (!tally.isAllAgreed() || wanted.length() <= layout.maps() || results.lacksCounters()) {
             return false;
         }
         BitSet left = (BitSet) wanted.clone();
         left.andNot(results.confirmed());
-        return left.nextSetBit(tally.hasCounters() ? 0 : layout.maps()) < 0;
+        return left.nextSetBit(layout.maps()) < 0;
     }
 
     /**
@@ -124,6 +124,14 @@ final class Recovery {
 
     void reviewRound(int round) {
         toReview.set(layout.first(round), layout.end(round));
+    }
+
+    /** The engine repeats its reports, and computes only the tasks whose outputs it has lost. */
+    void addCountersAgain() {
+        findings.ofJob("The counters of" + (job.inWords().isEmpty() ? " the job" : job.inWords())
+                + " do not fit the agreed results here, and are added up again.");
+        results.counters().clear();
+        toReview.or(wanted);
     }
 
     /** A peer's vote does not open with this site's result. */
@@ -236,6 +244,8 @@ final class Recovery {
         } else if (tally.agreed(task).isPresent()) {
             if (!results.matches(task)) {
                 redo(task, true);
+            } else if (results.counters().awaits(task)) {
+                engine.ask(task, false, List.of());
             }
         } else if (results.votable(task).isEmpty()) {
             redo(task, true);
@@ -342,6 +352,14 @@ final class Recovery {
     /** Whether a task gives no output and is not being tried again, so that this site's run has come as far as it can alone. */
     boolean isBlocked() {
         return failed.stream().anyMatch(task -> stuck.get(task) || !engine.isUnanswered(task));
+    }
+
+    /**
+     * Whether nothing but disputed tasks, which are run again, keeps the engine from its next round or its end. A liar can
+     * keep that up for as long as it has tasks to dispute.
+     */
+    boolean isHeldUpByRedos() {
+        return isRedoing() && engine.isAnsweredBelow(layout.end(layout.roundOf(redone.nextSetBit(0))), redone);
     }
 
     boolean isRedoing() {
