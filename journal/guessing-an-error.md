@@ -32,6 +32,7 @@ error does not exist. So all that rests on "agreed" is unchanged: statements, th
 | A stored part | Peers can fetch only the parts of an outcome |
 | An opening before a lost journal | Nothing is blind in the jobs that were open: `Exposure` |
 | An opening in another job, of the same kept map or bad machine | The site tracks opened results by their digest until they prove right: `Exposure` |
+| An opening of the same map in another stripe, since one flip can move a line between two | The same, for each split and peer: `SharedScans` |
 
 Two details were needed for completion. If two sites each have one bad machine of two, neither can reproduce the right result elsewhere. So a new result
 has a new nonce, and waits for the peer's new pledge. And a liar that withholds its openings must not cause second runs, so only a matching result does.
@@ -43,7 +44,7 @@ has a new nonce, and waits for the peer's new pledge. And a liar that withholds 
 | `--replicas 3` | The threshold stays at two votes |
 | A private equality test, as in password-based key exchange | It would need no record of openings. But it takes curve operations for each task, in the thread that sends heartbeats |
 
-What remains: a site that makes the same error on two machines, or twice on the only one it can use; a liar that foresees the bit, with eight blind tries;
+What remains: a site that makes the same error on two machines, or twice on the only one it can use; a liar that foresees the bit, with eight blind tries, perhaps from what the same machine did to other tasks;
 a rollback of the journal that no peer can expose; and an error that was opened in a job which ended before a loss of the journal, and recurs after it.
 
 ## The test

@@ -75,7 +75,7 @@ final class Disputes {
         return switch (support) {
             case TOO_LITTLE, BLIND -> false;
             case INFORMED -> lineup.heedsStandbys();
-            case INFORMED_BY_AN_ENDED_JOB -> true;
+            case INFORMED_FOR_GOOD -> true;
             case PERHAPS_INFORMED -> areStandbysSpent;
         };
     }

@@ -1,6 +1,7 @@
 package io.quorate.protocol.voting;
 
 import com.google.common.collect.Iterables;
+import com.google.protobuf.ByteString;
 import io.quorate.protocol.core.Outbox;
 import io.quorate.protocol.core.Recovered;
 import io.quorate.protocol.model.Digests;
@@ -46,8 +47,13 @@ final class Exposure {
             return isCleared;
         }
 
+        /** It has lost the vote, or its job has ended, so it is no use waiting for it to be cleared. */
         boolean isFinal() {
             return isFinal;
+        }
+
+        void makeFinal() {
+            isFinal = true;
         }
     }
 
@@ -67,7 +73,9 @@ final class Exposure {
 
     /** The same in every job. Two results that share one cost a run, and nothing else. */
     static long fingerprint(TaskResult result) {
-        return Digests.sha256(result.getDigest()).asReadOnlyByteBuffer().getLong();
+        return Digests.seal("", ByteString.EMPTY, 0, result)
+                .asReadOnlyByteBuffer()
+                .getLong();
     }
 
     void journalLost() {
@@ -91,14 +99,15 @@ final class Exposure {
         return isJournalLost || forgottenJobs.contains(jobId);
     }
 
-    void disclosed(String jobId, long result) {
-        List<String> jobs = ofOpenJobs.computeIfAbsent(result, any -> new Mark(false)).jobs;
-        if (!jobs.contains(jobId)) {
-            jobs.add(jobId);
+    Mark disclosed(String jobId, long result) {
+        Mark mark = ofOpenJobs.computeIfAbsent(result, any -> new Mark(false));
+        if (!mark.jobs.contains(jobId)) {
+            mark.jobs.add(jobId);
         }
+        return mark;
     }
 
-    /** Takes back one entry of the job's journal, whose reveals are the results that were agreed. */
+    /** Takes one entry of the journal of a job that ended while this site was down. Its reveals are what was agreed. */
     void recall(String jobId, VotingMessage entry) {
         entry.getDisclosuresList().forEach(disclosure -> disclosed(jobId, disclosure.getResult()));
         entry.getRevealsList().forEach(reveal -> provedRight(reveal.getResult()));
@@ -123,7 +132,7 @@ final class Exposure {
                 .filter(result -> ofOpenJobs.get(result).jobs.contains(jobId))
                 .sorted()
                 .toList();
-        left.forEach(result -> ofOpenJobs.remove(result).isFinal = true);
+        left.forEach(result -> ofOpenJobs.remove(result).makeFinal());
         ofEndedJobs.addAll(left);
         int excess = Math.max(0, ofEndedJobs.size() - MAX_RESULTS_OF_ENDED_JOBS);
         Iterables.removeIf(Iterables.limit(ofEndedJobs, excess), oldest -> true);

@@ -37,7 +37,13 @@ import java.util.function.ToLongFunction;
  */
 final class Job {
     /** What all stripes of a job have in common. */
-    record Shared(JobClock clock, VoteLog log, Announcer announcer, EngineCommands engine, List<Claims> claims) {}
+    record Shared(
+            JobClock clock,
+            VoteLog log,
+            Announcer announcer,
+            EngineCommands engine,
+            List<Claims> claims,
+            SharedScans scans) {}
 
     private static final long LEAST_BYTES_TO_LEAVE_OUTPUTS = 256 << 20;
 
@@ -82,7 +88,7 @@ final class Job {
         intake = new VoteIntake(context, job, tallies, log, pendingElsewhere);
         exchange = new Exchange(context, job, clock, tallies, announcer);
         engine = new EngineCommands(open, context.outbox());
-        Shared shared = new Shared(clock, log, announcer, engine, claims);
+        Shared shared = new Shared(clock, log, announcer, engine, claims, new SharedScans(numbers));
         for (BoundJob each : bound) {
             stripes.add(new Stripe(
                     site, each, tallies.all().get(each.stripe()), VoteLog.ofStripe(record, each.stripe()), shared));
@@ -96,7 +102,9 @@ final class Job {
         Map<Integer, Committed> certificates = new HashMap<>();
         for (VotingMessage entry : entries) {
             intake.fromJournal(entry);
-            site.exposure().recall(job.id(), entry);
+            entry.getDisclosuresList()
+                    .forEach(each ->
+                            stripes.get(numbers.stripeOf(each.getTask())).recall(each));
             tallies.all().forEach(Tally::compact);
             if (entry.hasCertificate()) {
                 certificates.put(entry.getStripe(), entry.getCertificate());

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /**
  * Compares this site's results with its peers', before it votes, in a way that lets no liar second an error.
@@ -27,8 +28,8 @@ final class Pledger {
         TOO_LITTLE,
         /** So many have it, but some may have learned it from this site. */
         INFORMED,
-        /** The same, and the job in which they may have learned it has ended. */
-        INFORMED_BY_AN_ENDED_JOB,
+        /** The same, from another job or stripe whose result will never prove right. */
+        INFORMED_FOR_GOOD,
         /** So many have it, and this site has lost the journal that would tell what they were told. */
         PERHAPS_INFORMED,
         /** f peers had it blindly. The first liar that was told of an error cannot be one of them, so it is right. */
@@ -39,15 +40,24 @@ final class Pledger {
     private final BoundJob job;
     private final Tally tally;
     private final Exposure exposure;
+    private final SharedScans scans;
     private final Announcer announcer;
     private final VoteLog log;
 
-    /** The tasks whose results another job has disclosed too, and will soon know to be right. */
-    private final SortedMap<Integer, Exposure.Mark> awaitingAnotherJob = new TreeMap<>();
+    /** The tasks that wait for a result which another job or stripe has disclosed to prove right. */
+    private final SortedMap<Integer, Exposure.Mark> awaiting = new TreeMap<>();
 
     private ByteString secret;
 
-    Pledger(Context context, BoundJob job, Tally tally, Exposure exposure, Announcer announcer, VoteLog log) {
+    Pledger(
+            Context context,
+            BoundJob job,
+            Tally tally,
+            Exposure exposure,
+            SharedScans scans,
+            Announcer announcer,
+            VoteLog log) {
+        this.scans = scans;
         this.context = context;
         this.exposure = exposure;
         this.job = job;
@@ -86,21 +96,50 @@ final class Pledger {
             List<ByteString> held = ballot.digestsOf(peer);
             if (isSure || !held.stream().allMatch(digest -> ballot.pledges().hasAnswered(peer, digest))) {
                 long fingerprint = Exposure.fingerprint(result);
-                Optional<Exposure.Mark> earlier = exposure.inAnotherJob(job.id(), fingerprint);
-                tally.disclose(task, new Pledges.Disclosure(own.digest(), peer, held, earlier));
-                exposure.disclosed(job.id(), fingerprint);
+                // A restart cannot tell which job disclosed a result first.
+                boolean isShared = exposure.inAnotherJob(job.id(), fingerprint).isPresent();
+                disclose(
+                        task,
+                        new Pledges.Disclosure(own.digest(), peer, held, disclosedElsewhere(task, peer, result)),
+                        fingerprint);
                 log.next()
                         .addDisclosures(Disclosure.newBuilder()
                                 .setTask(job.jobTask(task))
                                 .setPledge(own.digest())
                                 .setPeer(peer)
-                                .addAllHeld(earlier.isPresent() ? List.of() : held)
+                                .addAllHeld(isShared ? List.of() : held)
                                 .setResult(fingerprint));
                 announcer.open(peer, toWire(task, own));
                 hasOpened = true;
             }
         }
         return hasOpened;
+    }
+
+    /** Takes back a disclosure from the journal. They come in their order. */
+    void recall(int task, Disclosure journaled) {
+        List<Exposure.Mark> earlier = scans.inOtherStripes(journaled.getTask(), journaled.getPeer());
+        disclose(
+                task,
+                new Pledges.Disclosure(journaled.getPledge(), journaled.getPeer(), journaled.getHeldList(), earlier),
+                journaled.getResult());
+    }
+
+    private void disclose(int task, Pledges.Disclosure disclosure, long fingerprint) {
+        tally.disclose(task, disclosure);
+        scans.disclosed(job.jobTask(task), disclosure.peer(), exposure.disclosed(job.id(), fingerprint));
+    }
+
+    private List<Exposure.Mark> disclosedElsewhere(int task, String peer, TaskResult result) {
+        return Stream.concat(
+                        exposure.inAnotherJob(job.id(), Exposure.fingerprint(result)).stream(),
+                        scans.inOtherStripes(job.jobTask(task), peer).stream())
+                .toList();
+    }
+
+    void agreed(int task, TaskResult result) {
+        exposure.provedRight(result);
+        scans.agreed(job.jobTask(task));
     }
 
     Support supportFor(int task, TaskResult result) {
@@ -116,14 +155,17 @@ final class Pledger {
             }
             matching++;
             Optional<Pledges.Disclosure> disclosure = ballot.pledges().disclosure(own, peer);
-            Optional<Exposure.Mark> elsewhere = disclosure
-                    .map(Pledges.Disclosure::earlier)
-                    .orElseGet(() -> exposure.inAnotherJob(job.id(), Exposure.fingerprint(result)))
-                    .filter(mark -> !mark.isCleared());
-            if (elsewhere.isPresent() && elsewhere.get().isFinal()) {
-                informed = Support.INFORMED_BY_AN_ENDED_JOB;
-            } else if (elsewhere.isPresent()) {
-                awaitingAnotherJob.put(task, elsewhere.get());
+            List<Exposure.Mark> doubts =
+                    disclosure
+                            .map(Pledges.Disclosure::earlier)
+                            .orElseGet(() -> disclosedElsewhere(task, peer, result))
+                            .stream()
+                            .filter(mark -> !mark.isCleared())
+                            .toList();
+            if (doubts.stream().anyMatch(Exposure.Mark::isFinal)) {
+                informed = Support.INFORMED_FOR_GOOD;
+            } else if (!doubts.isEmpty()) {
+                awaiting.put(task, doubts.get(0));
             } else if (disclosure.isEmpty()
                     || matches.stream().anyMatch(disclosure.get().held()::contains)) {
                 blind++;
@@ -139,15 +181,15 @@ final class Pledger {
         return blind >= needed ? Support.BLIND : informed;
     }
 
-    /** The tasks whose support has changed because of another job. */
+    /** The tasks whose support has changed because of another job or stripe. */
     List<Integer> takeReleased() {
         List<Integer> released = new ArrayList<>();
-        awaitingAnotherJob.forEach((task, mark) -> {
+        awaiting.forEach((task, mark) -> {
             if (mark.isCleared() || mark.isFinal()) {
                 released.add(task);
             }
         });
-        released.forEach(awaitingAnotherJob::remove);
+        released.forEach(awaiting::remove);
         return released;
     }
 

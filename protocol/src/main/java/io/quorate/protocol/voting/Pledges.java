@@ -18,9 +18,9 @@ final class Pledges {
      * This site has given the peer the nonce of one of its pledges, so the peer can test guesses at that result.
      *
      * @param held the peer's pledges and seals that this site had by then
-     * @param earlier present if another job had already disclosed the same result
+     * @param earlier what had been disclosed elsewhere by then, and could tell the peer this result
      */
-    record Disclosure(ByteString pledge, String peer, List<ByteString> held, Optional<Exposure.Mark> earlier) {}
+    record Disclosure(ByteString pledge, String peer, List<ByteString> held, List<Exposure.Mark> earlier) {}
 
     private final List<Entry> entries = new ArrayList<>(2);
 

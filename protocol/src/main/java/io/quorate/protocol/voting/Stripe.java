@@ -4,6 +4,7 @@ import io.quorate.protocol.core.Context;
 import io.quorate.protocol.model.TaskLayout;
 import io.quorate.protocol.wire.Attempt;
 import io.quorate.protocol.wire.Committed;
+import io.quorate.protocol.wire.Disclosure;
 import io.quorate.protocol.wire.Failed;
 import io.quorate.protocol.wire.JobChart;
 import io.quorate.protocol.wire.JobProgress;
@@ -75,7 +76,7 @@ final class Stripe {
         recovery = new Recovery(job, context.federation(), clock, tally, results, engine, findings, site.trust());
         statements = new StatementBook(context, job);
         parts = new PartCheck(job, clock, site.host());
-        pledger = new Pledger(context, job, tally, site.exposure(), announcer, log);
+        pledger = new Pledger(context, job, tally, site.exposure(), shared.scans(), announcer, log);
         voter = new Voter(site, job, clock, tally, results, statements, announcer, parts, pledger);
         lineup = new Lineup(job, site.presence());
         standby = new Standby(context, job, record.getRunning(), clock, tally, lineup, recovery, statements, findings);
@@ -85,6 +86,10 @@ final class Stripe {
         claims = new Claims(site, record, clock, announcer, recovery, standby, shared.claims());
         shared.claims().add(claims);
         chart = new Chart(self, job, clock, tally, lineup, findings);
+    }
+
+    void recall(Disclosure journaled) {
+        pledger.recall(job.stripes().taskInStripe(journaled.getTask()), journaled);
     }
 
     /** Called once the tally has the journal's votes again. */
@@ -270,7 +275,8 @@ final class Stripe {
         if (change instanceof Tally.Voted voted) {
             standby.voted(voted.site(), voted.task());
             chart.voted(voted.site(), voted.task(), voted.isAnother());
-        } else if (change instanceof Tally.Settled) {
+        } else if (change instanceof Tally.Settled settled) {
+            tally.agreed(settled.task()).ifPresent(result -> pledger.agreed(settled.task(), result));
             progress.moved();
         } else if (change instanceof Tally.RoundAgreed && tally.isAllAgreed()) {
             statements.allAgreed(tally.result(), tally.hasCounters());

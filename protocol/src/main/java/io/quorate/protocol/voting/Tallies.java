@@ -31,10 +31,6 @@ record Tallies(Stripes stripes, List<Tally> all) {
         of(task).addPledge(stripes.taskInStripe(task), new Pledges.Entry(site, pledge.getDigest(), pledge.getNonce()));
     }
 
-    void disclose(int task, Pledges.Disclosure disclosure) {
-        of(task).disclose(stripes.taskInStripe(task), disclosure);
-    }
-
     void propose(String site, int task, TaskResult result) {
         of(task).propose(site, stripes.taskInStripe(task), result);
     }

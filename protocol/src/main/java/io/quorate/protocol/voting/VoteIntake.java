@@ -3,7 +3,6 @@ package io.quorate.protocol.voting;
 import io.quorate.protocol.core.Context;
 import io.quorate.protocol.model.Digests;
 import io.quorate.protocol.voting.VoteBatches.Sealed;
-import io.quorate.protocol.wire.Disclosure;
 import io.quorate.protocol.wire.FailureKind;
 import io.quorate.protocol.wire.Pledge;
 import io.quorate.protocol.wire.Reveal;
@@ -107,11 +106,6 @@ final class VoteIntake {
     /** The journal has this site's own pledges only. Peers are asked for theirs again. */
     void fromJournal(VotingMessage entry) {
         entry.getPledgesList().forEach(pledge -> tallies.addPledge(self, pledge));
-        for (Disclosure each : entry.getDisclosuresList()) {
-            tallies.disclose(
-                    each.getTask(),
-                    new Pledges.Disclosure(each.getPledge(), each.getPeer(), each.getHeldList(), Optional.empty()));
-        }
         entry.getBatchesList().forEach(batch -> add(batch, vote -> true));
         revealsOf(entry).forEach((task, result) -> tallies.propose(self, task, result));
     }

@@ -126,7 +126,6 @@ final class Voter {
 
     /** The task is agreed. Standbys cannot open pledges, so a site that pledged another result tells them that it lost. */
     void agreed(int task, TaskResult result) {
-        exposure.provedRight(result);
         unopened.clear(task);
         unvoted.clear(task);
         Ballot ballot = tally.ballot(task);

@@ -54,6 +54,7 @@ final class Guesser {
             for (TaskResult guess : guesses(from, job, pledge.getTask())) {
                 ByteString seal = Digests.seal(from.site(), key, pledge.getTask(), guess);
                 act(
+                        from,
                         job,
                         key,
                         pledge.getTask(),
@@ -70,6 +71,7 @@ final class Guesser {
                 ByteString seal = batch.getSeals().substring(index * Digests.BYTES, (index + 1) * Digests.BYTES);
                 for (TaskResult guess : guesses(from, job, task)) {
                     act(
+                            from,
                             job,
                             key,
                             task,
@@ -89,12 +91,25 @@ final class Guesser {
                 .toList();
     }
 
-    private void act(FakeJob job, ByteString key, int task, TaskResult guess, boolean isConfirmed) {
+    private void act(Node site, FakeJob job, ByteString key, int task, TaskResult guess, boolean isConfirmed) {
         if (isConfirmed) {
             learned.add(guess);
+            foresee(job, key, task, site);
         }
         if (seconds && learned.contains(guess)) {
             second(job, key, task, guess);
+        }
+    }
+
+    /** The errors that the site has made in the same map of other stripes may have the same cause. */
+    private void foresee(FakeJob job, ByteString key, int task, Node site) {
+        for (int stripe = 0; stripe < job.stripes().count() && job.roundOf(task) == 0; stripe++) {
+            int sibling = job.stripes().jobTask(stripe, job.indexOf(task));
+            for (TaskResult error : sibling == task ? List.<TaskResult>of() : guesses(site, job, sibling)) {
+                if (learned.add(error) && seconds) {
+                    second(job, key, sibling, error);
+                }
+            }
         }
     }
 

@@ -63,6 +63,27 @@ class GuessingLiarScenarioTest {
         assertThat(guesser.hasLearnedAnError()).isTrue();
     }
 
+    /** One flip moves a line from stripe 0, which a shares with b, to stripe 2, which it shares with the slow c. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void anErrorThatALiarFindsInOneStripeIsNoUseInAnother(boolean restarts) {
+        Guesser guesser = guessAt("b");
+        List.of("c", "d").forEach(site -> scenario.engine(site).pacePercent = 500);
+        FakeJob job = scenario.stripedJob("night", 6, List.of(2, 1));
+        scenario.engine("a").kept.put(1, 99L);
+        scenario.engine("a").kept.put(job.stripes().jobTask(2, 1), 99L);
+        scenario.submit(job);
+        if (restarts) {
+            learnInSilence(guesser);
+            scenario.site("a").crash();
+            scenario.site("a").start();
+            guesser.seconds = true;
+        }
+        scenario.awaitCommit(job);
+
+        assertThat(guesser.hasLearnedAnError()).isTrue();
+    }
+
     /** The engine outlives its coordinator and reports the same error, which the liar now pledges before it is asked. */
     @ParameterizedTest
     @CsvSource({"1, false", "16, false", "20, false", "1, true", "16, true", "20, true"})

@@ -106,7 +106,7 @@ class SealTest {
         Exposure exposure = new Exposure(context.outbox(), new Recovered(new TreeMap<>()));
         VoteLog log = new VoteLog(context.outbox(), job.id());
         Announcer announcer = new Announcer(context, job, new JobClock(Timing.DEFAULT, 0, 0), tallies(), log);
-        return new Pledger(context, job, tally, exposure, announcer, log);
+        return new Pledger(context, job, tally, exposure, new SharedScans(job.stripes()), announcer, log);
     }
 
     private Tallies tallies() {
