@@ -12,8 +12,10 @@ The disk was checked once, after the task's files had been deleted, when it had 
 ## The fix
 
 `ScratchWatch` looks at the free space every 2 ms while a task runs in a child JVM, and reads the child's error output. The streaming adapter reads its command's likewise.
-If the disk had under 32 MiB free at any look, or the task printed or threw a disk's error, its outcome is trouble: a result, a failure and a hang alike. The child is ended too,
+If the disk had under 32 MiB free at any look, or the task printed or threw `No space left on device` or `Disk quota exceeded`, its outcome is trouble: a result, a failure and a hang alike. The child is ended too,
 since a class may have been initialised from a file that was cut short.
+
+The words of other errors, such as `Input/output error`, do not count. A broken disk fails the check after the task, and a passing error strikes one machine, which is outvoted.
 
 A task that hides a refused write, on a disk that was never seen nearly full, leaves no trace outside itself. That takes a quota, a single large `fallocate`, or a watching thread
 that did not run while the disk was full. `IsolationTest.aTaskThatHidesARefusedWriteHasNoOutcomeToVoteOn` shows it, and is expected to fail. Only tracing the task's system calls could close it.
@@ -24,4 +26,5 @@ that did not run while the disk was full. `IsolationTest.aTaskThatHidesARefusedW
 
 ## What it costs
 
-A thread that wakes 500 times a second for each busy child. A job that prints or throws the words of a disk's error for another reason stalls, and its reason quotes them.
+A thread that wakes 500 times a second for each busy child. A job that prints or throws those two messages for another reason stalls until it is cancelled. Its reason quotes them, and says so.
+Accepting them after some retries would certify the wrong result under a quota.

@@ -211,7 +211,7 @@ class IsolationTest {
                 .run(0, false);
 
         assertThat(attempt.hasResult()).isFalse();
-        assertThat(attempt.getTrouble().getDescription()).contains("No space left on device");
+        assertThat(attempt.getTrouble().getDescription()).contains("No space left on device", "only quotes");
     }
 
     @Test

@@ -3,6 +3,8 @@ package io.quorate.kernel;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /**
  * Finds compressed data that was appended to text, by a whole header at the start of a line. A header inside a line does
@@ -10,12 +12,24 @@ import java.util.regex.Pattern;
  */
 final class AppendedStreams {
     /** No header below is longer. */
-    static final int HEADER_BYTES = 16;
+    static final int HEADER_BYTES = 17;
+
+    /** Each descriptor without a dictionary or a reserved bit, then the window and the content's size that it announces. */
+    private static final String ZSTD_FRAME = "\\x28\\xb5\\x2f\\xfd("
+            + "([\\x00\\x04][\\x00-\\xaf]|[\\x20\\x24].)|([\\x40\\x44][\\x00-\\xaf]|[\\x60\\x64]).{2}"
+            + "|([\\x80\\x84][\\x00-\\xaf]|[\\xa0\\xa4]).{4}|([\\xc0\\xc4][\\x00-\\xaf]|[\\xe0\\xe4]).{6}\\x00{2})";
+
+    /** Any type but the reserved one, and at most 128 KiB. */
+    private static final String ZSTD_BLOCK = IntStream.range(0, 256)
+            .filter(first -> (first & 6) != 6)
+            .mapToObj("\\x%02x"::formatted)
+            .collect(Collectors.joining("", "[", "](.[\\x00-\\x0f]|\\x00\\x10)"));
 
     /** Those of gzip, bzip2, zstd, pzstd and xz, with every field that has few values. */
     private static final Pattern HEADER = Pattern.compile(
-            "\\x1f\\x8b\\x08[\\x00-\\x1f].{4}[\\x00\\x02\\x04][\\x00-\\x13\\xff]|BZh[1-9]1AY&SY.{4}[\\x00-\\x06]"
-                    + "|\\x28\\xb5\\x2f\\xfd|P\\*M\\x18\\x04\\x00{3}|\\xfd7zXZ\\x00",
+            "\\x1f\\x8b\\x08[\\x00-\\x1f].{4}[\\x00\\x02\\x04][\\x00-\\x13\\xff]|BZh[1-9]1AY&SY.{4}[\\x00-\\x06]" + "|"
+                    + ZSTD_FRAME + ZSTD_BLOCK
+                    + "|P\\*M\\x18\\x04\\x00{3}.{4}\\x28\\xb5\\x2f\\xfd|\\xfd7zXZ\\x00\\x00[\\x00\\x01\\x04\\x0a]",
             Pattern.DOTALL);
 
     /** By a line's first byte: the second byte of the header that starts so, or zero. */

@@ -6,6 +6,7 @@ import static java.nio.charset.StandardCharsets.UTF_16LE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.github.luben.zstd.Zstd;
 import com.github.luben.zstd.ZstdOutputStream;
 import io.quorate.api.Bytes;
 import io.quorate.api.Context;
@@ -183,6 +184,22 @@ class InputFormatsTest {
         assertReads("a", inAField, inAField);
         option = Plan::rawInput;
         assertThat(read(ofLines, "a", "first\n" + packed)).startsWith("first\n");
+    }
+
+    @Test
+    void aLineThatOnlyStartsWithASignatureIsTextButEveryRealHeaderOfZstdIsFound() throws Exception {
+        for (String start : List.of("(\u00b5/\u00fd", "(\u00b5/\u00fd$", "\u00fd7zXZ\0", "P*M\u0018\4\0\0\0")) {
+            String text = "first\n" + start + "and some more dirt\n" + start + "\nan ordinary line\n";
+            assertReads("a", text, text);
+        }
+        byte[] noise = new byte[300_000];
+        new Random(0).nextBytes(noise);
+        for (byte[] content : List.of(new byte[0], new byte[1], new byte[300], new byte[3 << 20], noise)) {
+            for (int level : List.of(1, 19)) {
+                String frame = new String(Zstd.compress(content, level), ISO_8859_1);
+                assertRefused("a", "first\n" + frame, "compressed data after lines");
+            }
+        }
     }
 
     @Test

@@ -141,7 +141,8 @@ final class ChildTaskExecutor implements TaskExecutor, Closeable {
         String thrown = outcome instanceof AttemptOutcome.Failed failed
                 ? failed.attempt().getDetail()
                 : "";
-        Optional<String> trouble = watch.trouble().or(() -> DiskErrors.in(thrown));
+        Optional<String> trouble =
+                watch.trouble().or(() -> DiskErrors.in(thrown).map(DiskErrors::describe));
         if (trouble.isPresent()) {
             throw new IOException(trouble.get());
         }

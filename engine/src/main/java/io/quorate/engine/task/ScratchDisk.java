@@ -1,6 +1,5 @@
 package io.quorate.engine.task;
 
-import io.quorate.api.DiskErrors;
 import io.quorate.engine.model.ProbeResult;
 import java.io.IOException;
 import java.nio.file.FileSystemException;
@@ -8,12 +7,17 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 
 /** Tells whether the disk under one of a machine's scratch folders works, and what its operator should do if not. */
 public record ScratchDisk(Path folder) {
     /** A task that fills a disk deletes its files as it fails, so a full disk is seldom found with nothing free. */
     private static final long LEAST_FREE_BYTES = 32L << 20;
+
+    /** Java gives no error number, only the text of the C library. Executors and their children run in its C locale. */
+    private static final Pattern ERRORS = Pattern.compile("No space left on device|Disk quota exceeded|File too large"
+            + "|Input/output error|Read-only file system|Structure needs cleaning");
 
     /** What Spark appends to the folder that the operator has named. */
     private static final Pattern SPARKS_FOLDERS =
@@ -49,7 +53,11 @@ public record ScratchDisk(Path folder) {
 
     /** What happened and what to do, if a task's error reads like that of a disk. */
     public Optional<String> explain(String error) {
-        return DiskErrors.in(error).map(this::advise);
+        return ERRORS.matcher(error)
+                .results()
+                .findFirst()
+                .map(MatchResult::group)
+                .map(this::advise);
     }
 
     private String advise(String reason) {

@@ -69,8 +69,7 @@ final class ScratchWatch implements AutoCloseable {
             for (int left = available; left > 0; left -= CHUNK_BYTES) {
                 byte[] chunk = stream.readNBytes(Math.min(left, CHUNK_BYTES));
                 System.err.write(chunk, 0, chunk.length);
-                printed.inNext(Bytes.of(chunk))
-                        .ifPresent(error -> trouble = Optional.of("the task has printed a disk's error: " + error));
+                printed.inNext(Bytes.of(chunk)).ifPresent(error -> trouble = Optional.of(DiskErrors.describe(error)));
             }
             return available > 0;
         } catch (IOException childWasKilled) {

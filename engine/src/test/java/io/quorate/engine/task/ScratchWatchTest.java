@@ -26,7 +26,8 @@ class ScratchWatchTest {
     @Test
     void anErrorThatIsPrintedJustBeforeTheEndIsTroubleAndOtherTextIsNot() {
         assertThat(after("sort: write failed: Disk quota exceeded\n").trouble()).isPresent();
-        assertThat(after("all is well\n").trouble()).isEmpty();
+        assertThat(after("bad line: Input/output error, File too large\n").trouble())
+                .isEmpty();
     }
 
     @Test

@@ -187,7 +187,7 @@ final class Script implements AutoCloseable {
     private boolean handle(Event event) {
         if (event instanceof ErrorText text) {
             diskErrors.inNext(text.chunk()).ifPresent(error -> {
-                throw context.machineTrouble(new IOException(name + " has printed a disk's error: " + error));
+                throw context.machineTrouble(new IOException(DiskErrors.describe(error)));
             });
             return errors.accept(text.chunk());
         }
