@@ -1,5 +1,6 @@
 package io.quorate.coordinator.store;
 
+import java.util.function.Supplier;
 import com.google.protobuf.ByteString;
 import io.quorate.protocol.wire.ManifestFile;
 import io.quorate.protocol.wire.Purge;
@@ -37,10 +38,19 @@ final class StoreCommands {
     }
 
     StoreEvent perform(StoreCommand command) {
-        return answer(command).setId(command.getId()).build();
+        return accept(command).get();
     }
 
-    private StoreEvent.Builder answer(StoreCommand command) {
+    /** Takes the commands as the core gives them, and never blocks. What it returns carries the command out. */
+    Supplier<StoreEvent> accept(StoreCommand command) {
+        if (command.hasWithdrawDeletions()) {
+            uploads.withdrawOrders();
+        }
+        UploadGuard.Order order = uploads.order();
+        return () -> answer(command, order).setId(command.getId()).build();
+    }
+
+    private StoreEvent.Builder answer(StoreCommand command, UploadGuard.Order order) {
         StoreEvent.Builder event = StoreEvent.newBuilder();
         try {
             return switch (command.getKindCase()) {
@@ -49,7 +59,7 @@ final class StoreCommands {
                     yield event.setIntact(store.blobs().isIntact(command.getCheckBlob()));
                 }
                 case TIDY -> {
-                    tidying.run(command.getTidy());
+                    tidying.run(command.getTidy(), order);
                     yield event.setIntact(true);
                 }
                 case CHECK_INPUT -> event.setInputChecked(inputChecker.check(command.getCheckInput()));
@@ -66,7 +76,8 @@ final class StoreCommands {
                     writer.abandon(command.getAbandon());
                     yield event.setIntact(true);
                 }
-                case PURGE -> event.setIntact(purge(command.getPurge()));
+                case PURGE -> event.setIntact(purge(command.getPurge(), order));
+                case WITHDRAW_DELETIONS -> event.setIntact(true);
                 case KIND_NOT_SET -> throw new IllegalArgumentException("a store command has no kind");
             };
         } catch (IOException | RuntimeException failure) {
@@ -76,12 +87,13 @@ final class StoreCommands {
         }
     }
 
-    /** False if a client is putting the same files again. */
-    private boolean purge(Purge purge) throws IOException {
+    /** False if the files may be needed again, so that the core must decide anew. */
+    private boolean purge(Purge purge, UploadGuard.Order order) throws IOException {
         ByteString digest = purge.getManifestDigest();
         if (purge.getDeleteUpload()
                 && !uploads.deleteIfIdle(
                         StorePaths.uploadRoot(digest),
+                        order,
                         UploadGuard.BETWEEN_CALLS,
                         () -> store.inputs().deleteUpload(digest))) {
             return false;
@@ -91,6 +103,9 @@ final class StoreCommands {
             fileDigests(kept).forEach(unused::remove);
         }
         for (ByteString file : unused) {
+            if (!uploads.stands(order)) {
+                return false;
+            }
             store.inputs().deleteIndexAndRepairs(file);
         }
         return true;

@@ -1,5 +1,6 @@
 package io.quorate.coordinator.store;
 
+import java.util.function.Supplier;
 import com.google.common.util.concurrent.ThreadFactoryBuilder;
 import io.quorate.protocol.wire.StoreCommand;
 import io.quorate.protocol.wire.StoreEvent;
@@ -32,6 +33,9 @@ public final class StoreWorker implements AutoCloseable {
     private final ExecutorService writing = pool("store-write", 1);
     private final ExecutorService tidying = pool("store-scrub", 2);
 
+    /** In turn, and not behind a scrub: the longer a deletion waits, the likelier it is to be withdrawn. */
+    private final ExecutorService deleting = pool("store-delete", 1);
+
     /** One for each site that asks, so that a peer's costly reads delay only its own. */
     private final Map<String, ExecutorService> reading = new ConcurrentHashMap<>();
 
@@ -47,14 +51,16 @@ public final class StoreWorker implements AutoCloseable {
     /** Never blocks. The core bounds how many commands it has outstanding. */
     public void perform(StoreCommand command) {
         ExecutorService pool = switch (command.getKindCase()) {
-            case CHECK_BLOB, CHECK_INPUT, KIND_NOT_SET -> checking;
+            case CHECK_BLOB, CHECK_INPUT, WITHDRAW_DELETIONS, KIND_NOT_SET -> checking;
             case CHECK_PARTS -> vouching;
             case READ -> reading.computeIfAbsent(command.getRead().getPeer(), peer -> pool("store-read", 4));
             case WRITE, ABANDON -> writing;
-            case SCRUB, PURGE, TIDY -> tidying;
+            case SCRUB -> tidying;
+            case PURGE, TIDY -> deleting;
         };
+        Supplier<StoreEvent> work = commands.accept(command);
         try {
-            pool.execute(() -> events.accept(commands.perform(command)));
+            pool.execute(() -> events.accept(work.get()));
         } catch (RejectedExecutionException closed) {
             LOG.debug("dropped a store command while shutting down");
         }
@@ -62,7 +68,7 @@ public final class StoreWorker implements AutoCloseable {
 
     @Override
     public void close() {
-        List.of(checking, vouching, writing, tidying).forEach(ExecutorService::shutdownNow);
+        List.of(checking, vouching, writing, tidying, deleting).forEach(ExecutorService::shutdownNow);
         reading.values().forEach(ExecutorService::shutdownNow);
     }
 

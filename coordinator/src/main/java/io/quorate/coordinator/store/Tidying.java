@@ -33,7 +33,7 @@ final class Tidying {
         this.nanoTime = nanoTime;
     }
 
-    synchronized void run(Tidy tidy) throws IOException {
+    synchronized void run(Tidy tidy, UploadGuard.Order order) throws IOException {
         Duration unused = Duration.ofMillis(tidy.getUnusedMillis());
         SortedSet<String> leftovers = store.leftovers().beyond(tidy);
         long nowNanos = nanoTime.getAsLong();
@@ -42,7 +42,7 @@ final class Tidying {
         int deleted = 0;
         for (String path : leftovers) {
             if (nowNanos - leftOverSinceNanos.computeIfAbsent(path, first -> nowNanos) >= unused.toNanos()
-                    && guard.deleteIfIdle(path, unused, () -> store.leftovers().delete(path))) {
+                    && guard.deleteIfIdle(path, order, unused, () -> store.leftovers().delete(path))) {
                 leftOverSinceNanos.remove(path);
                 deleted++;
             }
@@ -55,7 +55,7 @@ final class Tidying {
                         leftOverSinceNanos,
                         (path, sinceNanos) ->
                                 Comparators.min(Duration.ofNanos(nowNanos - sinceNanos), guard.idleFor(path))));
-        guard.forgetIdle(Comparators.max(unused, UploadGuard.BETWEEN_CALLS));
+        guard.forgetIdle(order, Comparators.max(unused, UploadGuard.BETWEEN_CALLS));
         store.deleteAbandonedDrafts(Instant.now());
     }
 

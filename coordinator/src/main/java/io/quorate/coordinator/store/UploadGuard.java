@@ -1,5 +1,6 @@
 package io.quorate.coordinator.store;
 
+import java.util.concurrent.atomic.AtomicLong;
 import com.google.common.util.concurrent.Striped;
 import java.io.IOException;
 import java.time.Duration;
@@ -11,7 +12,7 @@ import java.util.function.LongSupplier;
 
 /**
  * Keeps a blob or an upload from being deleted while a client or a peer is about to have it bound. The core learns
- * of that only later. It goes by this process's own clock, never by the store's. Thread-safe.
+ * of that only later, and a deletion that it has ordered may wait for the store. It goes by this process's own clock, never by the store's. Thread-safe.
  */
 final class UploadGuard {
     /** Covers the gap between a client's upload and its call for a survey. */
@@ -19,12 +20,16 @@ final class UploadGuard {
 
     private final LongSupplier nanoTime;
     private final ConcurrentMap<String, Use> uses = new ConcurrentHashMap<>();
+    private final AtomicLong withdrawals = new AtomicLong();
     // A deletion can take minutes, and holds up only the paths that share its lock.
     private final Striped<Lock> deletions = Striped.lazyWeakLock(1 << 16);
 
     interface Deletion {
         void run() throws IOException;
     }
+
+    /** When a deletion was ordered, and how often the core had withdrawn its orders by then. */
+    record Order(long nanos, long withdrawals) {}
 
     private record Use(int users, long finished, long lastNanos) {}
 
@@ -58,12 +63,27 @@ final class UploadGuard {
         return uses.getOrDefault(root, new Use(0, 0, 0)).finished();
     }
 
-    boolean deleteIfIdle(String path, Duration idle, Deletion deletion) throws IOException {
+    /** Never blocks. */
+    Order order() {
+        return new Order(nanoTime.getAsLong(), withdrawals.get());
+    }
+
+    /** Never blocks. */
+    void withdrawOrders() {
+        withdrawals.incrementAndGet();
+    }
+
+    boolean stands(Order order) {
+        return order.withdrawals() == withdrawals.get();
+    }
+
+    /** Deletes only if the order stands, and nobody has used the path from {@code idle} before the order until now. */
+    boolean deleteIfIdle(String path, Order order, Duration idle, Deletion deletion) throws IOException {
         Lock lock = deletions.get(path);
         lock.lock();
         try {
             Use use = uses.get(path);
-            if (use != null && !isIdle(use, idle)) {
+            if (!stands(order) || (use != null && !isIdle(use, order, idle))) {
                 return false;
             }
             deletion.run();
@@ -82,11 +102,12 @@ final class UploadGuard {
         return use.users() > 0 ? Duration.ZERO : Duration.ofNanos(nanoTime.getAsLong() - use.lastNanos());
     }
 
-    void forgetIdle(Duration idle) {
-        uses.keySet().forEach(path -> uses.computeIfPresent(path, (key, use) -> isIdle(use, idle) ? null : use));
+    /** Orders are carried out in turn, so no later one needs to know of what this one counts as idle. */
+    void forgetIdle(Order order, Duration idle) {
+        uses.keySet().forEach(path -> uses.computeIfPresent(path, (key, use) -> isIdle(use, order, idle) ? null : use));
     }
 
-    private boolean isIdle(Use use, Duration idle) {
-        return use.users() == 0 && nanoTime.getAsLong() - use.lastNanos() >= idle.toNanos();
+    private static boolean isIdle(Use use, Order order, Duration idle) {
+        return use.users() == 0 && order.nanos() - use.lastNanos() >= idle.toNanos();
     }
 }

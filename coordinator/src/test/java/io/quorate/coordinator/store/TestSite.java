@@ -1,5 +1,7 @@
 package io.quorate.coordinator.store;
 
+import io.quorate.protocol.wire.StoreEvent;
+import java.util.function.Supplier;
 import com.google.protobuf.ByteString;
 import io.quorate.protocol.core.Context;
 import io.quorate.protocol.core.Effects;
@@ -55,6 +57,10 @@ final class TestSite implements Custody.Host {
     /** What the site sends in place of each message. */
     Function<CustodyMessage, Optional<CustodyMessage>> lie = Optional::of;
 
+    /** While this is set, the store takes purges and does not get to them. */
+    boolean slowToPurge;
+
+    UploadGuard guard;
     boolean up = true;
     int recomputations;
     int wrongPartsToMake;
@@ -63,6 +69,7 @@ final class TestSite implements Custody.Host {
 
     private final TestFederation federation;
     private final SortedMap<String, ByteString> journal = new TreeMap<>();
+    private final List<Supplier<StoreEvent>> waitingPurges = new ArrayList<>();
     private Outbox outbox;
     private StoreCommands commands;
     private Custody custody;
@@ -81,7 +88,9 @@ final class TestSite implements Custody.Host {
 
     void restart() {
         outbox = new Outbox();
-        commands = new StoreCommands(store, new ManifestCache(store.blobs()), new UploadGuard(System::nanoTime));
+        waitingPurges.clear();
+        guard = new UploadGuard(() -> federation.nowMillis * 1_000_000);
+        commands = new StoreCommands(store, new ManifestCache(store.blobs()), guard);
         Notary notary = TestFederation.NOTARY;
         Context context = new Context(
                 name,
@@ -164,7 +173,16 @@ final class TestSite implements Custody.Host {
             });
         }
         effects.store().stream().filter(StoreCommand::hasTidy).forEach(command -> lastTidy = command.getTidy());
-        effects.store().forEach(command -> custody.onStoreEvent(commands.perform(command), federation.nowMillis));
+        for (StoreCommand command : effects.store()) {
+            if (command.hasPurge()) {
+                waitingPurges.add(commands.accept(command));
+            } else {
+                custody.onStoreEvent(commands.perform(command), federation.nowMillis);
+            }
+        }
+        while (!slowToPurge && !waitingPurges.isEmpty()) {
+            custody.onStoreEvent(waitingPurges.remove(0).get(), federation.nowMillis);
+        }
         for (EngineCommand command : effects.engine()) {
             obey(command);
         }

@@ -76,6 +76,17 @@ class TidyingTest {
     }
 
     @Test
+    void aLeftoverThatWasUsedAfterTheOrderStaysHoweverLateThatIsCarriedOut() throws IOException {
+        String root = StorePaths.uploadRoot(upload("again"));
+        runForHours(23);
+        UploadGuard.Order order = guard.order();
+        guard.touch(root);
+        nowNanos += 2 * DAY.toNanos();
+        tidying.run(command.build(), order);
+        assertThat(folder.resolve(root)).exists();
+    }
+
+    @Test
     void aCoordinatorThatIsRestartedEveryDayDeletesLeftoversToo() throws IOException {
         ByteString stray = store.blobs().put(ByteString.copyFromUtf8("stray"));
         runForHours(23);
@@ -129,7 +140,7 @@ class TidyingTest {
 
     private void tidyAfter(Duration time) throws IOException {
         nowNanos += time.toNanos();
-        tidying.run(command.build());
+        tidying.run(command.build(), guard.order());
     }
 
     /** One file that is long enough to have an index. */

@@ -318,6 +318,9 @@ public final class Custody {
     private void open(String id, JobBinding binding) {
         Job job = Job.of(site, inputs, id, binding);
         openJobs.put(id, job);
+        if (!job.dataset().isNeeded()) {
+            site.withdrawDeletions();
+        }
         job.dataset().opened(job);
     }
 

@@ -1,5 +1,6 @@
 package io.quorate.protocol.custody;
 
+import java.util.stream.Stream;
 import io.quorate.protocol.core.Backoff;
 import io.quorate.protocol.core.Recovered;
 import io.quorate.protocol.evidence.Requests;
@@ -60,6 +61,7 @@ final class InputKeeper {
         inputs.put(dataset.name(), input);
         permanentBytes += DATASET_BYTES + dataset.ancestryBytes();
         promisedUntilMillis.remove(dataset.root());
+        site.withdrawDeletions();
         if (purged.contains(dataset.name())) {
             dataset.remove();
             dataset.setHeld(site.self(), false);
@@ -99,10 +101,12 @@ final class InputKeeper {
             } else {
                 input.check();
             }
-            if (dataset.root().equals(surveyed.getRoot())) {
-                promise(dataset);
-            }
         }
+        // Also for a dataset whose purge is with the store, which will refuse it.
+        Stream.concat(unpurged.values().stream(), removals.values().stream().map(removal -> removal.input))
+                .map(HeldInput::dataset)
+                .filter(dataset -> dataset.root().equals(surveyed.getRoot()))
+                .forEach(this::promise);
     }
 
     /** Those whose files must stay. */
@@ -186,7 +190,7 @@ final class InputKeeper {
                             .distinct()
                             .toList())
                     .build();
-            site.call(StoreCommand.newBuilder().setPurge(purge), event -> {
+            site.delete(StoreCommand.newBuilder().setPurge(purge), event -> {
                 if (event.getIntact()) {
                     purged.add(dataset.name());
                     removals.remove(dataset.name());
@@ -198,6 +202,10 @@ final class InputKeeper {
                     unpurged.put(dataset.name(), input);
                     timer.after(retries.nextMillis());
                 }
+                // A name that was bound while the files were being deleted may have been checked too early.
+                List.copyOf(unpurged.values()).stream()
+                        .filter(other -> purge.getDeleteUpload() && other.dataset().hasFilesUnder(dataset.root()))
+                        .forEach(HeldInput::check);
             });
         }
     }

@@ -34,6 +34,7 @@ final class Surroundings {
     private final Map<Long, Consumer<StoreEvent>> awaited = new HashMap<>();
     private final Multiset<String> readsByPeer = HashMultiset.create();
     private long lastCommand;
+    private int openDeletions;
 
     Surroundings(Context context, Custody.Host host, long nowMillis) {
         this.context = context;
@@ -119,6 +120,22 @@ final class Surroundings {
     void call(StoreCommand.Builder command, Consumer<StoreEvent> then) {
         awaited.put(++lastCommand, then);
         outbox().command(command.setId(lastCommand).build());
+    }
+
+    /** For a command that deletes what was not needed when it was given. The store may take long to get to it. */
+    void delete(StoreCommand.Builder command, Consumer<StoreEvent> then) {
+        openDeletions++;
+        call(command, event -> {
+            openDeletions--;
+            then.accept(event);
+        });
+    }
+
+    /** Files that were not needed may be needed now. */
+    void withdrawDeletions() {
+        if (openDeletions > 0) {
+            call(StoreCommand.newBuilder().setWithdrawDeletions(true), event -> {});
+        }
     }
 
     void read(ReadPiece read, Consumer<StoreEvent> then) {

@@ -61,7 +61,7 @@ final class Tidier {
                 .forEach(tidy::addKeptBlobs);
         site.host().undecidedValues().forEach(value -> keepFilesOf(value, tidy));
         blobs.forgetIdle(Sets.union(Set.copyOf(tidy.getKeptBlobsList()), Set.copyOf(tidy.getKeptManifestsList())));
-        site.call(StoreCommand.newBuilder().setTidy(tidy), event -> start());
+        site.delete(StoreCommand.newBuilder().setTidy(tidy), event -> start());
     }
 
     private static void keepFilesOf(Proposal value, Tidy.Builder tidy) {

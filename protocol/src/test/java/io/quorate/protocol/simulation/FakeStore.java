@@ -168,7 +168,7 @@ final class FakeStore {
                 transfers.remove(command.getAbandon());
                 yield event.setIntact(true);
             }
-            case PURGE -> event.setIntact(true);
+            case PURGE, WITHDRAW_DELETIONS -> event.setIntact(true);
             case TIDY -> {
                 tidy(command.getTidy());
                 yield event.setIntact(true);
