@@ -225,9 +225,11 @@ class SecurityIT {
     @Test
     void aSignedRequestCountsOnlyForItsSignerItsNameAndItsFederation() throws IOException {
         Request removeOutput = Request.newBuilder()
+                .setAsOperator(true)
                 .setRemoveOutput(RemoveOutput.newBuilder().setJobId("prey"))
                 .build();
         Request removeDataset = Request.newBuilder()
+                .setAsOperator(true)
                 .setRemoveDataset(RemoveDataset.newBuilder().setName("prey"))
                 .build();
         Signed genuine = sign(operator, removeOutput);
@@ -240,6 +242,14 @@ class SecurityIT {
                 submitter,
                 Proposal.newBuilder().setName(Names.REMOVAL + "prey").setRemoval(sign(submitter, removeDataset)),
                 "takes the role 'operate'");
+        assertRefused(
+                operator,
+                outputRemoval(
+                        "prey",
+                        sign(
+                                operator,
+                                removeOutput.toBuilder().clearAsOperator().build())),
+                "not signed under the role");
         assertRefused(operator, outputRemoval("other", genuine), "belongs to the name");
         assertRefused(operator, outputRemoval("prey", sign(stranger, removeOutput)), "not signed by a client");
         assertRefused(

@@ -129,32 +129,34 @@ final class BoundJobs {
                 .setId(id)
                 .setSpecificationDigest(
                         Digests.of(Requests.submitOf(binding.value().getJob()).getSpecification()));
-        Proposal proposal = Proposal.newBuilder()
-                .setName(Names.OUTCOME + id)
-                .setCancelled(
-                        signer.sign(Request.newBuilder().setCancelJob(cancel).build()))
-                .build();
-        return Outcome.of(
-                sites.notary(),
-                binding,
-                register.offer(proposal, sites.federation().sites(), "the cancellation of job " + id, deadline));
+        DestructiveRequest request = new DestructiveRequest(
+                Names.OUTCOME + id,
+                Request.newBuilder().setCancelJob(cancel).build(),
+                Proposal.Builder::setCancelled,
+                Optional.of(binding.value().getJob().getRequest().getSigner()),
+                "the cancellation of job " + id);
+        return Outcome.of(sites.notary(), binding, request.send(sites, register, signer, deadline));
     }
 
     /** The ID stays bound, and the receipt stays. */
     void removeOutput(String id, Signer signer, Deadline deadline) {
         find(id, deadline);
-        if (register.lookup(Names.OUTCOME + id, deadline).isEmpty()) {
-            throw QuorateException.refused(
-                    "job " + id + " has not ended; wait for it, or use `quorate cancel " + id + "`");
+        Register.Proof outcome = register.lookup(Names.OUTCOME + id, deadline)
+                .orElseThrow(() -> QuorateException.refused(
+                        "job " + id + " has not ended; wait for it, or use `quorate cancel " + id + "`"));
+        if (!outcome.value().hasCommitted()) {
+            throw QuorateException.refused("job " + id + " failed or was cancelled, so it has no output");
         }
         Request request = Request.newBuilder()
                 .setRemoveOutput(RemoveOutput.newBuilder().setJobId(id))
                 .build();
-        Proposal removal = Proposal.newBuilder()
-                .setName(Names.OUTPUT_REMOVAL + id)
-                .setOutputRemoval(signer.sign(request))
-                .build();
-        register.offer(removal, sites.federation().sites(), "the removal of the output of job " + id, deadline);
+        new DestructiveRequest(
+                        Names.OUTPUT_REMOVAL + id,
+                        request,
+                        Proposal.Builder::setOutputRemoval,
+                        Optional.empty(),
+                        "the removal of the output of job " + id)
+                .send(sites, register, signer, deadline);
     }
 
     /** A site's word that the output was removed counts for nothing: it takes the register's proof. */

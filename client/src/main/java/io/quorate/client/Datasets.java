@@ -180,11 +180,13 @@ final class Datasets {
         Request request = Request.newBuilder()
                 .setRemoveDataset(RemoveDataset.newBuilder().setName(name))
                 .build();
-        Proposal removal = Proposal.newBuilder()
-                .setName(Names.REMOVAL + name)
-                .setRemoval(signer.sign(request))
-                .build();
-        register.offer(removal, sites.federation().sites(), "the removal of dataset " + name, deadline);
+        new DestructiveRequest(
+                        Names.REMOVAL + name,
+                        request,
+                        Proposal.Builder::setRemoval,
+                        Optional.empty(),
+                        "the removal of dataset " + name)
+                .send(sites, register, signer, deadline);
     }
 
     /** The binding, which outlives the dataset's removal. */

@@ -12,6 +12,7 @@ import io.grpc.stub.StreamObserver;
 import io.quorate.protocol.evidence.Evidence;
 import io.quorate.protocol.evidence.RequestRules;
 import io.quorate.protocol.evidence.Verdict;
+import io.quorate.protocol.model.ClientRole;
 import io.quorate.protocol.model.Digests;
 import io.quorate.protocol.model.Manifests;
 import io.quorate.protocol.model.Unpadded;
@@ -78,6 +79,8 @@ final class FakeSite {
     volatile Optional<Status> surveyFailure = Optional.empty();
     volatile JobView view = JobView.getDefaultInstance();
     volatile Kept kept = Kept.getDefaultInstance();
+    volatile ClientRole role = ClientRole.OPERATE;
+    volatile Optional<Status> offerFailure = Optional.empty();
     volatile String doubt = "";
     volatile String javaVersion = "17.0.1";
 
@@ -133,6 +136,10 @@ final class FakeSite {
         @Override
         public void offer(OfferRequest request, StreamObserver<LookupReply> out) {
             offers.incrementAndGet();
+            if (offerFailure.isPresent()) {
+                out.onError(offerFailure.get().asException());
+                return;
+            }
             Proposal.Builder value = request.getProposal().toBuilder();
             if (value.hasJob()) {
                 value.getJobBuilder().addAllOrder(federation.sites.keySet());
@@ -178,6 +185,7 @@ final class FakeSite {
                             .setCaughtUp(true)
                             .setJavaVersion(javaVersion)
                             .setKept(kept)
+                            .setCallerRole(role.toString())
                             .build()),
                     out);
         }

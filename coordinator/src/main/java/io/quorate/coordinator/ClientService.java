@@ -98,12 +98,14 @@ final class ClientService extends ClientServiceGrpc.ClientServiceImplBase {
 
     @Override
     public void describeSite(Nothing request, StreamObserver<SiteView> reply) {
+        String role = Caller.currentRole().toString();
         answer(
                 reply,
                 loop.call(client(), SiteCore::view)
                         .thenApply(view -> view.toBuilder()
                                 .setJavaVersion(System.getProperty("java.version"))
                                 .setKept(kept.get())
+                                .setCallerRole(role)
                                 .build()));
     }
 

@@ -37,7 +37,9 @@ final class Gatekeeper implements ServerInterceptor {
             call.close(verdict, new Metadata());
             return new ServerCall.Listener<>() {};
         }
-        return Contexts.interceptCall(Context.current().withValue(Caller.KEY, caller.get()), call, headers, next);
+        Context context =
+                Context.current().withValues(Caller.KEY, caller.get(), Caller.ROLE, members.roleOf(caller.get()));
+        return Contexts.interceptCall(context, call, headers, next);
     }
 
     private Status judge(Caller caller, MethodDescriptor<?, ?> method, Metadata headers) {

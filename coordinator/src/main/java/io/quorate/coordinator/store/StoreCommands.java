@@ -1,6 +1,5 @@
 package io.quorate.coordinator.store;
 
-import java.util.function.Supplier;
 import com.google.protobuf.ByteString;
 import io.quorate.protocol.wire.ManifestFile;
 import io.quorate.protocol.wire.Purge;
@@ -14,6 +13,7 @@ import java.io.IOException;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 

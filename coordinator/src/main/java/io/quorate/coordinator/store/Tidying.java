@@ -42,7 +42,8 @@ final class Tidying {
         int deleted = 0;
         for (String path : leftovers) {
             if (nowNanos - leftOverSinceNanos.computeIfAbsent(path, first -> nowNanos) >= unused.toNanos()
-                    && guard.deleteIfIdle(path, order, unused, () -> store.leftovers().delete(path))) {
+                    && guard.deleteIfIdle(
+                            path, order, unused, () -> store.leftovers().delete(path))) {
                 leftOverSinceNanos.remove(path);
                 deleted++;
             }

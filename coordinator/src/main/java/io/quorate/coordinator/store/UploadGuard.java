@@ -1,12 +1,12 @@
 package io.quorate.coordinator.store;
 
-import java.util.concurrent.atomic.AtomicLong;
 import com.google.common.util.concurrent.Striped;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.temporal.ChronoUnit;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentMap;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.Lock;
 import java.util.function.LongSupplier;
 

@@ -1,7 +1,5 @@
 package io.quorate.coordinator.store;
 
-import io.quorate.protocol.wire.StoreEvent;
-import java.util.function.Supplier;
 import com.google.protobuf.ByteString;
 import io.quorate.protocol.core.Context;
 import io.quorate.protocol.core.Effects;
@@ -18,6 +16,7 @@ import io.quorate.protocol.wire.ManifestFile;
 import io.quorate.protocol.wire.Part;
 import io.quorate.protocol.wire.Proposal;
 import io.quorate.protocol.wire.StoreCommand;
+import io.quorate.protocol.wire.StoreEvent;
 import io.quorate.protocol.wire.Surveyed;
 import io.quorate.protocol.wire.TaskResult;
 import io.quorate.protocol.wire.Tidy;
@@ -39,6 +38,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /** One site's custody on a real store, with its journal in memory and a stand-in for its engine. */

@@ -1,6 +1,5 @@
 package io.quorate.protocol.custody;
 
-import java.util.stream.Stream;
 import io.quorate.protocol.core.Backoff;
 import io.quorate.protocol.core.Recovered;
 import io.quorate.protocol.evidence.Requests;
@@ -18,6 +17,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /** This site's copies of all datasets, and their deletion once they are removed and no job needs them. */
 final class InputKeeper {
@@ -204,7 +204,8 @@ final class InputKeeper {
                 }
                 // A name that was bound while the files were being deleted may have been checked too early.
                 List.copyOf(unpurged.values()).stream()
-                        .filter(other -> purge.getDeleteUpload() && other.dataset().hasFilesUnder(dataset.root()))
+                        .filter(other ->
+                                purge.getDeleteUpload() && other.dataset().hasFilesUnder(dataset.root()))
                         .forEach(HeldInput::check);
             });
         }

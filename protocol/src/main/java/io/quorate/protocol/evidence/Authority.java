@@ -11,6 +11,9 @@ import java.util.function.Function;
 /**
  * Whether the client behind a value may ask for it now. Only sites that are asked to support a value check this:
  * a decision shows that q sites found it so, and outlives the client's role.
+ *
+ * <p>A signature never expires, and a lying site can keep any request that it has seen. So what takes the role
+ * {@code operate} must also have been signed under that role.
  */
 public final class Authority {
     private Authority() {}
@@ -35,6 +38,11 @@ public final class Authority {
             ClientRole role = federation.roleOf(client.get());
             if (!role.includes(needed)) {
                 return new Verdict.Invalid(role.refusal(client.get(), needed), true);
+            }
+            if (needed == ClientRole.OPERATE
+                    && !Requests.read(requestIn(proposal).orElseThrow()).getAsOperator()) {
+                // Older clients named no role, so a quorum may have supported this before an upgrade.
+                return new Verdict.Invalid("not authorised: the request was not signed under the role 'operate'", true);
             }
         }
         return new Verdict.Valid();

@@ -64,7 +64,7 @@ public final class Requests {
                 : StripeOrders.assignmentOf(binding, replicasOf(job, federation));
     }
 
-    private static Request read(Signed request) {
+    static Request read(Signed request) {
         try {
             return Request.parseFrom(request.getPayload());
         } catch (InvalidProtocolBufferException e) {

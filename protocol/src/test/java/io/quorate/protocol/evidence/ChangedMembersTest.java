@@ -12,6 +12,7 @@ import io.quorate.protocol.model.ClientRole;
 import io.quorate.protocol.model.Digests;
 import io.quorate.protocol.model.Ed25519;
 import io.quorate.protocol.model.Federation;
+import io.quorate.protocol.model.Names;
 import io.quorate.protocol.model.Notary;
 import io.quorate.protocol.model.RetiredKeys;
 import io.quorate.protocol.wire.CancelJob;
@@ -19,7 +20,9 @@ import io.quorate.protocol.wire.Decision;
 import io.quorate.protocol.wire.Proposal;
 import io.quorate.protocol.wire.Receipt;
 import io.quorate.protocol.wire.RemoveDataset;
+import io.quorate.protocol.wire.RemoveOutput;
 import io.quorate.protocol.wire.Request;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.SortedMap;
@@ -71,6 +74,7 @@ class ChangedMembersTest {
                 .setRemoval(papers.sign(
                         "client",
                         Request.newBuilder()
+                                .setAsOperator(true)
                                 .setRemoveDataset(RemoveDataset.newBuilder().setName("night"))
                                 .build()))
                 .build();
@@ -86,18 +90,61 @@ class ChangedMembersTest {
                 .isInstanceOf(Verdict.Valid.class);
     }
 
+    @Test
+    void whatAClientSignedBeforeItBecameAnOperatorGainsNothingByThat() {
+        Request.Builder request = Request.newBuilder();
+        CancelJob.Builder cancel =
+                CancelJob.newBuilder().setId("job").setSpecificationDigest(Digests.of(Paperwork.SPECIFICATION));
+        Proposal cancelled = Proposal.newBuilder()
+                .setName("outcome/job")
+                .setCancelled(papers.sign("other", request.setCancelJob(cancel).build()))
+                .build();
+        Proposal removal = Proposal.newBuilder()
+                .setName("removal/night")
+                .setRemoval(papers.sign(
+                        "other",
+                        request.setRemoveDataset(RemoveDataset.newBuilder().setName("night"))
+                                .build()))
+                .build();
+        Proposal outputRemoval = Proposal.newBuilder()
+                .setName(Names.OUTPUT_REMOVAL + "job")
+                .setOutputRemoval(papers.sign(
+                        "other",
+                        request.setRemoveOutput(RemoveOutput.newBuilder().setJobId("job"))
+                                .build()))
+                .build();
+        Notary notary = withRole(ClientRole.OPERATE);
+
+        for (Proposal kept : List.of(cancelled, removal, outputRemoval)) {
+            assertThat(judge(notary, kept))
+                    .isInstanceOfSatisfying(
+                            Verdict.Invalid.class,
+                            invalid -> assertThat(invalid.reason()).contains("not signed under the role"));
+            assertThat(Decisions.open(notary, papers.decide(kept, "a", "b", "c")))
+                    .as("a decision from before requests named a role")
+                    .contains(kept);
+        }
+        assertThat(Receipts.verify(notary, Receipts.of(receipt.getBinding(), papers.decide(cancelled, "a", "b", "c"))))
+                .isInstanceOf(Receipts.Proven.class);
+    }
+
     private Proposal cancelledBy(String client) {
         CancelJob.Builder cancel =
                 CancelJob.newBuilder().setId("job").setSpecificationDigest(Digests.of(Paperwork.SPECIFICATION));
         return Proposal.newBuilder()
                 .setName("outcome/job")
                 .setCancelled(papers.sign(
-                        client, Request.newBuilder().setCancelJob(cancel).build()))
+                        client,
+                        Request.newBuilder()
+                                .setAsOperator(!client.equals("client"))
+                                .setCancelJob(cancel)
+                                .build()))
                 .build();
     }
 
     private Verdict judge(Notary notary, Proposal proposal) {
-        Map<String, Proposal> decided = Map.of(dataset.getName(), dataset, job.getName(), job);
+        Map<String, Proposal> decided =
+                Map.of(dataset.getName(), dataset, job.getName(), job, outcome.getName(), outcome);
         return new Evidence(notary).check(proposal, name -> Optional.ofNullable(decided.get(name)));
     }
 

@@ -115,6 +115,7 @@ class EvidenceTest {
     @Test
     void asksForTheDecisionsThatItLacks() {
         Request request = Request.newBuilder()
+                .setAsOperator(true)
                 .setRemoveDataset(RemoveDataset.newBuilder().setName("night"))
                 .build();
         Proposal removal = Proposal.newBuilder()

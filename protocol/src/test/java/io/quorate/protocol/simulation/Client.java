@@ -52,8 +52,9 @@ final class Client {
     }
 
     void remove(FakeDataset dataset) {
-        Signed request = sign(
-                Request.newBuilder().setRemoveDataset(RemoveDataset.newBuilder().setName(dataset.name())));
+        Signed request = sign(Request.newBuilder()
+                .setAsOperator(true)
+                .setRemoveDataset(RemoveDataset.newBuilder().setName(dataset.name())));
         insist(named(Names.REMOVAL + dataset.name()).setRemoval(request), List.of(), false);
     }
 
@@ -87,6 +88,7 @@ final class Client {
             world.timeline().after(RETRY_MILLIS, () -> removeOutput(jobId));
         } else if (outcome.get().hasCommitted()) {
             Signed request = sign(Request.newBuilder()
+                    .setAsOperator(true)
                     .setRemoveOutput(RemoveOutput.newBuilder().setJobId(jobId)));
             insist(named(Names.OUTPUT_REMOVAL + jobId).setOutputRemoval(request), List.of(), false);
         }

@@ -151,6 +151,7 @@ class HousekeepingScenarioTest {
     void aSiteCannotHaveOutputRemoved() {
         scenario.run(scenario.job("night"));
         Request request = Request.newBuilder()
+                .setAsOperator(true)
                 .setRemoveOutput(RemoveOutput.newBuilder().setJobId("night"))
                 .build();
         Proposal forged = Proposal.newBuilder()

@@ -1,0 +1,52 @@
+package io.quorate.client;
+
+import static io.quorate.client.QuorateException.Kind.NO_ANSWER;
+import static io.quorate.client.QuorateException.Kind.REFUSED;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.grpc.Status;
+import io.quorate.protocol.model.ClientRole;
+import java.util.List;
+import java.util.Optional;
+import org.junit.jupiter.api.Test;
+
+class DestructiveRequestTest extends WithFakeSites {
+
+    @Test
+    void aRemovalThatIsRefusedReachesNoSiteThoughALiarInvitesIt() {
+        giveRole(ClientRole.SUBMIT);
+        assertFails(
+                REFUSED, "takes the role 'operate'", () -> federation.client().remove("night"));
+        assertThat(federation.register).doesNotContainKey("removal/night");
+    }
+
+    @Test
+    void aCancellationThatIsRefusedReachesNoSite() {
+        giveRole(ClientRole.READ);
+        assertFails(
+                REFUSED, "takes the role 'submit'", () -> federation.client().cancel("job"));
+        assertThat(federation.register).doesNotContainKey("outcome/job");
+
+        giveRole(ClientRole.SUBMIT);
+        assertThat(federation.client().cancel("job").state()).isEqualTo(JobState.CANCELLED);
+    }
+
+    @Test
+    void aLiarCannotDenyTheRole() {
+        liar.role = ClientRole.READ;
+        federation.client().remove("night");
+        assertThat(federation.register).containsKey("removal/night");
+    }
+
+    @Test
+    void aRequestThatHasLeftIsNeverCalledRefused() {
+        federation.sites.values().forEach(site -> site.offerFailure = Optional.of(Status.PERMISSION_DENIED));
+        assertFails(
+                NO_ANSWER, "may still take effect", () -> federation.client().remove("night"));
+    }
+
+    /** The liar goes on saying that the client may do anything, and has whatever it is offered bound. */
+    private void giveRole(ClientRole role) {
+        List.of("b", "c", "d").forEach(site -> federation.site(site).role = role);
+    }
+}
