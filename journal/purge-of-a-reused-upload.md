@@ -16,12 +16,16 @@ The store notes when each deletion is ordered, and counts idleness back from the
 the core withdraws every open order. That covers indexes, repairs, and a site that did not sign for the new name. A refused purge is decided again, and a hashing
 in the meantime counts as a promise. Deletions have a thread of their own.
 
+A promise lasts an hour, and a client may wait longer than that for the last site. So once the name is bound, `put`, `derive` and `from-job` ask the signers whether
+the files are still there, and otherwise deliver them again before they report success.
+
 Scrubs delete output only by decisions that never change, and needed nothing.
 
 ## The test
 
-`LatePurgeTest`, and `TidyingTest.aLeftoverThatWasUsedAfterTheOrderStaysHoweverLateThatIsCarriedOut`.
+`LatePurgeTest`, `DatasetsTest.filesThatASiteDeletesBetweenItsStatementAndTheBindingAreSentAgain`, and `TidyingTest.aLeftoverThatWasUsedAfterTheOrderStaysHoweverLateThatIsCarriedOut`.
 
 ## What it costs
 
-One new command from the core to its own store. A deletion that is withdrawn comes later: a purge by 16 s or more, leftovers by an hour.
+One new command from the core to its own store. One more round trip and listing for each upload; a lying site can make the others hash it twice.
+A deletion that is withdrawn comes later: a purge by 16 s or more, leftovers by an hour.

@@ -108,9 +108,21 @@ final class Datasets {
 
     private Holding upload(
             BindDataset.Builder request, LocalDataset local, Optional<String> jobId, boolean bound, Deadline deadline) {
-        List<String> baseRoots = Manifests.baseRoots(local.manifest());
-        request.setRoot(local.root()).addAllBaseRoots(baseRoots).setFromJob(jobId.orElse(""));
-        Surveys surveys = new Surveys(sites, local.root(), baseRoots, Surveys.Reading.EVERY_FILE);
+        request.setRoot(local.root())
+                .addAllBaseRoots(Manifests.baseRoots(local.manifest()))
+                .setFromJob(jobId.orElse(""));
+        Holding holding = deliverAndBind(request, local, jobId, bound, deadline);
+        // A site keeps files that have no name only for a while, and its statement may be hours old by now.
+        Deadline soon = Patience.after(sites.patience().answer()).minimum(deadline);
+        return Delivery.isStillAt(sites, holding.holders(), local, soon)
+                ? holding
+                : deliverAndBind(request, local, jobId, true, deadline);
+    }
+
+    private Holding deliverAndBind(
+            BindDataset.Builder request, LocalDataset local, Optional<String> jobId, boolean bound, Deadline deadline) {
+        Surveys surveys =
+                new Surveys(sites, local.root(), Manifests.baseRoots(local.manifest()), Surveys.Reading.EVERY_FILE);
         Delivery delivery = new Delivery(local, jobId, surveys);
         // The only point of putting a bound dataset is to refill the others, so that is waited for.
         LongSupplier refilled = bound ? delivery::sentBytes : () -> 0;

@@ -1,11 +1,13 @@
 package io.quorate.client;
 
+import io.grpc.Deadline;
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
 import io.quorate.transport.wire.DatasetFile;
 import io.quorate.transport.wire.MissingFilesRequest;
 import io.quorate.transport.wire.UploadPiece;
 import java.util.BitSet;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
 
@@ -55,6 +57,21 @@ final class Delivery {
         }
         send(site, kept);
         return surveys.ask(site);
+    }
+
+    /** Whether all but f of these sites say that they have every uploaded file, and none says otherwise. */
+    static boolean isStillAt(Sites sites, List<String> holders, LocalDataset local, Deadline deadline) {
+        MissingFilesRequest request = MissingFilesRequest.newBuilder()
+                .setManifestDigest(local.manifestDigest())
+                .build();
+        int needed = holders.size() - sites.federation().faults();
+        try (Canvass<Boolean> complete = sites.canvass(
+                holders, site -> site.files().missingFiles(request).getFiles().isEmpty())) {
+            Replies<Boolean> replies = complete.gather(needed, deadline);
+            return replies.answers().size() >= needed
+                    && !replies.answers().containsValue(false)
+                    && replies.refusals().isEmpty();
+        }
     }
 
     private BitSet missingAt(Site site) {

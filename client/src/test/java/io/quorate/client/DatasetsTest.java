@@ -14,6 +14,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 
 class DatasetsTest extends WithFakeSites {
@@ -71,6 +72,29 @@ class DatasetsTest extends WithFakeSites {
 
         assertThat(federation.client().put("second", input, AMPLE).holders()).hasSize(4);
         assertThat(site.received).containsExactly("lost", "rotten");
+    }
+
+    @Test
+    void filesThatASiteDeletesBetweenItsStatementAndTheBindingAreSentAgain() throws IOException {
+        Files.writeString(input.resolve("more"), "three\n");
+        liar.dark = true;
+        for (String name : List.of("b", "c", "d")) {
+            FakeSite site = federation.site(name);
+            AtomicBoolean first = new AtomicBoolean(true);
+            site.survey = reply -> {
+                if (first.getAndSet(false)) {
+                    site.roots.clear();
+                }
+                return reply;
+            };
+        }
+        Holding holding = federation.client().put("second", input, AMPLE);
+        assertThat(holding.holders())
+                .hasSize(3)
+                .allMatch(site -> federation
+                        .site(site)
+                        .roots
+                        .containsKey(holding.dataset().root()));
     }
 
     @Test

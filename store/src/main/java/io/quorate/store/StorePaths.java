@@ -29,6 +29,10 @@ public final class StorePaths {
         return UPLOADS + "/" + hex(manifestDigest);
     }
 
+    public static boolean isUploadRoot(String root) {
+        return root.startsWith(UPLOADS + "/");
+    }
+
     /** A dataset's root may be any folder whose files the site itself never deletes behind its back. */
     public static String checkRoot(String root) {
         List<String> names = Splitter.on('/').splitToList(checkRelative(root));

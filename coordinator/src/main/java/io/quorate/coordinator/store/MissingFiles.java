@@ -1,6 +1,13 @@
 package io.quorate.coordinator.store;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.Multimap;
+import com.google.common.collect.Sets;
 import com.google.protobuf.ByteString;
+import io.quorate.protocol.evidence.RequestRules;
+import io.quorate.protocol.model.Manifests;
 import io.quorate.protocol.wire.Manifest;
 import io.quorate.protocol.wire.ManifestFile;
 import io.quorate.store.Outputs;
@@ -36,14 +43,20 @@ final class MissingFiles {
 
     private BitSet find(long maxBytes) throws IOException {
         Manifest manifest = manifests.read(manifestDigest, maxBytes);
-        Map<String, Long> lengths = new HashMap<>();
-        store.inputs()
-                .list(StorePaths.uploadRoot(manifestDigest), maxBytes)
-                .forEach(file -> lengths.put(file.path(), file.lengthBytes()));
-        BitSet missing = new BitSet();
+        Multimap<String, Integer> positions = ArrayListMultimap.create();
         for (int index = 0; index < manifest.getFilesCount(); index++) {
-            ManifestFile file = manifest.getFiles(index);
-            missing.set(index, lengths.getOrDefault(file.getPath(), -1L) != file.getLengthBytes());
+            positions.put(Manifests.rootOf(manifest.getFiles(index), StorePaths.uploadRoot(manifestDigest)), index);
+        }
+        checkArgument(RequestRules.fitBaseRoots(Manifests.baseRoots(manifest)), "the manifest names too many roots");
+        BitSet missing = new BitSet();
+        // Delivered files are neither sent by a client nor deleted by a site.
+        for (String root : Sets.filter(positions.keySet(), StorePaths::isUploadRoot)) {
+            Map<String, Long> lengths = new HashMap<>();
+            store.inputs().list(root, maxBytes).forEach(file -> lengths.put(file.path(), file.lengthBytes()));
+            for (int index : positions.get(root)) {
+                ManifestFile file = manifest.getFiles(index);
+                missing.set(index, lengths.getOrDefault(file.getPath(), -1L) != file.getLengthBytes());
+            }
         }
         return missing;
     }
