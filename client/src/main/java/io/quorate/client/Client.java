@@ -25,7 +25,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
 
 /**
  * A federation, seen from outside. The client asks all sites at once, never waits for a dark one, and
@@ -174,8 +173,7 @@ public final class Client implements AutoCloseable {
     /** The same through a folder that stays, as from {@link #get}. A repeat downloads only what that lacks. */
     @CanIgnoreReturnValue
     public Holding datasetFromJob(String name, String jobId, Path folder, Duration timeout) {
-        Supplier<LocalDataset> parts = () -> LocalDataset.ofResult(folder, get(jobId, folder));
-        return datasets.put(datasetName(name), parts, Optional.of(jobId), Patience.after(timeout));
+        return datasets.fromJob(datasetName(name), jobId(jobId), jobs, folder, Patience.after(timeout));
     }
 
     /** In order of name, without the removed ones. */

@@ -6,6 +6,7 @@ import com.google.protobuf.ByteString;
 import io.grpc.Deadline;
 import io.quorate.protocol.evidence.DatasetAdvice;
 import io.quorate.protocol.evidence.Limits;
+import io.quorate.protocol.evidence.Receipts;
 import io.quorate.protocol.evidence.RequestRules;
 import io.quorate.protocol.evidence.Requests;
 import io.quorate.protocol.model.Digests;
@@ -30,7 +31,6 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
-import java.util.function.Supplier;
 
 /** Binds, finds and removes datasets. */
 final class Datasets {
@@ -53,26 +53,46 @@ final class Datasets {
     }
 
     Holding put(String name, Path folder, Deadline deadline) {
-        return put(name, () -> LocalDataset.read(folder), Optional.empty(), deadline);
+        CompletableFuture<Optional<Proposal>> earlier = sites.meanwhile(() -> earlier(name, deadline));
+        LocalDataset local = LocalDataset.read(folder);
+        return put(name, local, earlier, Optional.empty(), deadline);
     }
 
-    /** @param jobId the job whose parts the files are, if they are */
-    Holding put(String name, Supplier<LocalDataset> files, Optional<String> jobId, Deadline deadline) {
+    /** Once the output is removed, a repeat takes the parts from the dataset's own holders, and so still refills. */
+    Holding fromJob(String name, String jobId, BoundJobs jobs, Path folder, Deadline deadline) {
         CompletableFuture<Optional<Proposal>> earlier = sites.meanwhile(() -> earlier(name, deadline));
         LocalDataset local;
         try {
-            local = files.get();
+            local = LocalDataset.ofResult(folder, jobs.get(jobId, folder));
         } catch (QuorateException failure) {
-            if (jobId.isEmpty() || failure.kind() != QuorateException.Kind.REFUSED) {
+            if (failure.kind() != QuorateException.Kind.REFUSED) {
                 throw failure;
             }
-            // The output may have been removed since it was copied, and a repeat must do no harm.
             BindDataset copy = Sites.join(earlier)
                     .map(binding -> Requests.datasetOf(binding.getDataset()))
-                    .filter(dataset -> dataset.getFromJob().equals(jobId.get()))
+                    .filter(dataset -> dataset.getFromJob().equals(jobId))
                     .orElseThrow(() -> failure);
-            return adopt(name, copy.getRoot(), Optional.empty(), deadline);
+            Deadline soon = Patience.after(sites.patience().answer());
+            Register.Proof binding = jobs.find(jobId, soon);
+            Register.Proof outcome =
+                    register.lookup(Names.OUTCOME + jobId, soon).orElseThrow(() -> failure);
+            local = new JobCopy(
+                            copy,
+                            manifestOf(copy, deadline),
+                            Outcome.of(sites.notary(), binding, outcome),
+                            Receipts.of(binding.decision(), outcome.decision()))
+                    .fetch(sites, folder);
         }
+        return put(name, local, earlier, Optional.of(jobId), deadline);
+    }
+
+    /** @param jobId the job whose parts the files are, if they are */
+    private Holding put(
+            String name,
+            LocalDataset local,
+            CompletableFuture<Optional<Proposal>> earlier,
+            Optional<String> jobId,
+            Deadline deadline) {
         lastManifest = new Known(local.manifestDigest(), local.manifest());
         Optional<Dataset> bound = Sites.join(earlier).map(Dataset::of);
         if (bound.isPresent()) {

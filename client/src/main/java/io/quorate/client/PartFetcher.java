@@ -16,6 +16,7 @@ import java.util.SortedMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 
 /** Fetches the parts of one committed job into a folder, several at a time, and spread over their holders. */
@@ -26,10 +27,25 @@ final class PartFetcher {
     private final Sites sites;
     private final Outcome outcome;
     private final Path folder;
+    private final IntFunction<DownloadRequest> source;
     private final Set<String> passedOver = ConcurrentHashMap.newKeySet();
     private final AtomicInteger nextPart = new AtomicInteger();
 
     PartFetcher(Sites sites, Outcome outcome, Path folder) {
+        this(
+                sites,
+                outcome,
+                folder,
+                index -> DownloadRequest.newBuilder()
+                        .setPart(PartOfJob.newBuilder()
+                                .setJobId(outcome.job().getId())
+                                .setIndex(index))
+                        .build());
+    }
+
+    /** @param source where the sites keep each part. Wherever that is, the receipt says what its bytes must be */
+    PartFetcher(Sites sites, Outcome outcome, Path folder, IntFunction<DownloadRequest> source) {
+        this.source = source;
         this.sites = sites;
         this.outcome = outcome;
         this.folder = folder;
@@ -68,10 +84,7 @@ final class PartFetcher {
             return;
         }
         Files.deleteIfExists(target);
-        DownloadRequest request = DownloadRequest.newBuilder()
-                .setPart(PartOfJob.newBuilder().setJobId(outcome.job().getId()).setIndex(index))
-                .build();
-        Transfer.Wanted wanted = new Transfer.Wanted(request, content.sha256(), content.lengthBytes());
+        Transfer.Wanted wanted = new Transfer.Wanted(source.apply(index), content.sha256(), content.lengthBytes());
         try (Download download = new Download(sites, wanted, target, passedOver::add, Download.lastTurn(sites))) {
             download.run(order(index, stored), 1, target.getFileName().toString());
         }

@@ -11,6 +11,7 @@ import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.StreamObserver;
 import io.quorate.protocol.evidence.Evidence;
 import io.quorate.protocol.evidence.RequestRules;
+import io.quorate.protocol.evidence.Requests;
 import io.quorate.protocol.evidence.Verdict;
 import io.quorate.protocol.model.ClientRole;
 import io.quorate.protocol.model.Digests;
@@ -26,6 +27,7 @@ import io.quorate.protocol.wire.Proposal;
 import io.quorate.protocol.wire.SiteView;
 import io.quorate.transport.wire.BlobDigests;
 import io.quorate.transport.wire.ClientServiceGrpc;
+import io.quorate.transport.wire.CopiedPart;
 import io.quorate.transport.wire.DescribeJobRequest;
 import io.quorate.transport.wire.DownloadPiece;
 import io.quorate.transport.wire.DownloadRequest;
@@ -59,6 +61,7 @@ final class FakeSite {
     final Map<ByteString, ByteString> blobs = new ConcurrentHashMap<>();
     final Map<String, ByteString> parts = new ConcurrentHashMap<>();
     final Map<String, Manifest> roots = new ConcurrentHashMap<>();
+    final Map<ByteString, ByteString> contents = new ConcurrentHashMap<>();
     final List<String> received = new CopyOnWriteArrayList<>();
     final AtomicInteger uploads = new AtomicInteger();
     final AtomicInteger hashings = new AtomicInteger();
@@ -248,6 +251,7 @@ final class FakeSite {
                         files.add(file);
                         roots.put(root, Manifests.of(files));
                         received.add(file.getPath());
+                        contents.put(file.getDigest(), piece.getData());
                     }
                 }
 
@@ -299,11 +303,25 @@ final class FakeSite {
             stream(List.of(survey.apply(reply)), out);
         }
 
+        private ByteString contentOf(CopiedPart part) {
+            String root = Requests.datasetOf(federation
+                            .register
+                            .get("dataset/" + part.getDataset())
+                            .getDataset())
+                    .getRoot();
+            return roots.containsKey(root)
+                    ? contents.get(roots.get(root).getFiles(part.getFile()).getDigest())
+                    : null;
+        }
+
         @Override
         public void download(DownloadRequest request, StreamObserver<DownloadPiece> out) {
-            ByteString bytes = request.hasBlob()
-                    ? blobs.get(request.getBlob())
-                    : parts.get(request.getPart().getJobId() + request.getPart().getIndex());
+            ByteString bytes = request.hasCopiedPart()
+                    ? contentOf(request.getCopiedPart())
+                    : request.hasBlob()
+                            ? blobs.get(request.getBlob())
+                            : parts.get(request.getPart().getJobId()
+                                    + request.getPart().getIndex());
             if (bytes == null) {
                 out.onError(Status.NOT_FOUND.withDescription("not here").asException());
             } else {

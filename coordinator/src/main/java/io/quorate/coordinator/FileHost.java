@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import io.grpc.Status;
 import io.quorate.coordinator.core.CoreLoop;
 import io.quorate.coordinator.store.SiteFiles;
+import io.quorate.protocol.model.ClientRole;
 import io.quorate.protocol.model.Layouts;
 import io.quorate.protocol.site.Event;
 import io.quorate.protocol.wire.Decision;
@@ -13,6 +14,7 @@ import io.quorate.protocol.wire.Kept;
 import io.quorate.protocol.wire.Prepared;
 import io.quorate.protocol.wire.SurveyFiles;
 import io.quorate.protocol.wire.Surveyed;
+import io.quorate.transport.Caller;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -39,6 +41,11 @@ final class FileHost implements SiteFiles.Host {
     @Override
     public CompletableFuture<Optional<Decision>> decision(String name) {
         return loop.callIfCaughtUp(CoreLoop.OWN_CALLS, core -> core.decision(name));
+    }
+
+    @Override
+    public ClientRole callerRole() {
+        return Caller.currentRole();
     }
 
     @Override

@@ -9,6 +9,7 @@ import io.quorate.protocol.model.Manifests;
 import io.quorate.protocol.wire.ManifestFile;
 import java.io.FileNotFoundException;
 import java.io.IOException;
+import java.io.InputStream;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -64,6 +65,11 @@ public final class Inputs {
 
     public InputFile open(String root, ManifestFile file, Optional<ReadAhead> readAhead) throws IOException {
         return new InputFile(volume, key, root, file, readAhead);
+    }
+
+    /** The file's bytes from its start, each chunk checked before it is returned. */
+    public InputStream stream(String root, ManifestFile file) throws IOException {
+        return new InputFileStream(open(root, file));
     }
 
     /** Only the file's path and length count. */

@@ -6,6 +6,7 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.StreamObserver;
+import io.quorate.protocol.model.ClientRole;
 import io.quorate.protocol.model.Signer;
 import io.quorate.protocol.wire.CutStripes;
 import io.quorate.protocol.wire.Decision;
@@ -49,10 +50,14 @@ public final class SiteFiles extends FileServiceGrpc.FileServiceImplBase {
     private final DerivedSurveys derivedSurveys;
     private final Preparations preparations;
     private final Downloads downloads;
+    private final BoundDatasets boundDatasets;
 
     /** The rest of the coordinator. A future that fails with a gRPC status passes it on to the client. */
     public interface Host {
         CompletableFuture<Optional<Decision>> decision(String name);
+
+        /** Of the client whose call is being handled on this thread. */
+        ClientRole callerRole();
 
         CompletableFuture<?> blobStored(ByteString digest);
 
@@ -71,6 +76,7 @@ public final class SiteFiles extends FileServiceGrpc.FileServiceImplBase {
         this.derivedSurveys = new DerivedSurveys(worker, signer, surveys);
         this.preparations = new Preparations(worker, host, surveys, syncing);
         this.downloads = new Downloads(worker, host);
+        this.boundDatasets = new BoundDatasets(worker, host);
     }
 
     @Override
@@ -180,7 +186,9 @@ public final class SiteFiles extends FileServiceGrpc.FileServiceImplBase {
         var reply = (ServerCallStreamObserver<DownloadPiece>) observer;
         DownloadCall call;
         try {
-            call = downloads.open(request, reply);
+            call = request.hasCopiedPart()
+                    ? boundDatasets.download(request.getCopiedPart(), reply)
+                    : downloads.open(request, reply);
         } catch (IOException | RuntimeException failure) {
             reply.onError(Statuses.of(failure));
             return;

@@ -13,12 +13,14 @@ import io.grpc.Status;
 import io.grpc.StatusException;
 import io.grpc.netty.shaded.io.grpc.netty.NettyServerBuilder;
 import io.grpc.stub.StreamObserver;
+import io.quorate.protocol.model.ClientRole;
 import io.quorate.protocol.model.Digests;
 import io.quorate.protocol.model.Ed25519;
 import io.quorate.protocol.model.Federation;
 import io.quorate.protocol.model.Manifests;
 import io.quorate.protocol.model.Names;
 import io.quorate.protocol.model.Notary;
+import io.quorate.protocol.wire.BindDataset;
 import io.quorate.protocol.wire.Decision;
 import io.quorate.protocol.wire.EngineCommand;
 import io.quorate.protocol.wire.EngineEvent;
@@ -28,6 +30,7 @@ import io.quorate.protocol.wire.Part;
 import io.quorate.protocol.wire.PrepareFiles;
 import io.quorate.protocol.wire.Proposal;
 import io.quorate.protocol.wire.Purge;
+import io.quorate.protocol.wire.Request;
 import io.quorate.protocol.wire.StoreCommand;
 import io.quorate.protocol.wire.StoreEvent;
 import io.quorate.protocol.wire.StoredItem;
@@ -39,6 +42,7 @@ import io.quorate.store.Store;
 import io.quorate.store.StoreKey;
 import io.quorate.store.StorePaths;
 import io.quorate.transport.wire.BlobDigests;
+import io.quorate.transport.wire.CopiedPart;
 import io.quorate.transport.wire.DatasetFile;
 import io.quorate.transport.wire.DownloadRequest;
 import io.quorate.transport.wire.FileServiceGrpc;
@@ -86,6 +90,7 @@ class SiteFilesTest implements SiteFiles.Host {
     @TempDir
     Path folder;
 
+    private volatile ClientRole role = ClientRole.SUBMIT;
     private Store store;
     private StoreWorker worker;
     private Server server;
@@ -138,6 +143,28 @@ class SiteFilesTest implements SiteFiles.Host {
         assertThat(blocking().missingBlobs(asked).getDigestsList()).isEmpty();
         assertThat(store.inputs().list(StorePaths.uploadRoot(digest))).hasSize(40);
         assertThat(download(DownloadRequest.newBuilder().setBlob(digest))).isEqualTo(manifest);
+    }
+
+    @Test
+    void aCopyOfAJobsOutputIsServedOnlyIntactAndOnlyToAClientThatMaySubmit() throws Exception {
+        ByteString digest = put(fileOf("part-r-00000"));
+        bind(BindDataset.newBuilder()
+                .setName("totals")
+                .setManifestDigest(digest)
+                .setFromJob("job"));
+        bind(BindDataset.newBuilder().setName("night").setManifestDigest(digest));
+        DownloadRequest.Builder request = DownloadRequest.newBuilder()
+                .setCopiedPart(CopiedPart.newBuilder().setDataset("totals"));
+        assertThat(download(request).toStringUtf8()).isEqualTo("part-r-00000");
+        assertFails(
+                () -> download(DownloadRequest.newBuilder()
+                        .setCopiedPart(CopiedPart.newBuilder().setDataset("night"))),
+                Status.Code.INVALID_ARGUMENT);
+
+        TestSite.flipBit(folder.resolve(StorePaths.uploadRoot(digest)).resolve("part-r-00000"), 0);
+        assertFails(() -> download(request), Status.Code.DATA_LOSS);
+        role = ClientRole.READ;
+        assertFails(() -> download(request), Status.Code.PERMISSION_DENIED);
     }
 
     @Test
@@ -355,6 +382,11 @@ class SiteFilesTest implements SiteFiles.Host {
     }
 
     @Override
+    public ClientRole callerRole() {
+        return role;
+    }
+
+    @Override
     public CompletableFuture<?> blobStored(ByteString digest) {
         return CompletableFuture.completedFuture(storedBlobs.add(digest));
     }
@@ -371,6 +403,28 @@ class SiteFilesTest implements SiteFiles.Host {
         CompletableFuture<EngineEvent> answer = new CompletableFuture<>();
         preparations.add(answer);
         return answer;
+    }
+
+    /** Takes files from {@link #fileOf}, in order. Returns the manifest's digest. */
+    private ByteString put(ManifestFile... files) throws Exception {
+        ByteString digest = store.blobs().put(Manifests.of(List.of(files)).toByteString());
+        upload(IntStream.range(0, files.length)
+                .mapToObj(file -> filePiece(digest, file, files[file].getPath()))
+                .toList());
+        return digest;
+    }
+
+    private void bind(BindDataset.Builder dataset) {
+        dataset.setRoot(StorePaths.uploadRoot(dataset.getManifestDigest()));
+        Proposal.Builder binding = Proposal.newBuilder();
+        binding.getDatasetBuilder()
+                .getRequestBuilder()
+                .setPayload(Request.newBuilder().setBindDataset(dataset).build().toByteString());
+        decisions.put(
+                Names.DATASET + dataset.getName(),
+                Decision.newBuilder()
+                        .setProposal(binding.build().toByteString())
+                        .build());
     }
 
     /** A file that holds its own path. */

@@ -1,0 +1,56 @@
+package io.quorate.client;
+
+import io.quorate.protocol.wire.BindDataset;
+import io.quorate.protocol.wire.Manifest;
+import io.quorate.protocol.wire.Receipt;
+import io.quorate.transport.wire.CopiedPart;
+import io.quorate.transport.wire.DownloadRequest;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+
+/** A dataset that is said to be a copy of a job's output. That is only its client's word, so the receipt decides. */
+record JobCopy(BindDataset dataset, Manifest manifest, Outcome outcome, Receipt receipt) {
+
+    /** Fetches the job's parts from the dataset's holders. */
+    LocalDataset fetch(Sites sites, Path folder) {
+        SortedMap<String, Long> lengths = new TreeMap<>();
+        for (int index = 0; index < outcome.parts().size(); index++) {
+            lengths.put(ResultFolder.partName(index), outcome.parts().get(index).getLengthBytes());
+        }
+        if (!lengths.equals(Datasets.lengthsIn(manifest))) {
+            throw conflict();
+        }
+        Map<String, Integer> positions = new HashMap<>();
+        manifest.getFilesList().forEach(file -> positions.put(file.getPath(), positions.size()));
+        try (FolderLock unused = FolderLock.take(folder)) {
+            ResultFolder.prepare(sites.notary(), folder, outcome);
+            new PartFetcher(sites, outcome, folder, index -> request(positions.get(ResultFolder.partName(index))))
+                    .fetchAll();
+            ResultFolder.complete(folder, receipt);
+        } catch (IOException e) {
+            throw QuorateException.refused("write to " + folder, e);
+        } catch (QuorateException failure) {
+            // A correct site is among those that served other bytes, and it serves only the manifest's.
+            throw failure.kind() == QuorateException.Kind.UNVERIFIED ? conflict() : failure;
+        }
+        return LocalDataset.ofResult(folder, outcome);
+    }
+
+    private DownloadRequest request(int file) {
+        return DownloadRequest.newBuilder()
+                .setCopiedPart(
+                        CopiedPart.newBuilder().setDataset(dataset.getName()).setFile(file))
+                .build();
+    }
+
+    private QuorateException conflict() {
+        return new QuorateException(
+                QuorateException.Kind.CONFLICT,
+                "dataset " + dataset.getName() + " is bound to other files than the output of job "
+                        + outcome.job().getId() + "; do not use it as that output");
+    }
+}

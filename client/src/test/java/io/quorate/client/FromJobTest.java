@@ -1,0 +1,59 @@
+package io.quorate.client;
+
+import static io.quorate.client.QuorateException.Kind.CONFLICT;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import io.quorate.protocol.evidence.Requests;
+import io.quorate.protocol.wire.Proposal;
+import io.quorate.protocol.wire.Request;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class FromJobTest extends WithFakeSites {
+
+    @BeforeEach
+    void commit() {
+        federation.commit("job", "first\n", "second\n");
+    }
+
+    @Test
+    void aRepeatRefillsASiteAfterTheOutputWasRemovedThoughAHolderLies() {
+        federation.client().datasetFromJob("totals", "job", AMPLE);
+        removeOutput();
+        federation.site("b").roots.clear();
+        liar.contents.replaceAll((digest, bytes) -> ByteString.copyFromUtf8("forged"));
+
+        assertThat(federation.client().datasetFromJob("totals", "job", AMPLE).holders())
+                .containsExactly("a", "b", "c", "d");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"forged\n", "longer than the part\n"})
+    void otherFilesThatAClientCalledTheJobsOutputAreNotTakenForIt(String second) throws IOException {
+        Path files = Files.createDirectory(folder.resolve("forged"));
+        Files.writeString(files.resolve("part-r-00000"), "first\n");
+        Files.writeString(files.resolve("part-r-00001"), second);
+        federation.client().put("totals", files, AMPLE);
+        Proposal.Builder binding = federation.register.get("dataset/totals").toBuilder();
+        Request labelled = Request.newBuilder()
+                .setBindDataset(
+                        Requests.datasetOf(binding.getDataset()).toBuilder().setFromJob("job"))
+                .build();
+        binding.getDatasetBuilder().setRequest(federation.signer("client").sign(labelled));
+        federation.register.put(binding.getName(), binding.build());
+        removeOutput();
+
+        assertFails(CONFLICT, "other files", () -> federation.client().datasetFromJob("totals", "job", AMPLE));
+    }
+
+    private void removeOutput() {
+        federation.client().removeOutput("job");
+        federation.sites.values().forEach(site -> site.parts.clear());
+    }
+}
