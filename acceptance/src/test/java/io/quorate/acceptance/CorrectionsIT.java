@@ -71,6 +71,33 @@ class CorrectionsIT {
     }
 
     @Test
+    void aChainOfCorrectionsIsRefilledAfterItsEarlierLinksWereRemoved() throws IOException {
+        Map<String, String> earlier = Map.of("link-0", "zero\n", "link-1", "one\n", "link-2", "two\n");
+        lab.put("link-0", Map.of("link-0", "zero\n"));
+        String derive = "dataset derive link-%s --from link-%s --put %s --json";
+        String root = "";
+        for (int link = 1; link <= 2; link++) {
+            String name = "link-" + link;
+            Path folder = lab.write(name, Map.of(name, earlier.get(name)));
+            String own = lab.run(derive, link, link - 1, folder)
+                    .expect(0)
+                    .json()
+                    .get("root")
+                    .getAsString();
+            root = link == 1 ? own : root;
+        }
+        Path last = lab.write("link-3", Map.of("link-3", "three\n"));
+        lab.run(derive, 3, 2, last).expect(0);
+        earlier.keySet().forEach(name -> lab.run("dataset rm %s", name).expect(0));
+        Files.delete(STORES.get("d").resolve(root).resolve("link-1"));
+
+        assertThat(lab.run(derive, 3, 2, last).expect(4).err()).contains("the refill is not complete", "site d");
+        lab.put("links-again", earlier);
+        assertThat(strings(lab.run(derive, 3, 2, last).expect(0).json(), "holders"))
+                .containsExactly("a", "b", "c", "d");
+    }
+
+    @Test
     void aSiteSignsForACorrectionOnlyIfItHasTheFilesOfTheBase() throws IOException {
         lab.run("lab deliver %s changing", lab.write("changing", Map.of("one", "one\n", "two", "two\n")))
                 .expect(0);

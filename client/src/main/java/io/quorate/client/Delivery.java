@@ -3,6 +3,7 @@ package io.quorate.client;
 import io.grpc.Deadline;
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
+import io.quorate.protocol.model.Manifests;
 import io.quorate.transport.wire.DatasetFile;
 import io.quorate.transport.wire.MissingFilesRequest;
 import io.quorate.transport.wire.UploadPiece;
@@ -10,6 +11,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 
 /**
  * Brings a local dataset to the sites. Each is sent only the files that it lacks, so a {@code put} that was
@@ -31,6 +33,29 @@ final class Delivery {
     /** To all sites together. */
     long sentBytes() {
         return sentBytes.get();
+    }
+
+    /** The same as {@link #to}, for a dataset that is bound. A site may then restore its base's files from other uploads. */
+    Surveys.Survey refill(Site site, String dataset, Consumer<String> withoutBase) {
+        try {
+            return to(site);
+        } catch (StatusRuntimeException e) {
+            if (!lacksBase(e)) {
+                throw e;
+            }
+        }
+        withoutBase.accept(site.name());
+        site.files()
+                .missingFiles(MissingFilesRequest.newBuilder()
+                        .setManifestDigest(local.manifestDigest())
+                        .setRefillBaseOf(dataset)
+                        .build());
+        return to(site);
+    }
+
+    private boolean lacksBase(StatusRuntimeException failure) {
+        return failure.getStatus().getCode() == Status.Code.NOT_FOUND
+                && !Manifests.baseRoots(local.manifest()).isEmpty();
     }
 
     /** Ends with the site's word on what it holds then. */

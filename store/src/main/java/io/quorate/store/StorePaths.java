@@ -33,6 +33,11 @@ public final class StorePaths {
         return root.startsWith(UPLOADS + "/");
     }
 
+    /** The inverse of {@link #uploadRoot}. */
+    public static ByteString manifestOfUpload(String root) {
+        return ByteString.fromHex(root.substring(UPLOADS.length() + 1));
+    }
+
     /** A dataset's root may be any folder whose files the site itself never deletes behind its back. */
     public static String checkRoot(String root) {
         List<String> names = Splitter.on('/').splitToList(checkRelative(root));

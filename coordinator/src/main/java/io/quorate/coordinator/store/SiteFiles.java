@@ -128,6 +128,9 @@ public final class SiteFiles extends FileServiceGrpc.FileServiceImplBase {
         worker.uploads().touch(StorePaths.blob(digest));
         worker.uploads().enter(root);
         try {
+            if (!request.getRefillBaseOf().isEmpty()) {
+                boundDatasets.refillBase(request.getRefillBaseOf(), reserve);
+            }
             MissingFiles files = new MissingFiles(worker.store(), digest, worker.manifests());
             return request.getJobId().isEmpty() ? files.find() : files.findAfterCopying(request.getJobId(), reserve);
         } catch (FileNotFoundException | WrongBytesException | InvalidProtocolBufferException noManifest) {

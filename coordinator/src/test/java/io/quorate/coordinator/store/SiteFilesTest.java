@@ -46,6 +46,7 @@ import io.quorate.transport.wire.CopiedPart;
 import io.quorate.transport.wire.DatasetFile;
 import io.quorate.transport.wire.DownloadRequest;
 import io.quorate.transport.wire.FileServiceGrpc;
+import io.quorate.transport.wire.MissingFilesRequest;
 import io.quorate.transport.wire.PartOfJob;
 import io.quorate.transport.wire.SurveyReply;
 import io.quorate.transport.wire.SurveyRequest;
@@ -69,6 +70,7 @@ import java.util.concurrent.Future;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -165,6 +167,35 @@ class SiteFilesTest implements SiteFiles.Host {
         assertFails(() -> download(request), Status.Code.DATA_LOSS);
         role = ClientRole.READ;
         assertFails(() -> download(request), Status.Code.PERMISSION_DENIED);
+    }
+
+    @Test
+    void theFilesOfEveryAncestorOfABoundDatasetAreRestoredFromAnyUploadWithTheSameBytes() throws Exception {
+        List<ManifestFile> files = Stream.of("f0", "f1", "f2", "f3")
+                .map(name -> fileOf(name).toBuilder()
+                        .setRoot(StorePaths.uploadRoot(Digests.sha256(ByteString.copyFromUtf8(name))))
+                        .build())
+                .toList();
+        ByteString derived = store.blobs().put(Manifests.of(files).toByteString());
+        put(fileOf("f0"), fileOf("f1"));
+        put(fileOf("f2"));
+        ByteString rotten = put(fileOf("f2"), fileOf("f3"));
+        TestSite.flipBit(folder.resolve(StorePaths.uploadRoot(rotten)).resolve("f3"), 0);
+        Path damaged =
+                Files.createDirectories(folder.resolve(files.get(1).getRoot())).resolve("f1");
+        Files.writeString(damaged, "xx");
+        MissingFilesRequest request = MissingFilesRequest.newBuilder()
+                .setManifestDigest(derived)
+                .setRefillBaseOf("corrected")
+                .build();
+        assertFails(() -> blocking().missingFiles(request), Status.Code.UNAVAILABLE);
+        assertThat(damaged).hasContent("xx");
+
+        bind(BindDataset.newBuilder().setName("corrected").setManifestDigest(derived));
+        assertThat(blocking().missingFiles(request).getFiles().toByteArray()).containsExactly(0b1000);
+        assertThat(files.subList(0, 3))
+                .allSatisfy(file -> assertThat(folder.resolve(file.getRoot()).resolve(file.getPath()))
+                        .hasContent(file.getPath()));
     }
 
     @Test
