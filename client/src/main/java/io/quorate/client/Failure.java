@@ -23,6 +23,8 @@ public record Failure(String summary, List<Account> accounts) {
             case FAILURE_KIND_HANG -> "hung";
             case FAILURE_KIND_DEAD_JVM -> "killed its process";
             case FAILURE_KIND_OUT_OF_MEMORY -> "ran out of memory";
+            case FAILURE_KIND_INPUT_REMOVED ->
+                "could not begin, because the dataset was removed before the job was bound, and is gone";
             default -> "threw an exception";
         };
         List<Account> accounts = Claims.group(statements).entrySet().stream()

@@ -202,6 +202,8 @@ record JobSummary(
                         case FAILURE_KIND_HANG -> " hung";
                         case FAILURE_KIND_DEAD_JVM -> " killed its JVM";
                         case FAILURE_KIND_OUT_OF_MEMORY -> " ran out of memory";
+                        case FAILURE_KIND_INPUT_REMOVED ->
+                            " could not begin, because the dataset was removed before the job was bound, and is gone";
                         default -> " threw an exception";
                     };
                     return stripes.describe(failure.getTask()) + how + " at sites "

@@ -104,7 +104,8 @@ final class StoreCommands {
         }
         for (ByteString file : unused) {
             if (!uploads.stands(order)) {
-                return false;
+                // The core must hear that an upload is gone. The remaining indexes become leftovers.
+                return purge.getDeleteUpload();
             }
             store.inputs().deleteIndexAndRepairs(file);
         }

@@ -227,6 +227,11 @@ public final class Custody {
         return job(jobId).flatMap(job -> inputs.of(job).loss());
     }
 
+    /** Whether the store has carried out the dataset's purge, in this life or an earlier one. */
+    public boolean hasPurged(String dataset) {
+        return inputs.hasPurged(dataset);
+    }
+
     /** What a person can do while the site {@link #cannotServe} the job. */
     public Optional<String> inputRemedy(String jobId) {
         return job(jobId)

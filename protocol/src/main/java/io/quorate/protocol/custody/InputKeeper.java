@@ -51,6 +51,10 @@ final class InputKeeper {
         return Optional.ofNullable(inputs.get(name));
     }
 
+    boolean hasPurged(String name) {
+        return purged.contains(name);
+    }
+
     HeldInput of(Job job) {
         return inputs.get(job.dataset().name());
     }
@@ -157,16 +161,24 @@ final class InputKeeper {
             this.input = input;
         }
 
-        /** A site that is cut off may have learned of the removal, and not of a dataset that was derived before it. */
+        /** A site that is cut off may have learned of the removal, and not of a job or a derived dataset that came before it. */
         private boolean mayBeWanted(Dataset dataset) {
             boolean informed = wasInTouch && site.isInTouch();
             wasInTouch = site.isInTouch();
             return !informed
                     || site.nowMillis() < promisedUntilMillis.getOrDefault(dataset.root(), Long.MIN_VALUE)
-                    || site.host().undecidedValues().stream()
-                            .filter(Proposal::hasDataset)
-                            .anyMatch(value -> Requests.rootsOf(Requests.datasetOf(value.getDataset()))
-                                    .contains(dataset.root()));
+                    || site.host().undecidedValues().stream().anyMatch(value -> needs(value, dataset));
+        }
+
+        private static boolean needs(Proposal value, Dataset dataset) {
+            return value.hasJob()
+                    ? Requests.submitOf(value.getJob())
+                            .getSpecification()
+                            .getDataset()
+                            .equals(dataset.name())
+                    : value.hasDataset()
+                            && Requests.rootsOf(Requests.datasetOf(value.getDataset()))
+                                    .contains(dataset.root());
         }
 
         private void purge() {
@@ -174,7 +186,7 @@ final class InputKeeper {
             if (dataset.isNeeded()) {
                 return;
             }
-            if (dataset.isUploaded() && mayBeWanted(dataset)) {
+            if (mayBeWanted(dataset)) {
                 timer.after(retries.nextMillis());
                 return;
             }

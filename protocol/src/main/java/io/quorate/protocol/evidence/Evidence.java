@@ -38,7 +38,7 @@ public final class Evidence {
     /** How many sites must vouch for a failure. One liar and one weak site could claim a hang or a dead JVM. */
     public static int witnessesFor(FailureKind kind, Federation federation) {
         return switch (kind) {
-            case FAILURE_KIND_EXCEPTION, FAILURE_KIND_EXIT_CODE -> federation.witnesses();
+            case FAILURE_KIND_EXCEPTION, FAILURE_KIND_EXIT_CODE, FAILURE_KIND_INPUT_REMOVED -> federation.witnesses();
             default -> federation.correctMajority();
         };
     }

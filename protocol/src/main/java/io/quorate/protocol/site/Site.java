@@ -361,6 +361,11 @@ public final class Site implements SiteCore {
         }
 
         @Override
+        public boolean hasPurged(String dataset) {
+            return custody.hasPurged(dataset);
+        }
+
+        @Override
         public long inputBytes(String jobId) {
             return Requests.datasetOf(basisOf(Names.JOB + jobId).getDataset()).getTotalBytes();
         }

@@ -45,6 +45,7 @@ public final class Jobs {
     private final EarlyMessages early = new EarlyMessages();
     private final JobQueue queue;
     private final QueueLimits limits;
+    private final LateJobs late;
 
     /** Of the jobs that are bound and have no outcome, by ID. */
     private final Map<String, Long> specificationBytes = new HashMap<>();
@@ -59,6 +60,9 @@ public final class Jobs {
 
         /** What a person can do about that. */
         Optional<String> inputRemedy(String jobId);
+
+        /** Whether this site has purged the dataset, which it does only when it knows of no job that needs it. */
+        boolean hasPurged(String dataset);
 
         long inputBytes(String jobId);
 
@@ -83,6 +87,7 @@ public final class Jobs {
         this.context = context;
         this.limits = limits;
         queue = new JobQueue(context.federation().witnesses(), limits);
+        late = new LateJobs(context, host);
         history = new History(context.archive());
         site = new Surroundings(context, presence, trust, history, host);
         votes = new Recovered(
@@ -101,6 +106,7 @@ public final class Jobs {
         List<BoundJob> stripes = BoundJob.stripesOf(binding, context.federation());
         OpenJob command = EngineCommands.toOpen(Requests.submitOf(binding), dataset);
         BoundJob bound = stripes.get(0);
+        late.bound(bound.id(), bound.specification());
         specificationBytes.put(bound.id(), Requests.heapBytesOf(bound.specification()));
         if (!recoveredVotes(bound.id()).isEmpty()
                 || (bound.deadlineMillis() > 0
@@ -167,6 +173,7 @@ public final class Jobs {
         recoveredVotes(bound.id()).clear();
         queue.remove(bound.id());
         specificationBytes.remove(bound.id());
+        late.ended(bound.id());
         job.ifPresent(ended -> ended.keepOutputs(outcome.hasCommitted(), binding));
         context.outbox().erase(VoteLog.prefixOf(bound.id()));
         context.outbox()
@@ -193,7 +200,9 @@ public final class Jobs {
     }
 
     public void onMessage(String from, VotingMessage message, long nowMillis) {
-        if (isOpen(message.getJobId())) {
+        if (message.hasInputRemoved()) {
+            late.onStatement(message.getJobId(), message.getInputRemoved());
+        } else if (isOpen(message.getJobId())) {
             open.get(message.getJobId()).onMessage(from, message, nowMillis);
         } else if (!hasEnded(message.getJobId())) {
             early.keep(from, message);
@@ -242,6 +251,7 @@ public final class Jobs {
     }
 
     public void advance(long nowMillis, boolean engineAttached) {
+        late.advance(nowMillis);
         if (!queue.ids().isEmpty()) {
             List<Job> placed = jobsWithAPlace();
             queue.takeDue(limits.running() - placed.size(), roomForTasks(placed))

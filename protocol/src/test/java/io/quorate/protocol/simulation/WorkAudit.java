@@ -13,9 +13,11 @@ import com.google.common.collect.SetMultimap;
 import com.google.protobuf.ByteString;
 import io.quorate.protocol.model.Digests;
 import io.quorate.protocol.model.Hasher;
+import io.quorate.protocol.model.Names;
 import io.quorate.protocol.model.Stripes;
 import io.quorate.protocol.model.TaskLayout;
 import io.quorate.protocol.wire.Attempt;
+import io.quorate.protocol.wire.FailureKind;
 import io.quorate.protocol.wire.FailureStatement;
 import io.quorate.protocol.wire.JobResult;
 import io.quorate.protocol.wire.ResultStatement;
@@ -182,7 +184,22 @@ final class WorkAudit {
     }
 
     void stated(Node node, FailureStatement statement) {
-        requireRepeatedFailure(node, statement.getTask(), statement.getDigest());
+        if (statement.getKind() == FailureKind.FAILURE_KIND_INPUT_REMOVED) {
+            requireBoundAfterRemoval();
+        } else {
+            requireRepeatedFailure(node, statement.getTask(), statement.getDigest());
+        }
+    }
+
+    private void requireBoundAfterRemoval() {
+        String removal = Names.REMOVAL + job.specification().getDataset();
+        Oracle oracle = world.oracle();
+        require(
+                oracle.valueOf(removal).isPresent()
+                        && oracle.boundAtMillis(removal) < oracle.boundAtMillis(Names.JOB + job.id()),
+                NO_FALSE_FAILURE,
+                "%s was bound before its dataset was removed, and is said to have come too late",
+                job.id());
     }
 
     private void requireRepeatedFailure(Node node, int task, ByteString digest) {
@@ -224,6 +241,10 @@ final class WorkAudit {
     }
 
     void failed(FailureStatement statement) {
+        if (statement.getKind() == FailureKind.FAILURE_KIND_INPUT_REMOVED) {
+            requireBoundAfterRemoval();
+            return;
+        }
         require(
                 statement.getTask() == job.failingTask() && statement.getKind() == job.failure(),
                 NO_FALSE_FAILURE,

@@ -1,0 +1,58 @@
+package io.quorate.protocol.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.quorate.protocol.model.Names;
+import io.quorate.protocol.wire.JobBinding;
+import io.quorate.protocol.wire.Proposal;
+import io.quorate.protocol.wire.Request;
+import io.quorate.protocol.wire.Signed;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class RemovedInputScenarioTest {
+    private final Scenario scenario = new Scenario();
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aJobThatACutOffSiteTookFailsOnceTheOthersHaveDeletedItsInput(boolean withMoreFaults) {
+        FakeJob job = scenario.job("late");
+        scenario.world.define(job);
+        scenario.world.nodes().forEach(node -> node.upload(job.specification().getCodeDigest()));
+        scenario.world.network().cut(scenario.site("a"));
+        Signed request = scenario.world
+                .keys()
+                .sign(
+                        Keys.CLIENT,
+                        Request.newBuilder().setSubmitJob(job.request()).build());
+        scenario.site("a")
+                .offer(Proposal.newBuilder()
+                        .setName(Names.JOB + job.id())
+                        .setJob(JobBinding.newBuilder().setRequest(request))
+                        .build());
+        scenario.world.client().remove(scenario.dataset);
+        scenario.pass(60_000);
+        List.of("b", "c", "d")
+                .forEach(site -> scenario.site(site).store().input().wipe());
+        if (withMoreFaults) {
+            scenario.site("c").crash();
+            scenario.site("c").start();
+            scenario.await(scenario.site("c")::isCaughtUp);
+            scenario.site("b").crash();
+        }
+        scenario.world.network().reconnect(scenario.site("a"));
+
+        assertThat(scenario.outcome(job).hasFailed()).isTrue();
+    }
+
+    @Test
+    void aJobThatWasBoundFirstOutlivesTheRemovalThoughASiteLacksItsInput() {
+        scenario.site("d").store().input().wipe();
+        FakeJob job = scenario.submit(scenario.job("early").taking(7_000));
+        scenario.pass(1_000);
+        scenario.world.client().remove(scenario.dataset);
+        scenario.awaitCommit(job);
+    }
+}
