@@ -41,8 +41,8 @@ final class JobRunner {
         Blame blame = context.task.blame();
         InputFiles files = new InputFiles(dataset, context.task);
         LineReader lines = new LineReader(
-                dataset, plan.longestLineBytes(), context.task.workspace().inputBuffer());
-        AdapterRun adapter = new AdapterRun(context, place);
+                dataset, plan.longestLineBytes(), context.task.workspace().inputBuffer(), plan.raw());
+        AdapterRun adapter = new AdapterRun(context, place, Optional.of(dataset));
         run(plan.mapper(), context, mapper -> {
             for (Split split : splits) {
                 String path = dataset.path(split.file());
@@ -56,8 +56,12 @@ final class JobRunner {
                 FileFormat format = plan.raw() ? FileFormat.TEXT : blame.call(() -> files.formatOf(split.file()));
                 if (!format.isDecoded()) {
                     blame.run(() -> format.requireText(path));
-                    lines.open(split);
-                    mapLines(mapper, lines, context);
+                    try {
+                        lines.open(split);
+                        mapLines(mapper, lines, context);
+                    } catch (UnreadableInputException e) {
+                        throw blame.onJob(e, "");
+                    }
                 } else if (split.offsetBytes() == 0) {
                     try (DecodedFile content = files.decode(split.file())) {
                         content.format().requireText(path);
@@ -86,7 +90,7 @@ final class JobRunner {
             throws IOException, JobFailure {
         run(reducers, context, reducer -> {
             if (reducer instanceof PartitionReducer whole) {
-                AdapterRun adapter = new AdapterRun(context, place);
+                AdapterRun adapter = new AdapterRun(context, place, Optional.empty());
                 context.task.blame().run(() -> whole.reducePartition(adapter.open(input), adapter));
             } else {
                 reduceKeys(reducer, input, context);

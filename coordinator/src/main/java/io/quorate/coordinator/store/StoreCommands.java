@@ -14,6 +14,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Supplier;
+import java.util.concurrent.Executor;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -28,12 +29,13 @@ final class StoreCommands {
     private final ItemWriter writer;
     private final Tidying tidying;
 
-    StoreCommands(Store store, ManifestCache manifests, UploadGuard uploads) {
+    /** @param verifying checks a part while a peer reads it */
+    StoreCommands(Store store, ManifestCache manifests, UploadGuard uploads, Executor verifying) {
         this.store = store;
         this.uploads = uploads;
         this.tidying = new Tidying(store, uploads, System::nanoTime);
         this.inputChecker = new InputChecker(store, manifests);
-        this.reader = new ItemReader(store, manifests);
+        this.reader = new ItemReader(store, manifests, verifying);
         this.writer = new ItemWriter(store, manifests);
     }
 

@@ -15,6 +15,7 @@ import io.quorate.protocol.wire.EngineCommand;
 import io.quorate.protocol.wire.ManifestFile;
 import io.quorate.protocol.wire.Part;
 import io.quorate.protocol.wire.Proposal;
+import io.quorate.protocol.wire.Signed;
 import io.quorate.protocol.wire.StoreCommand;
 import io.quorate.protocol.wire.StoreEvent;
 import io.quorate.protocol.wire.Surveyed;
@@ -30,6 +31,7 @@ import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -90,7 +92,7 @@ final class TestSite implements Custody.Host {
         outbox = new Outbox();
         waitingPurges.clear();
         guard = new UploadGuard(() -> federation.nowMillis * 1_000_000);
-        commands = new StoreCommands(store, new ManifestCache(store.blobs()), guard);
+        commands = new StoreCommands(store, new ManifestCache(store.blobs()), guard, Runnable::run);
         Notary notary = TestFederation.NOTARY;
         Context context = new Context(
                 name,
@@ -239,6 +241,21 @@ final class TestSite implements Custody.Host {
     @Override
     public void inputRepaired(String jobId) {
         repairedJobs.add(jobId);
+    }
+
+    @Override
+    public List<Signed> statementsOn(String jobId) {
+        return List.of();
+    }
+
+    @Override
+    public long stripesVotedToTheEnd(String jobId) {
+        return 0;
+    }
+
+    @Override
+    public boolean recomputeSigned(String jobId, BitSet parts) {
+        return false;
     }
 
     @Override

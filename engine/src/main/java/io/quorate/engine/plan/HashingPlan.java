@@ -1,5 +1,6 @@
 package io.quorate.engine.plan;
 
+import com.google.protobuf.ByteString;
 import io.quorate.engine.model.HashingResult;
 import io.quorate.engine.model.HashingStep;
 import io.quorate.engine.model.HashingStep.Range;
@@ -9,6 +10,7 @@ import io.quorate.protocol.wire.SurveyFiles;
 import io.quorate.protocol.wire.Surveyed;
 import io.quorate.store.ChunkSums;
 import io.quorate.store.HashMemory;
+import io.quorate.store.Stamp;
 import io.quorate.store.StoredFile;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -28,23 +30,29 @@ public final class HashingPlan {
     private static final long BYTES_PER_FILE = 2 << 20;
 
     private final String root;
-    private final boolean onlyNewFiles;
+    private final long requestNumber;
     private final Consumer<Surveyed> answer;
     private final Deque<HashingStep> steps = new ArrayDeque<>();
     private final List<ManifestFile> hashed = new ArrayList<>();
     /** By path and offset, for the files that are partly hashed. */
     private final Map<String, SortedMap<Long, ChunkSums>> ranges = new HashMap<>();
 
+    /** By path, as listed, of the files that are to be read. */
+    private final Map<String, Stamp> expected = new HashMap<>();
+
+    /** By path, of the files whose digests may be remembered. */
     private final Map<String, String> stamps = new HashMap<>();
+
+    private ByteString listingDigest = ByteString.EMPTY;
     private long rememberedBytes;
     private int files;
     private boolean answered;
 
     public HashingPlan(SurveyFiles request, Consumer<Surveyed> answer) {
         this.root = request.getRoot();
-        this.onlyNewFiles = request.getOnlyNewFiles();
+        this.requestNumber = request.getRequest();
         this.answer = answer;
-        steps.add(new HashingStep.ListFiles(root, onlyNewFiles));
+        steps.add(new HashingStep.ListFiles(root, request.getOnlyNewFiles()));
     }
 
     public boolean isAnswered() {
@@ -71,6 +79,7 @@ public final class HashingPlan {
         } else if (report instanceof HashingResult.ManifestStored stored) {
             finish(Surveyed.newBuilder()
                     .setManifestDigest(stored.digest())
+                    .setListingDigest(listingDigest)
                     .setFiles(files)
                     .setRememberedBytes(rememberedBytes)
                     .setTotalBytes(hashed.stream()
@@ -87,6 +96,7 @@ public final class HashingPlan {
             finish(Surveyed.newBuilder().setError("the store has no files under " + root));
             return;
         }
+        listingDigest = StoredFile.digestOf(listing.files());
         stamps.putAll(HashMemory.stampsOf(root, listing.files(), listing.epochMillis()));
         List<StoredFile> unknown = new ArrayList<>();
         for (StoredFile file : listing.files()) {
@@ -95,6 +105,7 @@ public final class HashingPlan {
                 rememberedBytes += file.lengthBytes();
             } else {
                 unknown.add(file);
+                expected.put(file.path(), Stamp.parse(file.stamp()));
             }
         }
         planHashing(unknown);
@@ -125,6 +136,7 @@ public final class HashingPlan {
     }
 
     private void hashed(HashingResult.Hashed some) {
+        some.stamps().forEach(this::compareWithListing);
         some.ranges().forEach((range, sums) -> {
             SortedMap<Long, ChunkSums> ofFile = ranges.computeIfAbsent(range.path(), path -> new TreeMap<>());
             ofFile.put(range.offsetBytes(), sums);
@@ -138,6 +150,17 @@ public final class HashingPlan {
         storeManifestIfComplete();
     }
 
+    /** A file can be replaced after it was listed, and be back before anyone lists it again. */
+    private void compareWithListing(String path, Stamp read) {
+        Stamp listed = expected.get(path);
+        if (!listed.isConfirmedBy(read)) {
+            stamps.remove(path);
+        }
+        if (listed.contradicts(read)) {
+            listingDigest = ByteString.EMPTY;
+        }
+    }
+
     private void storeManifestIfComplete() {
         if (hashed.size() == files) {
             steps.add(new HashingStep.StoreManifest(root, Manifests.of(hashed), stamps));
@@ -147,6 +170,6 @@ public final class HashingPlan {
     private void finish(Surveyed.Builder surveyed) {
         answered = true;
         steps.clear();
-        answer.accept(surveyed.setRoot(root).setOnlyNewFiles(onlyNewFiles).build());
+        answer.accept(surveyed.setRoot(root).setRequest(requestNumber).build());
     }
 }

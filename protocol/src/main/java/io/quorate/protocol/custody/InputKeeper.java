@@ -186,7 +186,7 @@ final class InputKeeper {
             if (dataset.isNeeded()) {
                 return;
             }
-            if (mayBeWanted(dataset)) {
+            if (dataset.backsUnconfirmedOutput() || mayBeWanted(dataset)) {
                 timer.after(retries.nextMillis());
                 return;
             }
