@@ -11,7 +11,7 @@ Without the output, the command fell back to `adopt`, which only hashes what eac
 
 ## The fix
 
-A site serves the files of a dataset that was made from a job, to a client that may submit. The repeat fetches the parts from there, checks them against the receipt as `get` does,
+A site serves the uploaded files of a bound dataset to a client that may submit. The repeat fetches the parts from there, checks them against the receipt as `get` does,
 and goes on like the first run. If the files are not the job's parts, it exits 3.
 
 ## The test

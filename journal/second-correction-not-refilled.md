@@ -11,15 +11,17 @@ The files that `c1` added lie under the digest of its own manifest, which names 
 
 ## The fix
 
-When a site lacks files of a bound dataset's base, the repeated `derive` has it copy them into place from any of its uploads with the same file digests. The bound manifest says
-where each belongs, so no ancestor's manifest is needed, and a client cannot overwrite another dataset with a manifest of its own making.
-If the site still lacks some, the command exits 4 and says so.
+The repeated `derive` fetches the uploaded files that a site lacks from the other sites, and sends them there. The bound manifest says where each belongs and what its bytes are,
+so no ancestor's manifest is needed, and a client cannot overwrite another dataset with a manifest of its own making.
+
+The first attempt had the site copy them from another upload, and exited 4 while it lacked any. But a client cannot tell a retry from a refill, so one site could then fail
+every retry. Now the command refills whatever a client can, and a site that still lacks the dataset is named in a warning, as after a `put`.
 
 ## The test
 
-`SiteFilesTest.theFilesOfEveryAncestorOfABoundDatasetAreRestoredFromAnyUploadWithTheSameBytes`, and `CorrectionsIT.aChainOfCorrectionsIsRefilledAfterItsEarlierLinksWereRemoved`.
+`SiteFilesTest.aFileGoesUnderAnAncestorsRootOnlyAsABindingSays`, and `CorrectionsIT.aChainOfCorrectionsIsRefilledAfterItsEarlierLinksWereRemoved`.
 
 ## What it costs
 
-The files lie twice at the site until the new name is removed. A client cannot tell a retry from a refill, so one site that lacks the base, or lies that it does,
-makes a repeated `derive` exit 4. The first `derive`, and jobs on the dataset, are not affected. `MissingFilesRequest` has a new field.
+The files cross the client's link twice. A site that has one with the right length and other bytes is sent all of the base's uploaded files.
+A client that may submit can now read uploaded files, as its jobs always could. `UploadPiece` has a new target.

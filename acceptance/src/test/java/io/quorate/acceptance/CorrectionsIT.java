@@ -72,7 +72,7 @@ class CorrectionsIT {
 
     @Test
     void aChainOfCorrectionsIsRefilledAfterItsEarlierLinksWereRemoved() throws IOException {
-        Map<String, String> earlier = Map.of("link-0", "zero\n", "link-1", "one\n", "link-2", "two\n");
+        Map<String, String> earlier = Map.of("link-0", "zero\n", "link-1", "one\n".repeat(50_000), "link-2", "two\n");
         lab.put("link-0", Map.of("link-0", "zero\n"));
         String derive = "dataset derive link-%s --from link-%s --put %s --json";
         String root = "";
@@ -89,10 +89,11 @@ class CorrectionsIT {
         Path last = lab.write("link-3", Map.of("link-3", "three\n"));
         lab.run(derive, 3, 2, last).expect(0);
         earlier.keySet().forEach(name -> lab.run("dataset rm %s", name).expect(0));
-        Files.delete(STORES.get("d").resolve(root).resolve("link-1"));
+        Files.delete(STORES.get("c").resolve(root).resolve("link-1"));
+        Path damaged = STORES.get("d").resolve(root).resolve("link-1");
+        Files.delete(damaged);
+        Files.writeString(damaged, "eno\n".repeat(50_000));
 
-        assertThat(lab.run(derive, 3, 2, last).expect(4).err()).contains("the refill is not complete", "site d");
-        lab.put("links-again", earlier);
         assertThat(strings(lab.run(derive, 3, 2, last).expect(0).json(), "holders"))
                 .containsExactly("a", "b", "c", "d");
     }

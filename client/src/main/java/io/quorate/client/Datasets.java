@@ -1,7 +1,6 @@
 package io.quorate.client;
 
 import com.google.common.collect.Iterables;
-import com.google.common.collect.Maps;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.ByteString;
 import io.grpc.Deadline;
@@ -31,8 +30,6 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
 
@@ -136,37 +133,23 @@ final class Datasets {
         request.setRoot(local.root())
                 .addAllBaseRoots(Manifests.baseRoots(local.manifest()))
                 .setFromJob(jobId.orElse(""));
-        Set<String> withoutBase = ConcurrentHashMap.newKeySet();
-        Holding holding = deliverAndBind(request, local, jobId, bound, withoutBase::add, deadline);
-        SortedMap<String, String> unfilled = Maps.filterKeys(holding.others(), withoutBase::contains);
-        if (!unfilled.isEmpty()) {
-            throw QuorateException.noAnswer(
-                    "dataset " + request.getName() + " is bound, and jobs can use it, but the refill is not complete ("
-                            + Claims.attributed(unfilled)
-                            + "). Put the files that a site lacks under any new name, or deliver them again if they were adopted; then repeat this");
-        }
+        Holding holding = deliverAndBind(request, local, jobId, bound, deadline);
         // A site keeps files that have no name only for a while, and its statement may be hours old by now.
         Deadline soon = Patience.after(sites.patience().answer()).minimum(deadline);
         return Delivery.isStillAt(sites, holding.holders(), local, soon)
                 ? holding
-                : deliverAndBind(request, local, jobId, true, site -> {}, deadline);
+                : deliverAndBind(request, local, jobId, true, deadline);
     }
 
-    /** @param withoutBase hears of each site that says at first that it lacks files of the dataset's base */
     private Holding deliverAndBind(
-            BindDataset.Builder request,
-            LocalDataset local,
-            Optional<String> jobId,
-            boolean bound,
-            Consumer<String> withoutBase,
-            Deadline deadline) {
+            BindDataset.Builder request, LocalDataset local, Optional<String> jobId, boolean bound, Deadline deadline) {
         Surveys surveys =
                 new Surveys(sites, local.root(), Manifests.baseRoots(local.manifest()), Surveys.Reading.EVERY_FILE);
         Delivery delivery = new Delivery(local, jobId, surveys);
         // The only point of putting a bound dataset is to refill the others, so that is waited for.
         LongSupplier refilled = bound ? delivery::sentBytes : () -> 0;
         Function<Site, Surveys.Survey> send =
-                bound ? site -> delivery.refill(site, request.getName(), withoutBase) : delivery::to;
+                bound ? site -> delivery.refill(sites, site, request.getName()) : delivery::to;
         Surveys.Agreement agreement = surveys.collectUploaded(send, refilled, "dataset " + request.getName(), deadline);
         if (!agreement.manifestDigest().equals(local.manifestDigest())) {
             throw QuorateException.refused(

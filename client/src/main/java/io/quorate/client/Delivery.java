@@ -3,7 +3,7 @@ package io.quorate.client;
 import io.grpc.Deadline;
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
-import io.quorate.protocol.model.Manifests;
+import io.quorate.protocol.evidence.RequestRules;
 import io.quorate.transport.wire.DatasetFile;
 import io.quorate.transport.wire.MissingFilesRequest;
 import io.quorate.transport.wire.UploadPiece;
@@ -11,7 +11,6 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.Consumer;
 
 /**
  * Brings a local dataset to the sites. Each is sent only the files that it lacks, so a {@code put} that was
@@ -35,32 +34,38 @@ final class Delivery {
         return sentBytes.get();
     }
 
-    /** The same as {@link #to}, for a dataset that is bound. A site may then restore its base's files from other uploads. */
-    Surveys.Survey refill(Site site, String dataset, Consumer<String> withoutBase) {
+    /** The same as {@link #to}, for a dataset that is bound. Uploaded files of its base come from the other sites. */
+    Surveys.Survey refill(Sites sites, Site site, String dataset) {
+        BitSet inherited = new BitSet();
+        for (int index = 0; index < local.manifest().getFilesCount(); index++) {
+            inherited.set(
+                    index,
+                    RequestRules.isUploadRoot(local.manifest().getFiles(index).getRoot()));
+        }
+        if (inherited.isEmpty()) {
+            return to(site);
+        }
+        Relay relay = new Relay(sites, dataset, local.manifest(), sentBytes::addAndGet);
+        BitSet missing = missingAt(site);
+        missing.and(inherited);
+        relay.to(site, missing);
+        inherited.andNot(missing);
         try {
             return to(site);
         } catch (StatusRuntimeException e) {
-            if (!lacksBase(e)) {
+            if (e.getStatus().getCode() != Status.Code.NOT_FOUND || inherited.isEmpty()) {
                 throw e;
             }
         }
-        withoutBase.accept(site.name());
-        site.files()
-                .missingFiles(MissingFilesRequest.newBuilder()
-                        .setManifestDigest(local.manifestDigest())
-                        .setRefillBaseOf(dataset)
-                        .build());
+        // One of those that have the right length may have other bytes.
+        relay.to(site, inherited);
         return to(site);
-    }
-
-    private boolean lacksBase(StatusRuntimeException failure) {
-        return failure.getStatus().getCode() == Status.Code.NOT_FOUND
-                && !Manifests.baseRoots(local.manifest()).isEmpty();
     }
 
     /** Ends with the site's word on what it holds then. */
     Surveys.Survey to(Site site) {
         BitSet missing = missingAt(site);
+        missing.and(allFiles());
         send(site, missing);
         BitSet kept = allFiles();
         kept.andNot(missing);
@@ -120,13 +125,11 @@ final class Delivery {
         MissingFilesRequest.Builder request =
                 MissingFilesRequest.newBuilder().setManifestDigest(local.manifestDigest());
         jobId.ifPresent(request::setJobId);
-        BitSet missing = BitSet.valueOf(
+        return BitSet.valueOf(
                 site.files().missingFiles(request.build()).getFiles().toByteArray());
-        missing.and(allFiles());
-        return missing;
     }
 
-    /** Those that a derived dataset has from its base are never sent. */
+    /** Those that a derived dataset has from its base are not on this machine. */
     private BitSet allFiles() {
         BitSet all = new BitSet();
         for (int index = 0; index < local.manifest().getFilesCount(); index++) {

@@ -3,7 +3,7 @@ package io.quorate.client;
 import io.quorate.protocol.wire.BindDataset;
 import io.quorate.protocol.wire.Manifest;
 import io.quorate.protocol.wire.Receipt;
-import io.quorate.transport.wire.CopiedPart;
+import io.quorate.transport.wire.BoundFile;
 import io.quorate.transport.wire.DownloadRequest;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -42,8 +42,8 @@ record JobCopy(BindDataset dataset, Manifest manifest, Outcome outcome, Receipt 
 
     private DownloadRequest request(int file) {
         return DownloadRequest.newBuilder()
-                .setCopiedPart(
-                        CopiedPart.newBuilder().setDataset(dataset.getName()).setFile(file))
+                .setBoundFile(
+                        BoundFile.newBuilder().setDataset(dataset.getName()).setFile(file))
                 .build();
     }
 

@@ -21,6 +21,7 @@ import java.util.Iterator;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.Supplier;
 
 /** One attempt to download one file from one site, into a temporary file of its own. */
 final class Transfer implements AutoCloseable {
@@ -31,7 +32,11 @@ final class Transfer implements AutoCloseable {
     private static final long HOPELESS_BYTES_PER_SECOND = 16 << 10;
 
     /** The bytes that are wanted. A manifest's length is not known in advance, so this is only a bound. */
-    record Wanted(DownloadRequest request, ByteString sha256, long maxBytes) {}
+    record Wanted(DownloadRequest request, ByteString digest, long maxBytes, Supplier<MessageDigest> algorithm) {
+        Wanted(DownloadRequest request, ByteString sha256, long maxBytes) {
+            this(request, sha256, maxBytes, Hasher::newSha256);
+        }
+    }
 
     sealed interface End {}
 
@@ -103,8 +108,8 @@ final class Transfer implements AutoCloseable {
     }
 
     private End receive(Site site, Wanted wanted) throws IOException {
-        MessageDigest sha256 = Hasher.newSha256();
-        OutputStream sink = new DigestOutputStream(Channels.newOutputStream(out), sha256);
+        MessageDigest digest = wanted.algorithm().get();
+        OutputStream sink = new DigestOutputStream(Channels.newOutputStream(out), digest);
         long length = 0;
         Iterator<DownloadPiece> pieces = site.files().download(wanted.request());
         while (pieces.hasNext()) {
@@ -119,7 +124,7 @@ final class Transfer implements AutoCloseable {
                 lastBytesNanos = System.nanoTime();
             }
         }
-        if (!ByteString.copyFrom(sha256.digest()).equals(wanted.sha256())) {
+        if (!ByteString.copyFrom(digest.digest()).equals(wanted.digest())) {
             return new Wrong("served wrong bytes");
         }
         out.force(true);

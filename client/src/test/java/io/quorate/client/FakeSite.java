@@ -27,8 +27,8 @@ import io.quorate.protocol.wire.ManifestFile;
 import io.quorate.protocol.wire.Proposal;
 import io.quorate.protocol.wire.SiteView;
 import io.quorate.transport.wire.BlobDigests;
+import io.quorate.transport.wire.BoundFile;
 import io.quorate.transport.wire.ClientServiceGrpc;
-import io.quorate.transport.wire.CopiedPart;
 import io.quorate.transport.wire.DescribeJobRequest;
 import io.quorate.transport.wire.DownloadPiece;
 import io.quorate.transport.wire.DownloadRequest;
@@ -314,7 +314,7 @@ final class FakeSite {
             stream(List.of(survey.apply(reply)), out);
         }
 
-        private ByteString contentOf(CopiedPart part) {
+        private ByteString contentOf(BoundFile part) {
             String root = Requests.datasetOf(federation
                             .register
                             .get("dataset/" + part.getDataset())
@@ -327,8 +327,8 @@ final class FakeSite {
 
         @Override
         public void download(DownloadRequest request, StreamObserver<DownloadPiece> out) {
-            ByteString bytes = request.hasCopiedPart()
-                    ? contentOf(request.getCopiedPart())
+            ByteString bytes = request.hasBoundFile()
+                    ? contentOf(request.getBoundFile())
                     : request.hasBlob()
                             ? blobs.get(request.getBlob())
                             : parts.get(request.getPart().getJobId()

@@ -163,19 +163,6 @@ public final class Inputs {
         return new FileUpload(StorePaths.input(StorePaths.uploadRoot(manifestDigest), file.getPath()), file);
     }
 
-    /** The digests of the manifests that have an upload here. */
-    public List<ByteString> uploads() throws IOException {
-        return Leftovers.entriesOf(volume, StorePaths.UPLOADS).stream()
-                .sorted()
-                .map(StorePaths::manifestOfUpload)
-                .toList();
-    }
-
-    /** Whether the file has the manifest's bytes, by reading all of it. Repairs do not count. */
-    public boolean isIntact(String root, ManifestFile file) throws IOException {
-        return new FileUpload(StorePaths.input(root, file), file).isAlreadyThere();
-    }
-
     /** The only input that a site ever deletes: adopted files belong to whoever delivered them. */
     public void deleteUpload(ByteString manifestDigest) throws IOException {
         volume.delete(StorePaths.uploadRoot(manifestDigest));

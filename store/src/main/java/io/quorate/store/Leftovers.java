@@ -35,9 +35,9 @@ public final class Leftovers {
     public SortedSet<String> beyond(Tidy tidy) throws IOException {
         SortedSet<String> paths = new TreeSet<>();
         for (String folder : List.of(StorePaths.BLOBS, StorePaths.UPLOADS, StorePaths.HASHED)) {
-            paths.addAll(entriesOf(volume, folder));
+            paths.addAll(entriesOf(folder));
         }
-        Set<String> memories = entriesOf(volume, StorePaths.HASHED);
+        Set<String> memories = entriesOf(StorePaths.HASHED);
         tidy.getKeptBlobsList().forEach(digest -> paths.remove(StorePaths.blob(digest)));
         tidy.getKeptManifestsList().forEach(digest -> paths.remove(StorePaths.blob(digest)));
         for (String root : tidy.getKeptRootsList()) {
@@ -76,8 +76,8 @@ public final class Leftovers {
     }
 
     private Set<String> unusedIndexesAndRepairs(List<ByteString> manifests, Set<String> memories) throws IOException {
-        Set<String> paths = entriesOf(volume, StorePaths.INDEXES);
-        paths.addAll(entriesOf(volume, StorePaths.REPAIRS));
+        Set<String> paths = entriesOf(StorePaths.INDEXES);
+        paths.addAll(entriesOf(StorePaths.REPAIRS));
         Consumer<ManifestFile> keep = file -> {
             paths.remove(StorePaths.index(file.getDigest()));
             paths.remove(StorePaths.repairs(file.getDigest()));
@@ -97,7 +97,7 @@ public final class Leftovers {
     }
 
     /** Only those named by a digest, which Quorate wrote itself. */
-    static Set<String> entriesOf(Volume volume, String folder) throws IOException {
+    private Set<String> entriesOf(String folder) throws IOException {
         return volume.list(folder).stream()
                 .map(file -> file.path().replaceFirst("(?s)/.*", ""))
                 .filter(DIGEST.asMatchPredicate())

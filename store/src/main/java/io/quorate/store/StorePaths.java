@@ -29,10 +29,6 @@ public final class StorePaths {
         return UPLOADS + "/" + hex(manifestDigest);
     }
 
-    public static boolean isUploadRoot(String root) {
-        return root.startsWith(UPLOADS + "/");
-    }
-
     /** The inverse of {@link #uploadRoot}. */
     public static ByteString manifestOfUpload(String root) {
         return ByteString.fromHex(root.substring(UPLOADS.length() + 1));

@@ -50,7 +50,7 @@ final class MissingFiles {
         checkArgument(RequestRules.fitBaseRoots(Manifests.baseRoots(manifest)), "the manifest names too many roots");
         BitSet missing = new BitSet();
         // Delivered files are neither sent by a client nor deleted by a site.
-        for (String root : Sets.filter(positions.keySet(), StorePaths::isUploadRoot)) {
+        for (String root : Sets.filter(positions.keySet(), RequestRules::isUploadRoot)) {
             Map<String, Long> lengths = new HashMap<>();
             store.inputs().list(root, maxBytes).forEach(file -> lengths.put(file.path(), file.lengthBytes()));
             for (int index : positions.get(root)) {

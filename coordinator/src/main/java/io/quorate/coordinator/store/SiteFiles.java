@@ -131,9 +131,6 @@ public final class SiteFiles extends FileServiceGrpc.FileServiceImplBase {
         worker.uploads().touch(StorePaths.blob(digest));
         worker.uploads().enter(root);
         try {
-            if (!request.getRefillBaseOf().isEmpty()) {
-                boundDatasets.refillBase(request.getRefillBaseOf(), reserve);
-            }
             MissingFiles files = new MissingFiles(worker.store(), digest, worker.manifests());
             return request.getJobId().isEmpty() ? files.find() : files.findAfterCopying(request.getJobId(), reserve);
         } catch (FileNotFoundException | WrongBytesException | InvalidProtocolBufferException noManifest) {
@@ -192,8 +189,8 @@ public final class SiteFiles extends FileServiceGrpc.FileServiceImplBase {
         var reply = (ServerCallStreamObserver<DownloadPiece>) observer;
         DownloadCall call;
         try {
-            call = request.hasCopiedPart()
-                    ? boundDatasets.download(request.getCopiedPart(), reply)
+            call = request.hasBoundFile()
+                    ? boundDatasets.download(request.getBoundFile(), reply)
                     : downloads.open(request, reply);
         } catch (IOException | RuntimeException failure) {
             reply.onError(Statuses.of(failure));

@@ -100,7 +100,8 @@ public final class StoreWorker implements AutoCloseable {
 
     @Override
     public void close() {
-        List.of(checking, vouching, writing, tidying, deleting, verifying, watching).forEach(ExecutorService::shutdownNow);
+        List.of(checking, vouching, writing, tidying, deleting, verifying, watching)
+                .forEach(ExecutorService::shutdownNow);
         reading.values().forEach(ExecutorService::shutdownNow);
     }
 

@@ -125,9 +125,13 @@ final class UploadCall implements StreamObserver<UploadPiece> {
             worker.uploads().touch(StorePaths.blob(piece.getBlob()));
             return new Incoming(worker.store().blobs().upload(piece.getBlob()), Optional.of(piece.getBlob()));
         }
-        ByteString manifestDigest = piece.getDatasetFile().getManifestDigest();
+        ManifestFile file = piece.hasBoundFile()
+                ? new BoundDatasets(worker, host).locate(piece.getBoundFile())
+                : fileOf(piece.getDatasetFile());
+        ByteString manifestDigest = piece.hasBoundFile()
+                ? StorePaths.manifestOfUpload(file.getRoot())
+                : piece.getDatasetFile().getManifestDigest();
         String root = StorePaths.uploadRoot(manifestDigest);
-        ManifestFile file = fileOf(piece.getDatasetFile());
         if (roots.add(root)) {
             worker.uploads().touch(StorePaths.blob(manifestDigest));
             worker.uploads().enter(root);

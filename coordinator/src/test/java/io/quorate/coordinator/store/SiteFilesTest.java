@@ -30,8 +30,8 @@ import io.quorate.protocol.wire.Part;
 import io.quorate.protocol.wire.PrepareFiles;
 import io.quorate.protocol.wire.Proposal;
 import io.quorate.protocol.wire.Purge;
-import io.quorate.protocol.wire.Request;
 import io.quorate.protocol.wire.ReadPiece;
+import io.quorate.protocol.wire.Request;
 import io.quorate.protocol.wire.StoreCommand;
 import io.quorate.protocol.wire.StoreEvent;
 import io.quorate.protocol.wire.StoredItem;
@@ -45,7 +45,7 @@ import io.quorate.store.StoreKey;
 import io.quorate.store.StorePaths;
 import io.quorate.store.StoredFile;
 import io.quorate.transport.wire.BlobDigests;
-import io.quorate.transport.wire.CopiedPart;
+import io.quorate.transport.wire.BoundFile;
 import io.quorate.transport.wire.DatasetFile;
 import io.quorate.transport.wire.DownloadRequest;
 import io.quorate.transport.wire.FileServiceGrpc;
@@ -74,7 +74,6 @@ import java.util.concurrent.Future;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -164,14 +163,9 @@ class SiteFilesTest implements SiteFiles.Host {
                 .setName("totals")
                 .setManifestDigest(digest)
                 .setFromJob("job"));
-        bind(BindDataset.newBuilder().setName("night").setManifestDigest(digest));
-        DownloadRequest.Builder request = DownloadRequest.newBuilder()
-                .setCopiedPart(CopiedPart.newBuilder().setDataset("totals"));
+        DownloadRequest.Builder request =
+                DownloadRequest.newBuilder().setBoundFile(BoundFile.newBuilder().setDataset("totals"));
         assertThat(download(request).toStringUtf8()).isEqualTo("part-r-00000");
-        assertFails(
-                () -> download(DownloadRequest.newBuilder()
-                        .setCopiedPart(CopiedPart.newBuilder().setDataset("night"))),
-                Status.Code.INVALID_ARGUMENT);
 
         TestSite.flipBit(folder.resolve(StorePaths.uploadRoot(digest)).resolve("part-r-00000"), 0);
         assertFails(() -> download(request), Status.Code.DATA_LOSS);
@@ -180,32 +174,30 @@ class SiteFilesTest implements SiteFiles.Host {
     }
 
     @Test
-    void theFilesOfEveryAncestorOfABoundDatasetAreRestoredFromAnyUploadWithTheSameBytes() throws Exception {
-        List<ManifestFile> files = Stream.of("f0", "f1", "f2", "f3")
-                .map(name -> fileOf(name).toBuilder()
-                        .setRoot(StorePaths.uploadRoot(Digests.sha256(ByteString.copyFromUtf8(name))))
-                        .build())
-                .toList();
-        ByteString derived = store.blobs().put(Manifests.of(files).toByteString());
-        put(fileOf("f0"), fileOf("f1"));
-        put(fileOf("f2"));
-        ByteString rotten = put(fileOf("f2"), fileOf("f3"));
-        TestSite.flipBit(folder.resolve(StorePaths.uploadRoot(rotten)).resolve("f3"), 0);
-        Path damaged =
-                Files.createDirectories(folder.resolve(files.get(1).getRoot())).resolve("f1");
-        Files.writeString(damaged, "xx");
-        MissingFilesRequest request = MissingFilesRequest.newBuilder()
-                .setManifestDigest(derived)
-                .setRefillBaseOf("corrected")
-                .build();
-        assertFails(() -> blocking().missingFiles(request), Status.Code.UNAVAILABLE);
-        assertThat(damaged).hasContent("xx");
+    void aFileGoesUnderAnAncestorsRootOnlyAsABindingSays() throws Exception {
+        String ancestor = StorePaths.uploadRoot(KEY);
+        ByteString derived = store.blobs()
+                .put(Manifests.of(List.of(
+                                fileOf("f0").toBuilder().setRoot(ancestor).build(),
+                                fileOf("f1").toBuilder().setRoot("inbox").build()))
+                        .toByteString());
+        MissingFilesRequest request =
+                MissingFilesRequest.newBuilder().setManifestDigest(derived).build();
+        assertThat(blocking().missingFiles(request).getFiles().toByteArray()).containsExactly(1);
+        assertFails(() -> upload(List.of(boundPiece(0, "f0"))), Status.Code.UNAVAILABLE);
 
         bind(BindDataset.newBuilder().setName("corrected").setManifestDigest(derived));
-        assertThat(blocking().missingFiles(request).getFiles().toByteArray()).containsExactly(0b1000);
-        assertThat(files.subList(0, 3))
-                .allSatisfy(file -> assertThat(folder.resolve(file.getRoot()).resolve(file.getPath()))
-                        .hasContent(file.getPath()));
+        assertFails(() -> upload(List.of(boundPiece(0, "xx"))), Status.Code.INVALID_ARGUMENT);
+        assertFails(() -> upload(List.of(boundPiece(1, "f1"))), Status.Code.INVALID_ARGUMENT);
+        upload(List.of(boundPiece(0, "f0")));
+        assertThat(folder.resolve(ancestor).resolve("f0")).hasContent("f0");
+        assertThat(blocking().missingFiles(request).getFiles()).isEmpty();
+    }
+
+    private static UploadPiece.Builder boundPiece(int file, String content) {
+        return UploadPiece.newBuilder()
+                .setBoundFile(BoundFile.newBuilder().setDataset("corrected").setFile(file))
+                .setData(ByteString.copyFromUtf8(content));
     }
 
     @Test

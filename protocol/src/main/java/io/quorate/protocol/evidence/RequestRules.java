@@ -31,6 +31,10 @@ public final class RequestRules {
         return UPLOADS + Digests.hex(manifestDigest);
     }
 
+    public static boolean isUploadRoot(String root) {
+        return root.startsWith(UPLOADS);
+    }
+
     /** Why no site would bind this job, whatever its dataset holds. */
     public static Optional<String> objectionTo(SubmitJob job, Federation federation) {
         return objection(() -> check(job, federation));
