@@ -74,12 +74,12 @@ class CorrectionsIT {
     void aChainOfCorrectionsIsRefilledAfterItsEarlierLinksWereRemoved() throws IOException {
         Map<String, String> earlier = Map.of("link-0", "zero\n", "link-1", "one\n".repeat(50_000), "link-2", "two\n");
         lab.put("link-0", Map.of("link-0", "zero\n"));
-        String derive = "dataset derive link-%s --from link-%s --put %s --json";
+        String derive = "dataset derive %s --from %s --put %s --json";
         String root = "";
         for (int link = 1; link <= 2; link++) {
             String name = "link-" + link;
             Path folder = lab.write(name, Map.of(name, earlier.get(name)));
-            String own = lab.run(derive, link, link - 1, folder)
+            String own = lab.run(derive, name, "link-" + (link - 1), folder)
                     .expect(0)
                     .json()
                     .get("root")
@@ -87,14 +87,14 @@ class CorrectionsIT {
             root = link == 1 ? own : root;
         }
         Path last = lab.write("link-3", Map.of("link-3", "three\n"));
-        lab.run(derive, 3, 2, last).expect(0);
+        lab.run(derive, "link-3", "link-2", last).expect(0);
         earlier.keySet().forEach(name -> lab.run("dataset rm %s", name).expect(0));
         Files.delete(STORES.get("c").resolve(root).resolve("link-1"));
         Path damaged = STORES.get("d").resolve(root).resolve("link-1");
         Files.delete(damaged);
         Files.writeString(damaged, "eno\n".repeat(50_000));
 
-        assertThat(strings(lab.run(derive, 3, 2, last).expect(0).json(), "holders"))
+        assertThat(strings(lab.run(derive, "link-3", "link-2", last).expect(0).json(), "holders"))
                 .containsExactly("a", "b", "c", "d");
     }
 
