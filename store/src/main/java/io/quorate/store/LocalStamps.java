@@ -38,6 +38,13 @@ final class LocalStamps {
     /** A multiple of any disk's block. */
     private static final int DIRECT_READ_BYTES = 64 << 10;
 
+    /**
+     * Given any other buffer, the JDK puts an aligned one of its own into the thread's cache, and cannot free it. The thread's
+     * next larger read or write, of any file, then fails.
+     */
+    private static final ThreadLocal<ByteBuffer> DIRECT_BUFFER = ThreadLocal.withInitial(
+            () -> ByteBuffer.allocateDirect(2 * DIRECT_READ_BYTES - 1).alignedSlice(DIRECT_READ_BYTES));
+
     /** A power cut can keep a file's new bytes and lose its new time, so no identity outlasts the running kernel. */
     private static final String BOOT_ID =
             String.join("", linesOf("/proc/sys/kernel/random/boot_id")).strip();
@@ -85,7 +92,7 @@ final class LocalStamps {
      */
     static boolean awaitWriteInProgress(Path file) {
         try (FileChannel direct = FileChannel.open(file, StandardOpenOption.READ, ExtendedOpenOption.DIRECT)) {
-            direct.read(ByteBuffer.allocate(DIRECT_READ_BYTES), 0);
+            direct.read(DIRECT_BUFFER.get().clear(), 0);
             return true;
         } catch (IOException | UnsupportedOperationException movedOrNoDirectReads) {
             return false;

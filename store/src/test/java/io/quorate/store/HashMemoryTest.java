@@ -124,6 +124,22 @@ class HashMemoryTest {
         }
     }
 
+    /** A new thread has no buffers in the JDK's cache yet. Each larger write there frees the one before. */
+    @Test
+    void aThreadThatHasHashedCanStillWrite() throws Exception {
+        FutureTask<Long> work = new FutureTask<>(() -> {
+            store.inputs().hash("inbox", "bank", 0, 3);
+            try (FileChannel spill = FileChannel.open(file, StandardOpenOption.WRITE)) {
+                for (int length = 1 << 18; length <= 1 << 20; length *= 2) {
+                    spill.write(ByteBuffer.allocate(length), 0);
+                }
+                return spill.size();
+            }
+        });
+        new Thread(work).start();
+        assertThat(work.get()).isEqualTo(1 << 20);
+    }
+
     @Test
     void onlyTheFileThatWasListedConfirmsItsStamp() throws IOException {
         Stamp listed = Stamp.parse(store.inputs().list("inbox").get(0).stamp());
