@@ -6,6 +6,7 @@ import com.google.protobuf.ByteString;
 import io.grpc.Deadline;
 import io.quorate.protocol.evidence.DatasetAdvice;
 import io.quorate.protocol.evidence.Limits;
+import io.quorate.protocol.evidence.Receipts;
 import io.quorate.protocol.evidence.RequestRules;
 import io.quorate.protocol.evidence.Requests;
 import io.quorate.protocol.model.Digests;
@@ -29,8 +30,8 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.function.LongSupplier;
-import java.util.function.Supplier;
 
 /** Binds, finds and removes datasets. */
 final class Datasets {
@@ -54,26 +55,46 @@ final class Datasets {
     }
 
     Holding put(String name, Path folder, Deadline deadline) {
-        return put(name, () -> LocalDataset.read(folder), Optional.empty(), deadline);
+        CompletableFuture<Optional<Proposal>> earlier = sites.meanwhile(() -> earlier(name, deadline));
+        LocalDataset local = LocalDataset.read(folder);
+        return put(name, local, earlier, Optional.empty(), deadline);
     }
 
-    /** @param jobId the job whose parts the files are, if they are */
-    Holding put(String name, Supplier<LocalDataset> files, Optional<String> jobId, Deadline deadline) {
+    /** Once the output is removed, a repeat takes the parts from the dataset's own holders, and so still refills. */
+    Holding fromJob(String name, String jobId, BoundJobs jobs, Path folder, Deadline deadline) {
         CompletableFuture<Optional<Proposal>> earlier = sites.meanwhile(() -> earlier(name, deadline));
         LocalDataset local;
         try {
-            local = files.get();
+            local = LocalDataset.ofResult(folder, jobs.get(jobId, folder));
         } catch (QuorateException failure) {
-            if (jobId.isEmpty() || failure.kind() != QuorateException.Kind.REFUSED) {
+            if (failure.kind() != QuorateException.Kind.REFUSED) {
                 throw failure;
             }
-            // The output may have been removed since it was copied, and a repeat must do no harm.
             BindDataset copy = Sites.join(earlier)
                     .map(binding -> Requests.datasetOf(binding.getDataset()))
-                    .filter(dataset -> dataset.getFromJob().equals(jobId.get()))
+                    .filter(dataset -> dataset.getFromJob().equals(jobId))
                     .orElseThrow(() -> failure);
-            return adopt(name, copy.getRoot(), Optional.empty(), deadline);
+            Deadline soon = Patience.after(sites.patience().answer());
+            Register.Proof binding = jobs.find(jobId, soon);
+            Register.Proof outcome =
+                    register.lookup(Names.OUTCOME + jobId, soon).orElseThrow(() -> failure);
+            local = new JobCopy(
+                            copy,
+                            manifestOf(copy, deadline),
+                            Outcome.of(sites.notary(), binding, outcome),
+                            Receipts.of(binding.decision(), outcome.decision()))
+                    .fetch(sites, folder);
         }
+        return put(name, local, earlier, Optional.of(jobId), deadline);
+    }
+
+    /** @param jobId the job whose parts the files are, if they are */
+    private Holding put(
+            String name,
+            LocalDataset local,
+            CompletableFuture<Optional<Proposal>> earlier,
+            Optional<String> jobId,
+            Deadline deadline) {
         lastManifest = new Known(local.manifestDigest(), local.manifest());
         Optional<Dataset> bound = Sites.join(earlier).map(Dataset::of);
         if (bound.isPresent()) {
@@ -109,14 +130,27 @@ final class Datasets {
 
     private Holding upload(
             BindDataset.Builder request, LocalDataset local, Optional<String> jobId, boolean bound, Deadline deadline) {
-        List<String> baseRoots = Manifests.baseRoots(local.manifest());
-        request.setRoot(local.root()).addAllBaseRoots(baseRoots).setFromJob(jobId.orElse(""));
-        Surveys surveys = new Surveys(sites, local.root(), baseRoots, Surveys.Reading.EVERY_FILE);
+        request.setRoot(local.root())
+                .addAllBaseRoots(Manifests.baseRoots(local.manifest()))
+                .setFromJob(jobId.orElse(""));
+        Holding holding = deliverAndBind(request, local, jobId, bound, deadline);
+        // A site keeps files that have no name only for a while, and its statement may be hours old by now.
+        Deadline soon = Patience.after(sites.patience().answer()).minimum(deadline);
+        return Delivery.isStillAt(sites, holding.holders(), local, soon)
+                ? holding
+                : deliverAndBind(request, local, jobId, true, deadline);
+    }
+
+    private Holding deliverAndBind(
+            BindDataset.Builder request, LocalDataset local, Optional<String> jobId, boolean bound, Deadline deadline) {
+        Surveys surveys =
+                new Surveys(sites, local.root(), Manifests.baseRoots(local.manifest()), Surveys.Reading.EVERY_FILE);
         Delivery delivery = new Delivery(local, jobId, surveys);
         // The only point of putting a bound dataset is to refill the others, so that is waited for.
         LongSupplier refilled = bound ? delivery::sentBytes : () -> 0;
-        Surveys.Agreement agreement =
-                surveys.collectUploaded(delivery::to, refilled, "dataset " + request.getName(), deadline);
+        Function<Site, Surveys.Survey> send =
+                bound ? site -> delivery.refill(sites, site, request.getName()) : delivery::to;
+        Surveys.Agreement agreement = surveys.collectUploaded(send, refilled, "dataset " + request.getName(), deadline);
         if (!agreement.manifestDigest().equals(local.manifestDigest())) {
             throw QuorateException.refused(
                     "the sites see other files than those in " + local.folder() + "; did they change? Repeat this");
@@ -181,11 +215,13 @@ final class Datasets {
         Request request = Request.newBuilder()
                 .setRemoveDataset(RemoveDataset.newBuilder().setName(name))
                 .build();
-        Proposal removal = Proposal.newBuilder()
-                .setName(Names.REMOVAL + name)
-                .setRemoval(signer.sign(request))
-                .build();
-        register.offer(removal, sites.federation().sites(), "the removal of dataset " + name, deadline);
+        new DestructiveRequest(
+                        Names.REMOVAL + name,
+                        request,
+                        Proposal.Builder::setRemoval,
+                        Optional.empty(),
+                        "the removal of dataset " + name)
+                .send(sites, register, signer, deadline);
     }
 
     /** The binding, which outlives the dataset's removal. */
