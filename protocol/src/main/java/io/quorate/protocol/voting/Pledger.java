@@ -9,8 +9,8 @@ import io.quorate.protocol.wire.Pledge;
 import io.quorate.protocol.wire.TaskResult;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.NavigableMap;
 import java.util.Optional;
-import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 
@@ -45,7 +45,7 @@ final class Pledger {
     private final VoteLog log;
 
     /** The tasks that wait for a result which another job or stripe has disclosed to prove right. */
-    private final SortedMap<Integer, Exposure.Mark> awaiting = new TreeMap<>();
+    private final NavigableMap<Integer, Exposure.Mark> awaiting = new TreeMap<>();
 
     private ByteString secret;
 
@@ -193,14 +193,22 @@ final class Pledger {
         return released;
     }
 
-    /** The nonce follows from the site's key, so a restart makes the same pledge again. Ed25519 has no randomness. */
+    /**
+     * A result keeps its pledge, by which its disclosures are found. The nonce follows from the site's key, since Ed25519 has
+     * no randomness. The key may have been replaced, so a pledge from the journal goes first.
+     */
     private Pledges.Entry entryFor(int task, TaskResult result) {
+        ByteString seal = job.seal(context.self(), task, result);
+        for (Pledges.Entry own : tally.ballot(task).pledges().of(context.self())) {
+            if (own.digest().equals(Digests.pledge(own.nonce(), seal))) {
+                return own;
+            }
+        }
         if (secret == null) {
             secret = context.signer()
                     .sign(NonceSeed.newBuilder().setJobKey(job.key()).build())
                     .getSignature();
         }
-        ByteString seal = job.seal(context.self(), task, result);
         ByteString nonce = Digests.nonce(secret, seal);
         return new Pledges.Entry(context.self(), Digests.pledge(nonce, seal), nonce);
     }
