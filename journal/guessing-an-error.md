@@ -55,7 +55,9 @@ single bits against a pledge. Three of `CunningLiarScenarioTest`'s liars acted o
 
 ## What it costs
 
-- About 230 bytes a task at n = 4, on 400, and two more one-way delays before a task is agreed. Reducers do not wait for those, so a job takes 80 ms longer.
+- In the simulation, 631 bytes a task at n = 4 where it was 412; with three replicas 931 for 614, and with four 1,228 for 816. To keep slow, tiny tasks under
+  the floor of 1 KB a task, a site earns half as many messages. With thousands of such tasks, four replicas now pass the floor, and three can.
+- Two more one-way delays before a task is agreed. Reducers do not wait for those, so a job takes about 80 ms longer.
 - A disputed reduce is agreed when both sites have run it again, and no longer when the one that erred has.
 - A tie-break starts one delay later. With kept maps the reducers would often have begun by then, so a few disputed kept maps run again at once, at both sites.
 - A site that loses its journal is replaced in the jobs that were open, even if it is back at once.

@@ -24,7 +24,7 @@ final class Announcer {
     /** TLS, HTTP/2 and gRPC add about this much to a message. */
     private static final int FRAMING_BYTES = 48;
 
-    /** @param informed the sites whose own votes show that they have the result */
+    /** @param informed the sites whose own votes or pledges show that they have the result */
     private record Revelation(Reveal reveal, Set<String> informed) {}
 
     private record Opening(String peer, Pledge pledge) {}
@@ -108,8 +108,8 @@ final class Announcer {
     }
 
     void flush() {
-        if (waiting() > 0 && pacer.isDue(waiting(), urgent, tallies.sum(Tally::intermediateBytes))) {
-            pacer.sent(waiting());
+        if (waiting() > 0 && pacer.isDue(earning(), urgent, tallies.sum(Tally::intermediateBytes))) {
+            pacer.sent(earning());
             while (waiting() > 0) {
                 broadcastNext();
             }
@@ -121,6 +121,11 @@ final class Announcer {
                     .setSettledFingerprint(tallies.fingerprint())
                     .setCertifiedStripes(certifiedStripes);
         }
+    }
+
+    /** A task earns once for its pledge and once for its vote. */
+    private int earning() {
+        return pledges.size() + votes.size();
     }
 
     private int waiting() {

@@ -147,6 +147,13 @@ final class Ballot {
         return supporters;
     }
 
+    /** The sites that voted or opened a pledge for this result. */
+    SortedSet<String> holdersOf(TaskResult result) {
+        SortedSet<String> holders = comparable();
+        holders.removeAll(against(result));
+        return holders;
+    }
+
     /** The sites that voted or opened a pledge, but never for this result. */
     SortedSet<String> against(TaskResult result) {
         SortedSet<String> against = comparable();

@@ -3,7 +3,7 @@ package io.quorate.protocol.voting;
 /**
  * Decides when a site's gathered announcements go out. A message costs about 250 bytes a peer before
  * its first vote, so one for each task would break the traffic bound. Messages are earned instead,
- * by votes and by intermediate data, and a site that has earned none waits longer.
+ * by pledges, by votes and by intermediate data, and a site that has earned none waits longer.
  */
 final class Pacer {
     private static final long INTERVAL_MILLIS = 100;
@@ -14,7 +14,7 @@ final class Pacer {
     /** Kept for what others are waiting for: a round's last vote, a dispute, a statement. */
     private static final int URGENT_MESSAGES = 16;
 
-    private static final int ITEMS_PER_MESSAGE = 16;
+    private static final int ITEMS_PER_MESSAGE = 32;
 
     /** Keeps messages' own cost under 0.02% of the intermediate data. */
     private static final long INTERMEDIATE_BYTES_PER_MESSAGE = 10 << 20;

@@ -305,7 +305,7 @@ final class Stripe {
         log.next().addReveals(reveal);
         SortedSet<String> supporters = tally.ballot(task).supporters(result);
         if (supporters.contains(self)) {
-            announcer.reveal(reveal, supporters);
+            announcer.reveal(reveal, tally.ballot(task).holdersOf(result));
         }
         if (Tally.isFailure(result)) {
             findings.ofTask(task, "failed alike at sites " + Texts.list(supporters) + ".");

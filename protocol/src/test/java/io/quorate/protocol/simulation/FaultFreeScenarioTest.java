@@ -51,6 +51,17 @@ class FaultFreeScenarioTest {
     }
 
     @Test
+    @ExpectedToFail(
+            value =
+                    "with four replicas, pledges and votes on tasks that write almost nothing pass the floor of 1 KB a task",
+            withExceptions = AssertionError.class)
+    void trafficKeepsToTheBoundWithEverySiteAsAReplica() {
+        Scenario large = new Scenario(World.Shape.of(1, 2), 2_000);
+
+        large.run(large.job("night").writing(1_000, 1_000).taking(10).withReplicas(4));
+    }
+
+    @Test
     void aSiteWithOneMachineFewerCausesNoTakeoverThoughAMapOutlastsTheAllowance() {
         Scenario wide = new Scenario(World.Shape.of(1, 10), 200);
         wide.engine("a").kill(wide.engine("a").machines().get(0));
