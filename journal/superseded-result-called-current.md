@@ -14,9 +14,12 @@ It also looked at only eight of the jobs that a single site named, so one liar a
 The standing takes the views of n-f sites, and every lookup a proof or n-f answers. Otherwise `status` leaves `current` empty and warns. A site's list is followed for as long as it names
 real corrections. A console calls nothing current while its site is catching up or hears no quorum. `jobs` already took n-f lists.
 
+Only "no such job" counts as a view without corrections. At first any refusal did, such as that of a site with another version.
+
 ## The test
 
 `SilenceTest.tooFewSitesCannotCallAResultCurrent`, `slowSitesDoNotHideACorrection` and `aLongChainThatOneSiteNamesIsFollowedToItsEnd`; `StandingTest` for the console.
+`SilenceTest.sitesThatRefuseTheClientHaveNotSaidThatThereIsNoCorrection`.
 
 ## What it costs
 

@@ -2,6 +2,8 @@ package io.quorate.client;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.grpc.Deadline;
+import io.grpc.Status;
+import io.grpc.StatusRuntimeException;
 import io.quorate.protocol.evidence.JobOutput;
 import io.quorate.protocol.evidence.Receipts;
 import io.quorate.protocol.evidence.Requests;
@@ -73,12 +75,35 @@ final class BoundJobs {
     JobStatus status(String id) {
         Register.Proof binding = find(id, Patience.after(sites.patience().answer()));
         Future<Replies<JobView>> views = sites.meanwhile(() -> views(id, false));
-        Optional<Register.Proof> outcome = register.survey(
-                Names.OUTCOME + id, Patience.after(sites.patience().report()));
-        return new ViewMerger(sites.federation(), binding.value().getJob(), Sites.join(views))
+        Optional<Register.Proof> outcome = Optional.empty();
+        Optional<String> doubt = Optional.empty();
+        try {
+            outcome = outcomeOf(id, views);
+        } catch (QuorateException tooFew) {
+            doubt = Optional.of("whether the job has ended is unknown: " + tooFew.getMessage());
+        }
+        JobStatus status = new ViewMerger(sites.federation(), binding.value().getJob(), Sites.join(views))
                 .merge(
                         outcome.map(proof -> Outcome.of(sites.notary(), binding, proof)),
                         ended -> counters(ended, sites.patience().report()));
+        // A stalled job has its reason.
+        return doubt.filter(any -> status.state() == JobState.RUNNING)
+                .map(status::withWarning)
+                .orElse(status);
+    }
+
+    /** An outcome may be far larger than a view, so sites that have shown theirs are given more time. */
+    private Optional<Register.Proof> outcomeOf(String id, Future<Replies<JobView>> views) {
+        try {
+            return register.lookupOnce(
+                    Names.OUTCOME + id, Patience.after(sites.patience().report()));
+        } catch (QuorateException tooFew) {
+            if (Sites.join(views).answers().size() < sites.allButFaulty()) {
+                throw tooFew;
+            }
+            return register.lookupOnce(
+                    Names.OUTCOME + id, Patience.after(sites.patience().answer()));
+        }
     }
 
     /** The receipt has their digests, so the first site that shows a stripe's right totals is enough for that stripe. */
@@ -101,15 +126,31 @@ final class BoundJobs {
 
     Corrections.Standing standing(String id) {
         Register.Proof binding = find(id, Patience.after(sites.patience().answer()));
-        Replies<JobView> views = views(id, false);
-        // A site that refuses has not heard of the job, and so of no correction either.
-        if (views.answers().size() + views.refusals().size() < sites.allButFaulty()) {
+        Replies<JobView> views;
+        try (Canvass<JobView> canvass = sites.canvass(site -> viewIfAny(site, id))) {
+            views = canvass.gather(
+                    sites.allButFaulty(), Patience.after(sites.patience().report()));
+        }
+        if (views.answers().size() < sites.allButFaulty()) {
             throw views.shortfall("the corrections of job " + id, sites.allButFaulty(), sites.federation());
         }
         return new RelatedJobs(sites, register)
                 .standingOf(
                         Requests.submitOf(binding.value().getJob()),
                         views.answers().values());
+    }
+
+    /** A site that has not heard of the job knows of no correction either. Any other refusal says nothing of that. */
+    private static JobView viewIfAny(Site site, String id) {
+        try {
+            return site.ask()
+                    .describeJob(DescribeJobRequest.newBuilder().setJobId(id).build());
+        } catch (StatusRuntimeException failure) {
+            if (failure.getStatus().getCode() != Status.Code.NOT_FOUND) {
+                throw failure;
+            }
+            return JobView.getDefaultInstance();
+        }
     }
 
     List<Incident> incidents(String id) {

@@ -69,11 +69,6 @@ final class Register {
         });
     }
 
-    /** A look that gives every site a grace, and tolerates too few answers. */
-    Optional<Proof> survey(String name, Deadline deadline) {
-        return recall(name).or(() -> proofIn(gather(name, Duration.ZERO, deadline)));
-    }
-
     /** Empty if the name is not seen to be bound by the deadline. */
     Optional<Proof> await(String name, Deadline deadline) {
         return recall(name).or(() -> {
@@ -137,23 +132,43 @@ final class Register {
         return new TreeMap<>(Maps.transformValues(proofs(prefix, deadline), Proof::value));
     }
 
-    /** The same, with each value's proof. */
+    /** The same, with each value's proof. A list grows every night, so the deadline is put off while n-f sites get on with theirs. */
     SortedMap<String, Proof> proofs(String prefix, Deadline deadline) {
         SortedMap<String, Proof> proven = new ConcurrentSkipListMap<>();
         Map<ByteString, Proposal> byBytes = new ConcurrentHashMap<>();
-        try (Canvass<Integer> canvass = sites.canvass(site -> listAt(site, prefix, proven, byBytes, deadline));
+        Map<String, Integer> mostShown = new ConcurrentHashMap<>();
+        try (Canvass<Integer> canvass = sites.canvass(site -> listAt(site, prefix, proven, byBytes, mostShown));
                 WaitReporter unused = WaitReporter.start(sites, "the list", canvass, SLOW)) {
-            requireAllButFaulty(canvass.gather(sites.allButFaulty(), deadline), "the list");
+            Replies<Integer> replies = canvass.gather(sites.allButFaulty(), deadline);
+            Map<String, Integer> before = Map.of();
+            while (replies.answers().size() < sites.allButFaulty() && isGettingOn(replies, before, mostShown)) {
+                before = Map.copyOf(mostShown);
+                replies = canvass.gather(
+                        sites.allButFaulty(), Patience.after(sites.patience().answer()));
+            }
+            requireAllButFaulty(replies, "the list");
             return new TreeMap<>(proven);
         }
     }
 
+    private boolean isGettingOn(Replies<Integer> replies, Map<String, Integer> before, Map<String, Integer> now) {
+        long doneOrFurther = replies.asked().stream()
+                .filter(site ->
+                        replies.answers().containsKey(site) || now.getOrDefault(site, 0) > before.getOrDefault(site, 0))
+                .count();
+        return doneOrFurther >= sites.allButFaulty();
+    }
+
     /** Each entry must prove a name that the site has not yet shown, so no stream is endless. */
     private int listAt(
-            Site site, String prefix, Map<String, Proof> proven, Map<ByteString, Proposal> byBytes, Deadline deadline) {
+            Site site,
+            String prefix,
+            Map<String, Proof> proven,
+            Map<ByteString, Proposal> byBytes,
+            Map<String, Integer> mostShown) {
         Set<String> shown = new HashSet<>();
         ListRequest request = ListRequest.newBuilder().setNamePrefix(prefix).build();
-        Iterator<Decision> stream = site.ask().withDeadline(deadline).list(request);
+        Iterator<Decision> stream = site.ask().withDeadline(null).list(request);
         while (stream.hasNext()) {
             Decision decision = stream.next();
             // A value is parsed only once it is proven, since a false one can take forty times its size.
@@ -167,6 +182,7 @@ final class Register {
             }
             byBytes.putIfAbsent(decision.getProposal(), value.get());
             proven.putIfAbsent(value.get().getName(), new Proof(decision, value.get()));
+            mostShown.merge(site.name(), shown.size(), Math::max);
         }
         return shown.size();
     }

@@ -22,7 +22,7 @@ import java.util.function.Function;
  * proven decision, so a lying site can neither invent a correction nor hide one that a correct site names.
  */
 final class RelatedJobs {
-    /** So many names share a round trip. It is also all the lookups in vain that a liar can cause. */
+    /** So many names share a round trip. A liar can cause so many lookups in vain, and one for each real correction. */
     private static final int LOOKUPS_AT_ONCE = 16;
 
     private final Sites sites;

@@ -82,6 +82,7 @@ final class FakeSite {
     volatile UnaryOperator<SurveyReply> survey = UnaryOperator.identity();
     volatile Optional<Status> surveyFailure = Optional.empty();
     volatile JobView view = JobView.getDefaultInstance();
+    volatile Optional<Status> viewFailure = Optional.empty();
     volatile Kept kept = Kept.getDefaultInstance();
     volatile String doubt = "";
     volatile String javaVersion = "17.0.1";
@@ -180,7 +181,7 @@ final class FakeSite {
 
         @Override
         public void describeJob(DescribeJobRequest request, StreamObserver<JobView> out) {
-            stream(List.of(view), out);
+            viewFailure.ifPresentOrElse(status -> out.onError(status.asException()), () -> stream(List.of(view), out));
         }
 
         @Override

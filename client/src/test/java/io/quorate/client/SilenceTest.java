@@ -6,6 +6,9 @@ import static io.quorate.client.QuorateException.Kind.REFUSED;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.util.concurrent.Uninterruptibles;
+import io.grpc.Status;
+import io.quorate.protocol.model.Names;
+import io.quorate.protocol.wire.Decision;
 import io.quorate.protocol.wire.JobView;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -101,6 +104,87 @@ class SilenceTest extends WithFakeSites {
         federation.site("b").view = JobView.getDefaultInstance();
         federation.site("c").dark = true;
         assertThat(federation.client().standing("job").current()).containsExactly("correction-12");
+    }
+
+    @Test
+    void sitesThatRefuseTheClientHaveNotSaidThatThereIsNoCorrection() {
+        commitWithCorrections(1);
+        List.of("a", "b", "c")
+                .forEach(site -> federation.site(site).refusal =
+                        Optional.of(Status.UNIMPLEMENTED.withDescription("speaks another protocol")));
+        federation.site("d").view = JobView.getDefaultInstance();
+        assertFails(REFUSED, "another protocol", () -> federation.client().standing("job"));
+    }
+
+    @Test
+    void sitesThatHaveNotHeardOfAJobKnowOfNoCorrection() {
+        federation.commit("job", "x", "y");
+        List.of("a", "b", "c").forEach(site -> federation.site(site).viewFailure = Optional.of(Status.NOT_FOUND));
+        assertThat(federation.client().standing("job").current()).containsExactly("job");
+    }
+
+    @Test
+    void anOutcomeThatComesSlowlyIsNotTakenForARunningJob() {
+        federation.commit("job", "x", "y");
+        delayOutcomes(Duration.ofSeconds(3));
+        Patience patience = new Patience(AMPLE, Duration.ofSeconds(2), Duration.ofMillis(100), AMPLE);
+        assertThat(federation.client(patience).status("job").state()).isEqualTo(JobState.COMMITTED);
+    }
+
+    @Test
+    void aStatusSaysSoIfTheOutcomeNeverComes() {
+        federation.commit("job", "x", "y");
+        delayOutcomes(Duration.ofSeconds(10));
+        assertThat(federation.client(FakeFederation.HASTY).status("job").warnings())
+                .anyMatch(warning -> warning.contains("whether the job has ended is unknown"));
+    }
+
+    @Test
+    void aLongListIsReadForAsLongAsItComes() {
+        for (int number = 1; number < 16; number++) {
+            federation.register.put(
+                    "dataset/night-" + number,
+                    federation.register.get("dataset/night").toBuilder()
+                            .setName("dataset/night-" + number)
+                            .build());
+        }
+        federation
+                .sites
+                .values()
+                .forEach(site -> site.list = (decisions, out) -> {
+                    for (Decision decision : decisions) {
+                        out.onNext(decision);
+                        Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(300));
+                    }
+                    out.onCompleted();
+                });
+        Patience patience = new Patience(Duration.ofSeconds(4), AMPLE, Duration.ofMillis(100), AMPLE);
+        assertThat(federation.client(patience).datasets()).hasSize(16);
+    }
+
+    @Test
+    void aListThatBeginsAgainAndAgainIsNotWaitedFor() {
+        federation.site("b").dark = true;
+        liar.list = (decisions, out) -> {
+            decisions.forEach(out::onNext);
+            out.onError(Status.UNAVAILABLE.asException());
+        };
+        assertFails(
+                NO_ANSWER,
+                "the list",
+                () -> federation.client(FakeFederation.HASTY).datasets());
+    }
+
+    private void delayOutcomes(Duration delay) {
+        federation
+                .sites
+                .values()
+                .forEach(site -> site.lookup = name -> {
+                    if (name.startsWith(Names.OUTCOME)) {
+                        Uninterruptibles.sleepUninterruptibly(delay);
+                    }
+                    return site.honestLookup(name);
+                });
     }
 
     private void commitWithCorrections(int corrections) {
