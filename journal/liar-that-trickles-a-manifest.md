@@ -12,10 +12,14 @@ A large manifest was asked of one site at a time, in order of name. That rate co
 
 f+1 sites are asked at once, and one that fails or stalls is replaced while the others go on. So a correct site is always among them.
 
+The download also ends at the command's timeout. Before, a liar could keep it going long after that, if no correct site had the manifest any more.
+
 ## The test
 
 `LiarsCostTest.garbageThatComesSteadilyDoesNotHoldUpALargeManifest`.
+`garbageInPlaceOfAManifestThatNobodyHasEndsWithTheTimeout`. `aHolderThatSendsSlowlyDoesNotHoldUpGet` is expected to fail.
 
 ## What it costs
 
-The client downloads a large manifest up to f+1 times. Parts still come from one site at a time, so a liar can delay `get` by a part's length at 256 KiB/s, once for each of its eight downloads.
+The client downloads a large manifest up to f+1 times. Parts still come from one site at a time, so a liar can slow each of the eight downloads of a `get` to 256 KiB/s:
+once if it sends garbage, and for every part that it is asked for first if it sends the right bytes.

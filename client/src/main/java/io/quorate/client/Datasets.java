@@ -198,16 +198,16 @@ final class Datasets {
     }
 
     Manifest manifestOf(BindDataset dataset, Deadline deadline) {
-        return manifest(dataset, Download.lastTurn(sites).minimum(deadline));
+        return manifest(dataset, Optional.of(deadline));
     }
 
     SortedMap<String, Long> filesOf(String name, Deadline deadline) {
-        return lengthsIn(manifest(Requests.datasetOf(find(name, deadline).getDataset()), Download.lastTurn(sites)));
+        return lengthsIn(manifest(Requests.datasetOf(find(name, deadline).getDataset()), Optional.empty()));
     }
 
     List<ManifestFile> listFiles(String name, Deadline deadline) {
         show(name, deadline);
-        return manifest(Requests.datasetOf(find(name, deadline).getDataset()), Download.lastTurn(sites))
+        return manifest(Requests.datasetOf(find(name, deadline).getDataset()), Optional.empty())
                 .getFilesList();
     }
 
@@ -217,16 +217,16 @@ final class Datasets {
         return lengths;
     }
 
-    private Manifest manifest(BindDataset dataset, Deadline lastTurn) {
+    private Manifest manifest(BindDataset dataset, Optional<Deadline> deadline) {
         Known known = lastManifest;
         if (known == null || !known.digest().equals(dataset.getManifestDigest())) {
-            known = new Known(dataset.getManifestDigest(), fetchManifest(dataset, lastTurn));
+            known = new Known(dataset.getManifestDigest(), fetchManifest(dataset, deadline));
             lastManifest = known;
         }
         return known.manifest();
     }
 
-    private Manifest fetchManifest(BindDataset dataset, Deadline lastTurn) {
+    private Manifest fetchManifest(BindDataset dataset, Optional<Deadline> deadline) {
         ByteString digest = dataset.getManifestDigest();
         Transfer.Wanted wanted = new Transfer.Wanted(
                 DownloadRequest.newBuilder().setBlob(digest).build(),
@@ -238,8 +238,8 @@ final class Datasets {
                 : sites.federation().witnesses();
         try {
             Path file = Files.createTempFile("quorate-manifest", "");
-            try (Download download = new Download(sites, wanted, file, passedOver -> {}, lastTurn)) {
-                download.run(order, atOnce, "the manifest of dataset " + dataset.getName());
+            try (Download download = new Download(sites, wanted, file, passedOver -> {}, Download.lastTurn(sites))) {
+                download.run(order, atOnce, "the manifest of dataset " + dataset.getName(), deadline);
                 return Manifest.parseFrom(Files.readAllBytes(file));
             } finally {
                 Files.delete(file);

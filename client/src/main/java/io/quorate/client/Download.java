@@ -61,17 +61,26 @@ final class Download implements AutoCloseable {
 
     /** Puts the verified file at the target. So many sites race at a time: one that fails or stalls is replaced by the next. */
     void run(List<String> order, int atOnce, String subject) throws IOException {
+        run(order, atOnce, subject, Optional.empty());
+    }
+
+    /** The same, but at the caller's deadline it gives up on those that are still sending. */
+    void run(List<String> order, int atOnce, String subject, Optional<Deadline> deadline) throws IOException {
         try (WaitReporter unused = WaitReporter.start(sites, subject, () -> waitsFor)) {
-            fetch(order, atOnce, subject);
+            fetch(order, atOnce, subject, deadline);
         }
     }
 
-    private void fetch(List<String> order, int atOnce, String subject) throws IOException {
+    private void fetch(List<String> order, int atOnce, String subject, Optional<Deadline> deadline) throws IOException {
         Duration slack = sites.patience().grace().multipliedBy(3);
         for (String site : order.subList(0, atOnce)) {
             start(site);
         }
         while (!collect()) {
+            if (deadline.filter(Deadline::isExpired).isPresent()) {
+                running.keySet().forEach(site -> complaints.putIfAbsent(site, "had not sent all of it at the timeout"));
+                throw failure(subject, order.size());
+            }
             // Every site gets one try however long the others took. Second tries end with our patience.
             Optional<String> next = order.stream()
                     .filter(site -> !retries.containsKey(site))

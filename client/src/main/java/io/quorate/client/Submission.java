@@ -89,6 +89,9 @@ final class Submission {
                 }
                 job = plan(program, views, soon, dataset);
             } catch (QuorateException obstacle) {
+                if (deadline.isExpired()) {
+                    throw obstacle;
+                }
                 // The quick look may have missed the binding.
                 Deadline patience = Patience.after(sites.patience().answer()).minimum(deadline);
                 return repeatOf(

@@ -15,6 +15,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What one site sends cannot keep a client busy. Each of these lies once took minutes or hours. */
 @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -64,6 +65,52 @@ class LiarsCostTest extends WithFakeSites {
         federation.site("b").blobs.clear();
 
         assertThat(federation.client().listFiles("second")).hasSize(8_000);
+        assertThat(heardOut).isFalse();
+    }
+
+    @Test
+    void garbageInPlaceOfAManifestThatNobodyHasEndsWithTheTimeout() {
+        deliver(8_000);
+        federation.client().adopt("second", "inbox", AMPLE);
+        List.of("b", "c", "d").forEach(site -> federation.site(site).blobs.clear());
+        AtomicBoolean heardOut = new AtomicBoolean();
+        liar.download = (bytes, out) -> {
+            ServerCallStreamObserver<?> call = (ServerCallStreamObserver<?>) out;
+            for (int piece = 0; piece < 300 && !call.isCancelled(); piece++) {
+                out.onNext(FakeSite.piece(ByteString.copyFrom(new byte[16 << 10])));
+                Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(100));
+            }
+            heardOut.set(!call.isCancelled());
+            out.onCompleted();
+        };
+        assertFails(
+                QuorateException.Kind.NO_ANSWER,
+                "the manifest of dataset second",
+                () -> federation.client().submit(JobRequest.of("other", "second", code), Duration.ofSeconds(6)));
+        assertThat(heardOut).isFalse();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "a holder that sends just over 256 KiB/s is heard out, however fast the other holder is",
+            withExceptions = AssertionError.class)
+    void aHolderThatSendsSlowlyDoesNotHoldUpGet() {
+        String part = "x".repeat(4 << 20);
+        federation.commit("job", part, part);
+        AtomicBoolean heardOut = new AtomicBoolean();
+        liar.download = (bytes, out) -> {
+            ServerCallStreamObserver<?> call = (ServerCallStreamObserver<?>) out;
+            for (int offset = 0; offset < bytes.size() && !call.isCancelled(); offset += 64 << 10) {
+                out.onNext(FakeSite.piece(bytes.substring(offset, offset + (64 << 10))));
+                Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(100));
+            }
+            heardOut.set(!call.isCancelled());
+            out.onCompleted();
+        };
+        // Its slack is 30 s, so that a busy machine does not make the liar look stalled.
+        federation
+                .client(new Patience(AMPLE, AMPLE, Duration.ofSeconds(10), AMPLE))
+                .get("job", folder.resolve("result"));
         assertThat(heardOut).isFalse();
     }
 
