@@ -18,9 +18,12 @@ The lab's NameNode orders a copy again after 10 s.
 
 Writing the part again would be quicker than waiting, but would race with scrubs, downloads and removals.
 
+A part also ceases to lie on one disk when that disk is lost. That starts a scrub; at first it only made the site ready.
+
 ## The test
 
 `ReplicaWatchTest`, and `OutputCustodyTest.aSiteIsNotReadyWhileAPartLiesOnOneDisk`.
+The lost disk is in `theLossOfAPartsLastReplicaIsNotTakenForItsRepair`.
 
 ## What it costs
 

@@ -112,6 +112,16 @@ public final class Outputs {
                 .toList();
     }
 
+    /** Whether the file system knows, without a read, that some of one of the job's copies is gone. */
+    public boolean lacksABlock(String jobId) throws IOException {
+        for (Copy copy : list(jobId)) {
+            if (volume.lacksABlock(copy.path())) {
+                return true;
+            }
+        }
+        return false;
+    }
+
     /** For a job whose output nobody may ever ask for. */
     public void deleteAll(String jobId) throws IOException {
         volume.delete(StorePaths.outputs(jobId));

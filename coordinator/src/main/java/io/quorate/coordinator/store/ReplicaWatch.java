@@ -36,7 +36,12 @@ final class ReplicaWatch {
     /** Before the core is told that the job's parts are there. A store that fails changes nothing that was known. */
     void check(String jobId) {
         try {
-            note(jobId, outputs.hasPartOnOneDisk(jobId));
+            boolean onOneDisk = outputs.hasPartOnOneDisk(jobId);
+            // A part also ceases to lie on one disk when that disk is lost.
+            if (!onOneDisk && watched().contains(jobId) && outputs.lacksABlock(jobId)) {
+                events.accept(StoreEvent.newBuilder().setBadCopy(jobId).build());
+            }
+            note(jobId, onOneDisk);
         } catch (IOException | RuntimeException failure) {
             LOG.debug("could not count the replicas of job {}: {}", jobId, failure.toString());
         }

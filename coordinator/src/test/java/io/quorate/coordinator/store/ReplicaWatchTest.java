@@ -75,6 +75,17 @@ class ReplicaWatchTest {
                         StoreEvent.newBuilder().setIntactParts(ByteString.EMPTY).build());
     }
 
+    @Test
+    void theLossOfAPartsLastReplicaIsNotTakenForItsRepair() throws Exception {
+        start("a1");
+        check(true);
+        assertThat(events.take().getJobOnOneDisk()).isEqualTo("job");
+        assertThat(events.take().hasIntactParts()).isTrue();
+
+        OnePart.hosts = new String[] {};
+        assertThat(events.take().getBadCopy()).isEqualTo("job");
+    }
+
     private void start(String... hosts) throws IOException {
         OnePart.hosts = hosts;
         store = Store.open(
