@@ -14,9 +14,14 @@ behind the abandoned ones. A storage proof waited for the same check.
 A piece is read and sent without that check, since the receiver verifies the whole part before it names it. So an abandoned read costs one piece. The holder still checks the part, meanwhile,
 on one thread with a bounded queue. If its copy is damaged, it refuses further pieces and scrubs.
 
+The check itself starts the scrub. At first only a refused piece did, so damage in a small part, or in one that was sampled for a storage proof, was found and forgotten.
+
+The receiver reads a whole part back after its last piece. Parts now have a writing thread of their own, so that a job's code or input does not wait for that. They still wait for each other.
+
 ## The test
 
 `SiteFilesTest.aPeerGetsAPieceBeforeTheWholeItemHasBeenRead`.
+`damageThatIsFoundAfterAPeerHasHadItsPieceStartsAScrub` and `aBlobFromAPeerDoesNotWaitWhileALargePartIsReadBack`.
 
 ## What it costs
 

@@ -25,6 +25,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -41,6 +42,7 @@ final class ItemReader {
     private final Store store;
     private final ManifestCache manifests;
     private final Executor verifying;
+    private final Consumer<String> onBadCopy;
     private final Cache<StoredItem, Source> found = CacheBuilder.newBuilder()
             .maximumSize(MAX_FOUND_ITEMS)
             .expireAfterAccess(Duration.ofMinutes(1))
@@ -53,7 +55,8 @@ final class ItemReader {
     /** Where an item's bytes are, never the bytes themselves. */
     private record Source(long lengthBytes, Pieces pieces) {}
 
-    ItemReader(Store store, ManifestCache manifests, Executor verifying) {
+    ItemReader(Store store, ManifestCache manifests, Executor verifying, Consumer<String> onBadCopy) {
+        this.onBadCopy = onBadCopy;
         this.verifying = verifying;
         this.store = store;
         this.manifests = manifests;
@@ -120,6 +123,10 @@ final class ItemReader {
         verifying.execute(() -> {
             try {
                 best.set(outputs.findIntact(part.getJobId(), part.getIndex(), part.getPart()));
+                // No later piece may be asked for: a small part is gone by now, and a storage proof takes one piece.
+                if (best.get().isEmpty()) {
+                    onBadCopy.accept(part.getJobId());
+                }
             } catch (IOException | RuntimeException failure) {
                 LOG.debug("could not check {}: {}", copies.get(0).path(), failure.toString());
             }

@@ -14,15 +14,16 @@ import io.quorate.store.WrongBytesException;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
-import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
 
-/** Writes what peers send. An item gets its name in the store only once it is whole and has the right digest. Not thread-safe. */
+/** Writes what peers send. An item gets its name in the store only once it is whole and has the right digest.
+ * All of a transfer must come from one thread, and so must all transfers that are not of parts. */
 final class ItemWriter {
     private final Store store;
     private final ManifestCache manifests;
-    private final Map<Long, Arriving> transfers = new HashMap<>();
+    private final Map<Long, Arriving> transfers = new ConcurrentHashMap<>();
 
     private interface Finish {
         void run() throws IOException;

@@ -14,10 +14,11 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.Executor;
+import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Carries out one store command on the caller's thread. Writes must come from one thread; the rest may come from any. */
+/** Carries out one store command on the caller's thread. {@link ItemWriter} says which threads may write; the rest may come from any. */
 final class StoreCommands {
     private static final Logger LOG = LoggerFactory.getLogger(StoreCommands.class);
 
@@ -28,13 +29,17 @@ final class StoreCommands {
     private final ItemWriter writer;
     private final Tidying tidying;
 
-    /** @param verifying checks a part while a peer reads it */
-    StoreCommands(Store store, ManifestCache manifests, UploadGuard uploads, Executor verifying) {
+    /**
+     * @param verifying checks a part while a peer reads it
+     * @param onBadCopy hears the job's ID if that check fails
+     */
+    StoreCommands(
+            Store store, ManifestCache manifests, UploadGuard uploads, Executor verifying, Consumer<String> onBadCopy) {
         this.store = store;
         this.uploads = uploads;
         this.tidying = new Tidying(store, uploads, System::nanoTime);
         this.inputChecker = new InputChecker(store, manifests);
-        this.reader = new ItemReader(store, manifests, verifying);
+        this.reader = new ItemReader(store, manifests, verifying, onBadCopy);
         this.writer = new ItemWriter(store, manifests);
     }
 

@@ -3,11 +3,13 @@ package io.quorate.coordinator.store;
 import com.google.common.util.concurrent.ThreadFactoryBuilder;
 import io.quorate.protocol.wire.StoreCommand;
 import io.quorate.protocol.wire.StoreEvent;
+import io.quorate.protocol.wire.WritePiece;
 import io.quorate.store.Store;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
@@ -38,6 +40,9 @@ public final class StoreWorker implements AutoCloseable {
     private final ExecutorService vouching = pool("store-vouch", 4);
 
     private final ExecutorService writing = pool("store-write", 1);
+    // A whole part is read back after its last piece, and a job's code or input must not wait for that.
+    private final ExecutorService writingParts = pool("store-write-part", 1);
+    private final Set<Long> transfersOfParts = ConcurrentHashMap.newKeySet();
     private final ExecutorService tidying = pool("store-scrub", 2);
 
     /** Checks the parts that peers are reading. When it is behind, a part goes unchecked until the next scrub. */
@@ -62,7 +67,7 @@ public final class StoreWorker implements AutoCloseable {
         this.store = store;
         this.events = events;
         this.manifests = new ManifestCache(store.blobs());
-        this.commands = new StoreCommands(store, manifests, uploads, verifying);
+        this.commands = new StoreCommands(store, manifests, uploads, verifying, this::reportBadCopy);
         this.replicas = new ReplicaWatch(store.outputs(), events);
         var unused = watching.scheduleWithFixedDelay(
                 replicas::tick, ReplicaWatch.TICK_MILLIS, ReplicaWatch.TICK_MILLIS, TimeUnit.MILLISECONDS);
@@ -75,7 +80,14 @@ public final class StoreWorker implements AutoCloseable {
             case CHECK_BLOB, CHECK_INPUT, KIND_NOT_SET -> checking;
             case CHECK_PARTS -> vouching;
             case READ -> reading.computeIfAbsent(command.getRead().getPeer(), peer -> pool("store-read", 4));
-            case WRITE, ABANDON -> writing;
+            case WRITE -> {
+                WritePiece piece = command.getWrite();
+                if (piece.getItem().hasPart()) {
+                    transfersOfParts.add(piece.getTransfer());
+                }
+                yield writerOf(piece.getTransfer());
+            }
+            case ABANDON -> writerOf(command.getAbandon());
             case SCRUB, PURGE, TIDY -> tidying;
         };
         try {
@@ -85,8 +97,18 @@ public final class StoreWorker implements AutoCloseable {
         }
     }
 
+    private ExecutorService writerOf(long transfer) {
+        return transfersOfParts.contains(transfer) ? writingParts : writing;
+    }
+
     private void answer(StoreCommand command) {
         StoreEvent answer = commands.perform(command);
+        if (command.hasAbandon() || command.getWrite().getLast()) {
+            transfersOfParts.remove(
+                    command.hasAbandon()
+                            ? command.getAbandon()
+                            : command.getWrite().getTransfer());
+        }
         if (answer.hasIntactParts()) {
             replicas.check((command.hasScrub() ? command.getScrub() : command.getCheckParts()).getJobId());
         }
@@ -95,7 +117,8 @@ public final class StoreWorker implements AutoCloseable {
 
     @Override
     public void close() {
-        List.of(checking, vouching, writing, tidying, verifying, watching).forEach(ExecutorService::shutdownNow);
+        List.of(checking, vouching, writing, writingParts, tidying, verifying, watching)
+                .forEach(ExecutorService::shutdownNow);
         reading.values().forEach(ExecutorService::shutdownNow);
     }
 

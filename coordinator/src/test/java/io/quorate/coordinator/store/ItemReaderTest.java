@@ -43,7 +43,7 @@ class ItemReaderTest {
     @BeforeEach
     void open() throws IOException {
         store = Store.open(folder.toString(), Map.of(), StoreKey.of(new byte[32]));
-        reader = new ItemReader(store, new ManifestCache(store.blobs()), Runnable::run);
+        reader = new ItemReader(store, new ManifestCache(store.blobs()), Runnable::run, job -> {});
     }
 
     @Test

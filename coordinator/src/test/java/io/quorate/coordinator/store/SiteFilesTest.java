@@ -435,6 +435,58 @@ class SiteFilesTest implements SiteFiles.Host {
         }
     }
 
+    @Test
+    void damageThatIsFoundAfterAPeerHasHadItsPieceStartsAScrub() throws Exception {
+        Part part = storePart(ByteString.copyFrom(new byte[5_000_000]));
+        TestSite.flipBit(
+                folder.resolve(store.outputs().find("job", 0, part).get(0).path()), 0);
+        worker.perform(StoreCommand.newBuilder()
+                .setRead(ReadPiece.newBuilder()
+                        .setPeer("b")
+                        .setItem(StoredItem.newBuilder()
+                                .setPart(StoredPart.newBuilder().setJobId("job").setPart(part))))
+                .build());
+        StoreEvent event = events.take();
+        assertThat(event.hasBadCopy() ? event : events.poll(30, TimeUnit.SECONDS))
+                .isEqualTo(StoreEvent.newBuilder().setBadCopy("job").build());
+    }
+
+    @Test
+    void aBlobFromAPeerDoesNotWaitWhileALargePartIsReadBack() throws Exception {
+        serveFromEndlessDisk();
+        ByteString large = ByteString.copyFrom(new byte[5_000_000]);
+        ByteString small = ByteString.copyFromUtf8("code");
+        StoredPart.Builder part = StoredPart.newBuilder()
+                .setJobId("job")
+                .setPart(Part.newBuilder().setSha256(Digests.sha256(large)).setLengthBytes(large.size()));
+        write(
+                1,
+                WritePiece.newBuilder()
+                        .setItem(StoredItem.newBuilder().setPart(part))
+                        .setData(large));
+        write(1, WritePiece.newBuilder().setLast(true));
+        assertThat(events.take().getIntact()).isTrue();
+        write(
+                2,
+                WritePiece.newBuilder()
+                        .setItem(StoredItem.newBuilder().setBlob(Digests.sha256(small)))
+                        .setData(small)
+                        .setLast(true));
+        assertThat(events.poll(30, TimeUnit.SECONDS))
+                .isEqualTo(StoreEvent.newBuilder().setId(2).setIntact(true).build());
+
+        EndlessDisk.rest.countDown();
+        assertThat(events.take())
+                .isEqualTo(StoreEvent.newBuilder().setId(1).setIntact(true).build());
+    }
+
+    private void write(long transfer, WritePiece.Builder piece) {
+        worker.perform(StoreCommand.newBuilder()
+                .setId(transfer)
+                .setWrite(piece.setTransfer(transfer))
+                .build());
+    }
+
     private void serveFromEndlessDisk() throws Exception {
         stop();
         EndlessDisk.rest = new CountDownLatch(1);

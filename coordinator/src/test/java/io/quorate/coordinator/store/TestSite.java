@@ -84,7 +84,7 @@ final class TestSite implements Custody.Host {
     void restart() {
         outbox = new Outbox();
         commands = new StoreCommands(
-                store, new ManifestCache(store.blobs()), new UploadGuard(System::nanoTime), Runnable::run);
+                store, new ManifestCache(store.blobs()), new UploadGuard(System::nanoTime), Runnable::run, job -> {});
         Notary notary = TestFederation.NOTARY;
         Context context = new Context(
                 name,
