@@ -13,6 +13,7 @@ import io.quorate.protocol.evidence.Evidence;
 import io.quorate.protocol.evidence.RequestRules;
 import io.quorate.protocol.evidence.Requests;
 import io.quorate.protocol.evidence.Verdict;
+import io.quorate.protocol.model.ClientRole;
 import io.quorate.protocol.model.Digests;
 import io.quorate.protocol.model.Manifests;
 import io.quorate.protocol.model.Stripes;
@@ -26,6 +27,7 @@ import io.quorate.protocol.wire.ManifestFile;
 import io.quorate.protocol.wire.Proposal;
 import io.quorate.protocol.wire.SiteView;
 import io.quorate.transport.wire.BlobDigests;
+import io.quorate.transport.wire.BoundFile;
 import io.quorate.transport.wire.ClientServiceGrpc;
 import io.quorate.transport.wire.DescribeJobRequest;
 import io.quorate.transport.wire.DownloadPiece;
@@ -60,6 +62,7 @@ final class FakeSite {
     final Map<ByteString, ByteString> blobs = new ConcurrentHashMap<>();
     final Map<String, ByteString> parts = new ConcurrentHashMap<>();
     final Map<String, Manifest> roots = new ConcurrentHashMap<>();
+    final Map<ByteString, ByteString> contents = new ConcurrentHashMap<>();
     final List<String> received = new CopyOnWriteArrayList<>();
     final AtomicInteger uploads = new AtomicInteger();
     final AtomicInteger hashings = new AtomicInteger();
@@ -84,6 +87,8 @@ final class FakeSite {
     volatile JobView view = JobView.getDefaultInstance();
     volatile Optional<Status> viewFailure = Optional.empty();
     volatile Kept kept = Kept.getDefaultInstance();
+    volatile ClientRole role = ClientRole.OPERATE;
+    volatile Optional<Status> offerFailure = Optional.empty();
     volatile String doubt = "";
     volatile String javaVersion = "17.0.1";
 
@@ -139,6 +144,10 @@ final class FakeSite {
         @Override
         public void offer(OfferRequest request, StreamObserver<LookupReply> out) {
             offers.incrementAndGet();
+            if (offerFailure.isPresent()) {
+                out.onError(offerFailure.get().asException());
+                return;
+            }
             Proposal.Builder value = request.getProposal().toBuilder();
             if (value.hasJob()) {
                 value.getJobBuilder().addAllOrder(federation.sites.keySet());
@@ -191,6 +200,7 @@ final class FakeSite {
                             .setCaughtUp(true)
                             .setJavaVersion(javaVersion)
                             .setKept(kept)
+                            .setCallerRole(role.toString())
                             .build()),
                     out);
         }
@@ -253,6 +263,7 @@ final class FakeSite {
                         files.add(file);
                         roots.put(root, Manifests.of(files));
                         received.add(file.getPath());
+                        contents.put(file.getDigest(), piece.getData());
                     }
                 }
 
@@ -304,11 +315,25 @@ final class FakeSite {
             stream(List.of(survey.apply(reply)), out);
         }
 
+        private ByteString contentOf(BoundFile part) {
+            String root = Requests.datasetOf(federation
+                            .register
+                            .get("dataset/" + part.getDataset())
+                            .getDataset())
+                    .getRoot();
+            return roots.containsKey(root)
+                    ? contents.get(roots.get(root).getFiles(part.getFile()).getDigest())
+                    : null;
+        }
+
         @Override
         public void download(DownloadRequest request, StreamObserver<DownloadPiece> out) {
-            ByteString bytes = request.hasBlob()
-                    ? blobs.get(request.getBlob())
-                    : parts.get(request.getPart().getJobId() + request.getPart().getIndex());
+            ByteString bytes = request.hasBoundFile()
+                    ? contentOf(request.getBoundFile())
+                    : request.hasBlob()
+                            ? blobs.get(request.getBlob())
+                            : parts.get(request.getPart().getJobId()
+                                    + request.getPart().getIndex());
             if (bytes == null) {
                 out.onError(Status.NOT_FOUND.withDescription("not here").asException());
             } else {

@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -44,10 +45,19 @@ final class StoreCommands {
     }
 
     StoreEvent perform(StoreCommand command) {
-        return answer(command).setId(command.getId()).build();
+        return accept(command).get();
     }
 
-    private StoreEvent.Builder answer(StoreCommand command) {
+    /** Takes the commands as the core gives them, and never blocks. What it returns carries the command out. */
+    Supplier<StoreEvent> accept(StoreCommand command) {
+        if (command.hasWithdrawDeletions()) {
+            uploads.withdrawOrders();
+        }
+        UploadGuard.Order order = uploads.order();
+        return () -> answer(command, order).setId(command.getId()).build();
+    }
+
+    private StoreEvent.Builder answer(StoreCommand command, UploadGuard.Order order) {
         StoreEvent.Builder event = StoreEvent.newBuilder();
         try {
             return switch (command.getKindCase()) {
@@ -56,7 +66,7 @@ final class StoreCommands {
                     yield event.setIntact(store.blobs().isIntact(command.getCheckBlob()));
                 }
                 case TIDY -> {
-                    tidying.run(command.getTidy());
+                    tidying.run(command.getTidy(), order);
                     yield event.setIntact(true);
                 }
                 case CHECK_INPUT -> event.setInputChecked(inputChecker.check(command.getCheckInput()));
@@ -73,7 +83,8 @@ final class StoreCommands {
                     writer.abandon(command.getAbandon());
                     yield event.setIntact(true);
                 }
-                case PURGE -> event.setIntact(purge(command.getPurge()));
+                case PURGE -> event.setIntact(purge(command.getPurge(), order));
+                case WITHDRAW_DELETIONS -> event.setIntact(true);
                 case KIND_NOT_SET -> throw new IllegalArgumentException("a store command has no kind");
             };
         } catch (IOException | RuntimeException failure) {
@@ -83,12 +94,13 @@ final class StoreCommands {
         }
     }
 
-    /** False if a client is putting the same files again. */
-    private boolean purge(Purge purge) throws IOException {
+    /** False if the files may be needed again, so that the core must decide anew. */
+    private boolean purge(Purge purge, UploadGuard.Order order) throws IOException {
         ByteString digest = purge.getManifestDigest();
         if (purge.getDeleteUpload()
                 && !uploads.deleteIfIdle(
                         StorePaths.uploadRoot(digest),
+                        order,
                         UploadGuard.BETWEEN_CALLS,
                         () -> store.inputs().deleteUpload(digest))) {
             return false;
@@ -98,6 +110,10 @@ final class StoreCommands {
             fileDigests(kept).forEach(unused::remove);
         }
         for (ByteString file : unused) {
+            if (!uploads.stands(order)) {
+                // The core must hear that an upload is gone. The remaining indexes become leftovers.
+                return purge.getDeleteUpload();
+            }
             store.inputs().deleteIndexAndRepairs(file);
         }
         return true;

@@ -20,6 +20,7 @@ import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -44,6 +45,9 @@ public final class StoreWorker implements AutoCloseable {
     private final ExecutorService writingParts = pool("store-write-part", 1);
     private final Set<Long> transfersOfParts = ConcurrentHashMap.newKeySet();
     private final ExecutorService tidying = pool("store-scrub", 2);
+
+    /** In turn, and not behind a scrub: the longer a deletion waits, the likelier it is to be withdrawn. */
+    private final ExecutorService deleting = pool("store-delete", 1);
 
     /** Checks the parts that peers are reading. When it is behind, a part goes unchecked until the next scrub. */
     private final ExecutorService verifying = new ThreadPoolExecutor(
@@ -77,7 +81,7 @@ public final class StoreWorker implements AutoCloseable {
     /** Never blocks. The core bounds how many commands it has outstanding. */
     public void perform(StoreCommand command) {
         ExecutorService pool = switch (command.getKindCase()) {
-            case CHECK_BLOB, CHECK_INPUT, KIND_NOT_SET -> checking;
+            case CHECK_BLOB, CHECK_INPUT, WITHDRAW_DELETIONS, KIND_NOT_SET -> checking;
             case CHECK_PARTS -> vouching;
             case READ -> reading.computeIfAbsent(command.getRead().getPeer(), peer -> pool("store-read", 4));
             case WRITE -> {
@@ -88,10 +92,12 @@ public final class StoreWorker implements AutoCloseable {
                 yield writerOf(piece.getTransfer());
             }
             case ABANDON -> writerOf(command.getAbandon());
-            case SCRUB, PURGE, TIDY -> tidying;
+            case SCRUB -> tidying;
+            case PURGE, TIDY -> deleting;
         };
+        Supplier<StoreEvent> work = commands.accept(command);
         try {
-            pool.execute(() -> answer(command));
+            pool.execute(() -> answer(command, work.get()));
         } catch (RejectedExecutionException closed) {
             LOG.debug("dropped a store command while shutting down");
         }
@@ -101,8 +107,7 @@ public final class StoreWorker implements AutoCloseable {
         return transfersOfParts.contains(transfer) ? writingParts : writing;
     }
 
-    private void answer(StoreCommand command) {
-        StoreEvent answer = commands.perform(command);
+    private void answer(StoreCommand command, StoreEvent answer) {
         if (command.hasAbandon() || command.getWrite().getLast()) {
             transfersOfParts.remove(
                     command.hasAbandon()
@@ -117,7 +122,7 @@ public final class StoreWorker implements AutoCloseable {
 
     @Override
     public void close() {
-        List.of(checking, vouching, writing, writingParts, tidying, verifying, watching)
+        List.of(checking, vouching, writing, writingParts, tidying, deleting, verifying, watching)
                 .forEach(ExecutorService::shutdownNow);
         reading.values().forEach(ExecutorService::shutdownNow);
     }

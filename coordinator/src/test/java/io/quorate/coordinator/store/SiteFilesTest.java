@@ -13,12 +13,14 @@ import io.grpc.Status;
 import io.grpc.StatusException;
 import io.grpc.netty.shaded.io.grpc.netty.NettyServerBuilder;
 import io.grpc.stub.StreamObserver;
+import io.quorate.protocol.model.ClientRole;
 import io.quorate.protocol.model.Digests;
 import io.quorate.protocol.model.Ed25519;
 import io.quorate.protocol.model.Federation;
 import io.quorate.protocol.model.Manifests;
 import io.quorate.protocol.model.Names;
 import io.quorate.protocol.model.Notary;
+import io.quorate.protocol.wire.BindDataset;
 import io.quorate.protocol.wire.Decision;
 import io.quorate.protocol.wire.EngineCommand;
 import io.quorate.protocol.wire.EngineEvent;
@@ -29,6 +31,7 @@ import io.quorate.protocol.wire.PrepareFiles;
 import io.quorate.protocol.wire.Proposal;
 import io.quorate.protocol.wire.Purge;
 import io.quorate.protocol.wire.ReadPiece;
+import io.quorate.protocol.wire.Request;
 import io.quorate.protocol.wire.StoreCommand;
 import io.quorate.protocol.wire.StoreEvent;
 import io.quorate.protocol.wire.StoredItem;
@@ -42,9 +45,11 @@ import io.quorate.store.StoreKey;
 import io.quorate.store.StorePaths;
 import io.quorate.store.StoredFile;
 import io.quorate.transport.wire.BlobDigests;
+import io.quorate.transport.wire.BoundFile;
 import io.quorate.transport.wire.DatasetFile;
 import io.quorate.transport.wire.DownloadRequest;
 import io.quorate.transport.wire.FileServiceGrpc;
+import io.quorate.transport.wire.MissingFilesRequest;
 import io.quorate.transport.wire.PartOfJob;
 import io.quorate.transport.wire.SurveyReply;
 import io.quorate.transport.wire.SurveyRequest;
@@ -91,6 +96,7 @@ class SiteFilesTest implements SiteFiles.Host {
     @TempDir
     Path folder;
 
+    private volatile ClientRole role = ClientRole.SUBMIT;
     private Store store;
     private StoreWorker worker;
     private Server server;
@@ -148,6 +154,50 @@ class SiteFilesTest implements SiteFiles.Host {
         assertThat(blocking().missingBlobs(asked).getDigestsList()).isEmpty();
         assertThat(store.inputs().list(StorePaths.uploadRoot(digest))).hasSize(40);
         assertThat(download(DownloadRequest.newBuilder().setBlob(digest))).isEqualTo(manifest);
+    }
+
+    @Test
+    void aCopyOfAJobsOutputIsServedOnlyIntactAndOnlyToAClientThatMaySubmit() throws Exception {
+        ByteString digest = put(fileOf("part-r-00000"));
+        bind(BindDataset.newBuilder()
+                .setName("totals")
+                .setManifestDigest(digest)
+                .setFromJob("job"));
+        DownloadRequest.Builder request =
+                DownloadRequest.newBuilder().setBoundFile(BoundFile.newBuilder().setDataset("totals"));
+        assertThat(download(request).toStringUtf8()).isEqualTo("part-r-00000");
+
+        TestSite.flipBit(folder.resolve(StorePaths.uploadRoot(digest)).resolve("part-r-00000"), 0);
+        assertFails(() -> download(request), Status.Code.DATA_LOSS);
+        role = ClientRole.READ;
+        assertFails(() -> download(request), Status.Code.PERMISSION_DENIED);
+    }
+
+    @Test
+    void aFileGoesUnderAnAncestorsRootOnlyAsABindingSays() throws Exception {
+        String ancestor = StorePaths.uploadRoot(KEY);
+        ByteString derived = store.blobs()
+                .put(Manifests.of(List.of(
+                                fileOf("f0").toBuilder().setRoot(ancestor).build(),
+                                fileOf("f1").toBuilder().setRoot("inbox").build()))
+                        .toByteString());
+        MissingFilesRequest request =
+                MissingFilesRequest.newBuilder().setManifestDigest(derived).build();
+        assertThat(blocking().missingFiles(request).getFiles().toByteArray()).containsExactly(1);
+        assertFails(() -> upload(List.of(boundPiece(0, "f0"))), Status.Code.UNAVAILABLE);
+
+        bind(BindDataset.newBuilder().setName("corrected").setManifestDigest(derived));
+        assertFails(() -> upload(List.of(boundPiece(0, "xx"))), Status.Code.INVALID_ARGUMENT);
+        assertFails(() -> upload(List.of(boundPiece(1, "f1"))), Status.Code.INVALID_ARGUMENT);
+        upload(List.of(boundPiece(0, "f0")));
+        assertThat(folder.resolve(ancestor).resolve("f0")).hasContent("f0");
+        assertThat(blocking().missingFiles(request).getFiles()).isEmpty();
+    }
+
+    private static UploadPiece.Builder boundPiece(int file, String content) {
+        return UploadPiece.newBuilder()
+                .setBoundFile(BoundFile.newBuilder().setDataset("corrected").setFile(file))
+                .setData(ByteString.copyFromUtf8(content));
     }
 
     @Test
@@ -509,6 +559,11 @@ class SiteFilesTest implements SiteFiles.Host {
     }
 
     @Override
+    public ClientRole callerRole() {
+        return role;
+    }
+
+    @Override
     public CompletableFuture<?> blobStored(ByteString digest) {
         return CompletableFuture.completedFuture(storedBlobs.add(digest));
     }
@@ -530,6 +585,28 @@ class SiteFilesTest implements SiteFiles.Host {
     @Override
     public void stop(long request) {
         stopped.add(request);
+    }
+
+    /** Takes files from {@link #fileOf}, in order. Returns the manifest's digest. */
+    private ByteString put(ManifestFile... files) throws Exception {
+        ByteString digest = store.blobs().put(Manifests.of(List.of(files)).toByteString());
+        upload(IntStream.range(0, files.length)
+                .mapToObj(file -> filePiece(digest, file, files[file].getPath()))
+                .toList());
+        return digest;
+    }
+
+    private void bind(BindDataset.Builder dataset) {
+        dataset.setRoot(StorePaths.uploadRoot(dataset.getManifestDigest()));
+        Proposal.Builder binding = Proposal.newBuilder();
+        binding.getDatasetBuilder()
+                .getRequestBuilder()
+                .setPayload(Request.newBuilder().setBindDataset(dataset).build().toByteString());
+        decisions.put(
+                Names.DATASET + dataset.getName(),
+                Decision.newBuilder()
+                        .setProposal(binding.build().toByteString())
+                        .build());
     }
 
     /** A file that holds its own path. */

@@ -17,6 +17,7 @@ import io.quorate.protocol.wire.Part;
 import io.quorate.protocol.wire.Proposal;
 import io.quorate.protocol.wire.Signed;
 import io.quorate.protocol.wire.StoreCommand;
+import io.quorate.protocol.wire.StoreEvent;
 import io.quorate.protocol.wire.Surveyed;
 import io.quorate.protocol.wire.TaskResult;
 import io.quorate.protocol.wire.Tidy;
@@ -39,6 +40,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /** One site's custody on a real store, with its journal in memory and a stand-in for its engine. */
@@ -57,6 +59,10 @@ final class TestSite implements Custody.Host {
     /** What the site sends in place of each message. */
     Function<CustodyMessage, Optional<CustodyMessage>> lie = Optional::of;
 
+    /** While this is set, the store takes purges and does not get to them. */
+    boolean slowToPurge;
+
+    UploadGuard guard;
     boolean up = true;
     int recomputations;
     int wrongPartsToMake;
@@ -65,6 +71,7 @@ final class TestSite implements Custody.Host {
 
     private final TestFederation federation;
     private final SortedMap<String, ByteString> journal = new TreeMap<>();
+    private final List<Supplier<StoreEvent>> waitingPurges = new ArrayList<>();
     private Outbox outbox;
     private StoreCommands commands;
     private Custody custody;
@@ -83,8 +90,9 @@ final class TestSite implements Custody.Host {
 
     void restart() {
         outbox = new Outbox();
-        commands = new StoreCommands(
-                store, new ManifestCache(store.blobs()), new UploadGuard(System::nanoTime), Runnable::run, job -> {});
+        waitingPurges.clear();
+        guard = new UploadGuard(() -> federation.nowMillis * 1_000_000);
+        commands = new StoreCommands(store, new ManifestCache(store.blobs()), guard, Runnable::run, job -> {});
         Notary notary = TestFederation.NOTARY;
         Context context = new Context(
                 name,
@@ -167,7 +175,16 @@ final class TestSite implements Custody.Host {
             });
         }
         effects.store().stream().filter(StoreCommand::hasTidy).forEach(command -> lastTidy = command.getTidy());
-        effects.store().forEach(command -> custody.onStoreEvent(commands.perform(command), federation.nowMillis));
+        for (StoreCommand command : effects.store()) {
+            if (command.hasPurge()) {
+                waitingPurges.add(commands.accept(command));
+            } else {
+                custody.onStoreEvent(commands.perform(command), federation.nowMillis);
+            }
+        }
+        while (!slowToPurge && !waitingPurges.isEmpty()) {
+            custody.onStoreEvent(waitingPurges.remove(0).get(), federation.nowMillis);
+        }
         for (EngineCommand command : effects.engine()) {
             obey(command);
         }

@@ -191,6 +191,7 @@ final class FakeStore {
                 purges++;
                 yield event.setIntact(true);
             }
+            case WITHDRAW_DELETIONS -> event.setIntact(true);
             case TIDY -> {
                 tidy(command.getTidy());
                 yield event.setIntact(true);
