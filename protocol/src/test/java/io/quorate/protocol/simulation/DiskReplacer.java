@@ -57,6 +57,10 @@ final class DiskReplacer {
         awaitReady(node);
     }
 
+    boolean isWaiting() {
+        return isWaiting;
+    }
+
     private void awaitReady(Node node) {
         if (!node.isReady()) {
             world.timeline().after(LOOK_EVERY_MILLIS, () -> awaitReady(node));

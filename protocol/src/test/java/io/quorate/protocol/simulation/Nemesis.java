@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -60,7 +61,7 @@ final class Nemesis {
     private final List<Node> mayBeWeak;
     private final List<Node> lostAJvm = new ArrayList<>();
     private boolean healed;
-    private boolean replacesDisks;
+    private Optional<DiskReplacer> replacer = Optional.empty();
 
     Nemesis(World world, Workload workload, int chaosMillis) {
         this.world = world;
@@ -92,10 +93,10 @@ final class Nemesis {
         };
     }
 
-    /** From now on sites lose their journals and their output only to a {@link DiskReplacer}. */
+    /** Until the faults are healed, sites lose their journals and their output only to a {@link DiskReplacer}. */
     void replaceDisksInTurn() {
-        replacesDisks = true;
-        new DiskReplacer(world, workload, budget, this).replaceNext();
+        replacer = Optional.of(new DiskReplacer(world, workload, budget, this));
+        replacer.get().replaceNext();
     }
 
     boolean isHealed() {
@@ -125,7 +126,8 @@ final class Nemesis {
     /** Once all else is over: one more site loses its output, perhaps with no input left to recompute it from. */
     void loseOutput(List<Node> living) {
         Node node = dice.pick(living);
-        if (!replacesDisks && budget.charge(node, this::isOutputSafe)) {
+        // The replacer would take rot that nobody has seen yet for a loss that its site has not made up for.
+        if (replacer.filter(DiskReplacer::isWaiting).isEmpty() && budget.charge(node, this::isOutputSafe)) {
             world.timeline().note("fault", () -> "the output rots at " + node);
             node.store().rotParts();
             if (dice.chance(0.4)) {
@@ -149,7 +151,7 @@ final class Nemesis {
             return;
         }
         Fault fault = dice.pick(mix);
-        if (replacesDisks && LOSSES_OF_DATA.contains(fault)) {
+        if (replacer.isPresent() && LOSSES_OF_DATA.contains(fault)) {
             return;
         }
         world.timeline().note("fault", () -> fault + " at " + node);
