@@ -225,7 +225,7 @@ public final class Custody {
      * @param toSign the stripe's parts that the site will sign for if the store has them, and answers for from then on
      */
     public void checkParts(Scrub parts, BitSet toSign, Consumer<Optional<BitSet>> then) {
-        site.call(StoreCommand.newBuilder().setCheckParts(parts), event -> {
+        site.call(StoreCommand.newBuilder().setCheckParts(openOutputs.distrustMissing(parts, toSign)), event -> {
             if (!event.hasIntactParts()) {
                 then.accept(Optional.empty());
                 return;

@@ -45,6 +45,13 @@ final class OpenOutputs {
         return byJob.remove(jobId).end();
     }
 
+    /** See {@link SignedParts#distrustMissing}. */
+    Scrub distrustMissing(Scrub stripe, BitSet toSign) {
+        return find(stripe.getJobId())
+                .map(output -> output.parts().distrustMissing(stripe, toSign))
+                .orElse(stripe);
+    }
+
     void aboutToSign(Scrub stripe, BitSet parts) {
         find(stripe.getJobId()).ifPresent(output -> output.parts().aboutToSign(stripe, parts));
     }

@@ -61,6 +61,15 @@ final class SignedParts {
         BitSet.valueOf(parts.toByteArray()).stream().forEach(part -> signed.set(firstPart + part));
     }
 
+    /** A part that was found bad, or not read since the start, is read before it is signed for again. Rot keeps its length. */
+    Scrub distrustMissing(Scrub stripe, BitSet toSign) {
+        BitSet toRead = missing().get(stripe.getFirstPart(), stripe.getFirstPart() + partsInEachStripe);
+        toRead.and(toSign);
+        BitSet trusted = BitSet.valueOf(stripe.getTrustedParts().toByteArray());
+        trusted.andNot(toRead);
+        return stripe.toBuilder().setTrustedParts(bytesOf(trusted)).build();
+    }
+
     /** The store has just shown these parts of the stripe. The record is synced before the statement on them leaves. */
     void aboutToSign(Scrub stripe, BitSet parts) {
         int first = stripe.getFirstPart();

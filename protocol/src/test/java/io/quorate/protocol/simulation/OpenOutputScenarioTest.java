@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import io.quorate.protocol.core.Timing;
 import io.quorate.protocol.model.Names;
+import io.quorate.protocol.wire.PeerMessage;
 import io.quorate.protocol.wire.PeerMessage.KindCase;
 import io.quorate.protocol.wire.StoredPart;
 import java.util.List;
@@ -14,6 +15,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A site answers for a part from the moment it signs for it, however long the job's outcome then takes. */
 class OpenOutputScenarioTest {
@@ -30,6 +32,8 @@ class OpenOutputScenarioTest {
     private final SortedMap<String, SortedMap<String, ByteString>> snapshots = new TreeMap<>();
     private FakeJob job;
     private long slowMillis = 3 * TEN_MINUTES;
+    private long partBytes = 2_000_000;
+    private boolean hasCounters;
 
     enum Loss {
         WHOLE_DISK,
@@ -73,6 +77,66 @@ class OpenOutputScenarioTest {
         scenario.await(a::isReady);
         assertThat(scenario.hasEnded(job)).isFalse();
         assertThat(a.store().holds(firstPart())).isTrue();
+    }
+
+    /** The engine outlives the restart and repeats its report. So large a part is not read again for its age alone. */
+    @Test
+    void aLargePartThatRottedBeforeARestartIsNotTakenBackByItsLength() {
+        partBytes = 10_000_000_000L;
+        certifyOneStripeOfTwo();
+        a.crash();
+        a.store().rotParts();
+        a.start();
+        scenario.await(a::isReady);
+
+        assertThat(scenario.hasEnded(job)).isFalse();
+        assertThat(a.store().holds(firstPart())).isTrue();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value =
+                    "a wiped site cannot rule out that it signed for a stalled job, and is not ready until that is cancelled",
+            withExceptions = AssertionError.class)
+    void aWipedSiteBecomesReadyBesideAJobThatHasStalledInItsLastRound() {
+        job = scenario.submit(scenario.job("night").nondeterministicAt(Scenario.FIRST_FINAL));
+        scenario.pass(90_000);
+        strike(a, Loss.WHOLE_DISK);
+
+        scenario.await(a::isReady);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"a", "d"})
+    void aRestartedSiteIsReadyBesideAStalledJobWhateverALiarReports(String site) {
+        job = scenario.submit(scenario.job("night").nondeterministicAt(Scenario.FIRST_FINAL));
+        scenario.pass(90_000);
+        scenario.site("b").turnByzantine().lastWord = message -> {
+            PeerMessage.Builder lie = message.toBuilder();
+            if (message.getCustody().hasStatementReport()) {
+                lie.getCustodyBuilder().getStatementReportBuilder().setVotedStripes(-1);
+            }
+            return lie.build();
+        };
+        scenario.site(site).crash();
+        scenario.site(site).start();
+        scenario.pass(5_000);
+
+        assertThat(scenario.site(site).isReady()).isTrue();
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void aSignerThatLosesAPartWithCountersTwiceMakesUpForItTwice(Loss loss) {
+        hasCounters = true;
+        slowMillis = 6 * TEN_MINUTES;
+        certifyOneStripeOfTwo();
+        for (int time = 0; time < 2; time++) {
+            strike(a, loss);
+            scenario.await(a::isReady);
+            assertThat(copiesOfFirstPart()).isEqualTo(2);
+        }
+        assertThat(scenario.hasEnded(job)).isFalse();
     }
 
     @Test
@@ -162,7 +226,10 @@ class OpenOutputScenarioTest {
 
     /** Sites a and b sign for the first stripe. Sites c and d run the second, which takes them long. */
     private void certifyOneStripeOfTwo() {
-        job = scenario.stripedJob("night", 2, List.of(2, 1)).writing(1_000, 2_000_000);
+        job = scenario.stripedJob("night", 2, List.of(2, 1)).writing(1_000, partBytes);
+        if (hasCounters) {
+            job.countingIn(task -> true);
+        }
         int slow = job.stripes().jobTask(1, Scenario.MAPS);
         scenario.world
                 .nodes()

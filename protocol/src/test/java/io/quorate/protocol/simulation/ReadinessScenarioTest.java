@@ -7,6 +7,8 @@ import java.util.List;
 import java.util.TreeMap;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An operator takes "ready" as leave to take down the next site. Sites a and b have signed for output too large to copy. */
@@ -39,6 +41,29 @@ class ReadinessScenarioTest {
         scenario.site("d").start();
 
         scenario.await(scenario.site("d")::isReady);
+    }
+
+    @Test
+    void norDoesItIfThatSiteOnceLostThePartAndHasMadeUpForIt() {
+        Node a = wipe("a");
+        scenario.await(a::isReady);
+        scenario.pass(600_000);
+        scenario.site("b").turnByzantine().lastWord =
+                message -> message.getCustody().hasAnnouncements() ? PeerMessage.getDefaultInstance() : message;
+        a.crash();
+        a.start();
+
+        scenario.await(a::isReady);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"a", "d"})
+    void aSiteThatNeverAnswersOnlyDelaysTheDeletionOfARemovedDataset(String liar) {
+        scenario.site(liar).turnByzantine().withheld.add(Liar.Withheld.CUSTODY);
+        scenario.world.client().remove(scenario.dataset);
+        scenario.pass(4 * scenario.world.timing().scrubMillis());
+
+        assertThat(scenario.world.correctNodes()).allMatch(node -> node.store().purges > 0 && node.isReady());
     }
 
     @Test
