@@ -1,11 +1,14 @@
 package io.quorate.client;
 
+import io.grpc.Deadline;
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
+import io.quorate.protocol.evidence.RequestRules;
 import io.quorate.transport.wire.DatasetFile;
 import io.quorate.transport.wire.MissingFilesRequest;
 import io.quorate.transport.wire.UploadPiece;
 import java.util.BitSet;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
 
@@ -31,9 +34,38 @@ final class Delivery {
         return sentBytes.get();
     }
 
+    /** The same as {@link #to}, for a dataset that is bound. Uploaded files of its base come from the other sites. */
+    Surveys.Survey refill(Sites sites, Site site, String dataset) {
+        BitSet inherited = new BitSet();
+        for (int index = 0; index < local.manifest().getFilesCount(); index++) {
+            inherited.set(
+                    index,
+                    RequestRules.isUploadRoot(local.manifest().getFiles(index).getRoot()));
+        }
+        if (inherited.isEmpty()) {
+            return to(site);
+        }
+        Relay relay = new Relay(sites, dataset, local.manifest(), sentBytes::addAndGet);
+        BitSet missing = missingAt(site);
+        missing.and(inherited);
+        relay.to(site, missing);
+        inherited.andNot(missing);
+        try {
+            return to(site);
+        } catch (StatusRuntimeException e) {
+            if (e.getStatus().getCode() != Status.Code.NOT_FOUND || inherited.isEmpty()) {
+                throw e;
+            }
+        }
+        // One of those that have the right length may have other bytes.
+        relay.to(site, inherited);
+        return to(site);
+    }
+
     /** Ends with the site's word on what it holds then. */
     Surveys.Survey to(Site site) {
         BitSet missing = missingAt(site);
+        missing.and(allFiles());
         send(site, missing);
         BitSet kept = allFiles();
         kept.andNot(missing);
@@ -57,6 +89,21 @@ final class Delivery {
         return surveys.ask(site);
     }
 
+    /** Whether all but f of these sites say that they have every uploaded file, and none says otherwise. */
+    static boolean isStillAt(Sites sites, List<String> holders, LocalDataset local, Deadline deadline) {
+        MissingFilesRequest request = MissingFilesRequest.newBuilder()
+                .setManifestDigest(local.manifestDigest())
+                .build();
+        int needed = holders.size() - sites.federation().faults();
+        try (Canvass<Boolean> complete = sites.canvass(
+                holders, site -> site.files().missingFiles(request).getFiles().isEmpty())) {
+            Replies<Boolean> replies = complete.gather(needed, deadline);
+            return replies.answers().size() >= needed
+                    && !replies.answers().containsValue(false)
+                    && replies.refusals().isEmpty();
+        }
+    }
+
     private BitSet missingAt(Site site) {
         try {
             return askMissing(site);
@@ -78,13 +125,11 @@ final class Delivery {
         MissingFilesRequest.Builder request =
                 MissingFilesRequest.newBuilder().setManifestDigest(local.manifestDigest());
         jobId.ifPresent(request::setJobId);
-        BitSet missing = BitSet.valueOf(
+        return BitSet.valueOf(
                 site.files().missingFiles(request.build()).getFiles().toByteArray());
-        missing.and(allFiles());
-        return missing;
     }
 
-    /** Those that a derived dataset has from its base are never sent. */
+    /** Those that a derived dataset has from its base are not on this machine. */
     private BitSet allFiles() {
         BitSet all = new BitSet();
         for (int index = 0; index < local.manifest().getFilesCount(); index++) {

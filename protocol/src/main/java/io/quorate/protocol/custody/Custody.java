@@ -258,6 +258,11 @@ public final class Custody {
         return job(jobId).flatMap(job -> inputs.of(job).loss());
     }
 
+    /** Whether the store has carried out the dataset's purge, in this life or an earlier one. */
+    public boolean hasPurged(String dataset) {
+        return inputs.hasPurged(dataset);
+    }
+
     /** What a person can do while the site {@link #cannotServe} the job. */
     public Optional<String> inputRemedy(String jobId) {
         return job(jobId)
@@ -360,6 +365,9 @@ public final class Custody {
     private void open(String id, JobBinding binding) {
         Job job = Job.of(site, inputs, id, binding);
         openJobs.put(id, job);
+        if (!job.dataset().isNeeded()) {
+            site.withdrawDeletions();
+        }
         job.dataset().opened(job);
         openOutputs.opened(job, !started);
     }

@@ -17,6 +17,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /** This site's copies of all datasets, and their deletion once they are removed and no job needs them. */
 final class InputKeeper {
@@ -50,6 +51,10 @@ final class InputKeeper {
         return Optional.ofNullable(inputs.get(name));
     }
 
+    boolean hasPurged(String name) {
+        return purged.contains(name);
+    }
+
     HeldInput of(Job job) {
         return inputs.get(job.dataset().name());
     }
@@ -60,6 +65,7 @@ final class InputKeeper {
         inputs.put(dataset.name(), input);
         permanentBytes += DATASET_BYTES + dataset.ancestryBytes();
         promisedUntilMillis.remove(dataset.root());
+        site.withdrawDeletions();
         if (purged.contains(dataset.name())) {
             dataset.remove();
             dataset.setHeld(site.self(), false);
@@ -99,10 +105,12 @@ final class InputKeeper {
             } else {
                 input.check();
             }
-            if (dataset.root().equals(surveyed.getRoot())) {
-                promise(dataset);
-            }
         }
+        // Also for a dataset whose purge is with the store, which will refuse it.
+        Stream.concat(unpurged.values().stream(), removals.values().stream().map(removal -> removal.input))
+                .map(HeldInput::dataset)
+                .filter(dataset -> dataset.root().equals(surveyed.getRoot()))
+                .forEach(this::promise);
     }
 
     /** Those whose files must stay. */
@@ -153,16 +161,24 @@ final class InputKeeper {
             this.input = input;
         }
 
-        /** A site that is cut off may have learned of the removal, and not of a dataset that was derived before it. */
+        /** A site that is cut off may have learned of the removal, and not of a job or a derived dataset that came before it. */
         private boolean mayBeWanted(Dataset dataset) {
             boolean informed = wasInTouch && site.isInTouch();
             wasInTouch = site.isInTouch();
             return !informed
                     || site.nowMillis() < promisedUntilMillis.getOrDefault(dataset.root(), Long.MIN_VALUE)
-                    || site.host().undecidedValues().stream()
-                            .filter(Proposal::hasDataset)
-                            .anyMatch(value -> Requests.rootsOf(Requests.datasetOf(value.getDataset()))
-                                    .contains(dataset.root()));
+                    || site.host().undecidedValues().stream().anyMatch(value -> needs(value, dataset));
+        }
+
+        private static boolean needs(Proposal value, Dataset dataset) {
+            return value.hasJob()
+                    ? Requests.submitOf(value.getJob())
+                            .getSpecification()
+                            .getDataset()
+                            .equals(dataset.name())
+                    : value.hasDataset()
+                            && Requests.rootsOf(Requests.datasetOf(value.getDataset()))
+                                    .contains(dataset.root());
         }
 
         private void purge() {
@@ -170,7 +186,7 @@ final class InputKeeper {
             if (dataset.isNeeded()) {
                 return;
             }
-            if (dataset.backsUnconfirmedOutput() || (dataset.isUploaded() && mayBeWanted(dataset))) {
+            if (dataset.backsUnconfirmedOutput() || mayBeWanted(dataset)) {
                 timer.after(retries.nextMillis());
                 return;
             }
@@ -186,7 +202,7 @@ final class InputKeeper {
                             .distinct()
                             .toList())
                     .build();
-            site.call(StoreCommand.newBuilder().setPurge(purge), event -> {
+            site.delete(StoreCommand.newBuilder().setPurge(purge), event -> {
                 if (event.getIntact()) {
                     purged.add(dataset.name());
                     removals.remove(dataset.name());
@@ -198,6 +214,11 @@ final class InputKeeper {
                     unpurged.put(dataset.name(), input);
                     timer.after(retries.nextMillis());
                 }
+                // A name that was bound while the files were being deleted may have been checked too early.
+                List.copyOf(unpurged.values()).stream()
+                        .filter(other ->
+                                purge.getDeleteUpload() && other.dataset().hasFilesUnder(dataset.root()))
+                        .forEach(HeldInput::check);
             });
         }
     }

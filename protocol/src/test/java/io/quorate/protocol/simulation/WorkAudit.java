@@ -14,6 +14,7 @@ import com.google.protobuf.ByteString;
 import io.quorate.protocol.evidence.JobOutput;
 import io.quorate.protocol.model.Digests;
 import io.quorate.protocol.model.Hasher;
+import io.quorate.protocol.model.Names;
 import io.quorate.protocol.model.Stripes;
 import io.quorate.protocol.model.TaskLayout;
 import io.quorate.protocol.wire.Attempt;
@@ -223,11 +224,24 @@ final class WorkAudit {
     }
 
     void stated(Node node, FailureStatement statement) {
-        if (statement.getKind() == FailureKind.FAILURE_KIND_TOO_MANY_COUNTERS) {
+        if (statement.getKind() == FailureKind.FAILURE_KIND_INPUT_REMOVED) {
+            requireBoundAfterRemoval();
+        } else if (statement.getKind() == FailureKind.FAILURE_KIND_TOO_MANY_COUNTERS) {
             failed(statement);
         } else {
             requireRepeatedFailure(node, statement.getTask(), statement.getDigest());
         }
+    }
+
+    private void requireBoundAfterRemoval() {
+        String removal = Names.REMOVAL + job.specification().getDataset();
+        Oracle oracle = world.oracle();
+        require(
+                oracle.valueOf(removal).isPresent()
+                        && oracle.boundAtMillis(removal) < oracle.boundAtMillis(Names.JOB + job.id()),
+                NO_FALSE_FAILURE,
+                "%s was bound before its dataset was removed, and is said to have come too late",
+                job.id());
     }
 
     private void requireRepeatedFailure(Node node, int task, ByteString digest) {
@@ -269,6 +283,10 @@ final class WorkAudit {
     }
 
     void failed(FailureStatement statement) {
+        if (statement.getKind() == FailureKind.FAILURE_KIND_INPUT_REMOVED) {
+            requireBoundAfterRemoval();
+            return;
+        }
         require(
                 statement.getKind() == FailureKind.FAILURE_KIND_TOO_MANY_COUNTERS
                         ? job.countsTooMuch()
