@@ -16,6 +16,10 @@ Lost output and a restoration without progress keep the site *restoring*. Neithe
 Unheard peers are counted instead of timed. A site goes by the receipt for f of them at most, and for f-1 if it has lost data itself. The copy of
 a peer that has long been silent is not counted at all, so the others restore it, and one dark site keeps nobody waiting.
 
+That alone let one liar keep a merely restarted site unready for good. A signer denied its copy to that site only, so the other holder saw no reason to send one.
+A site therefore journals the parts that it holds beyond its signatures (`OwedParts`), and after three hours stops waiting for those that it never held.
+The same lie kept a removed dataset for ever. The site now recomputes the part from it after an hour.
+
 One case stays open. A wiped site is ready without its input, which only a client can send again. To wait for that would keep the site unready until
 someone repairs it by hand.
 
@@ -26,3 +30,4 @@ someone repairs it by hand.
 ## What it costs
 
 After more than f faults, sites stay *restoring* until `quorate output rm` gives the lost output up. They vote, compute and answer meanwhile.
+A liar can still keep a restarted site *restoring* for three hours. A large output that has moved takes one more journal entry.

@@ -102,6 +102,10 @@ final class Copies {
         return signed.get(site.self()).get(part);
     }
 
+    BitSet signedHere() {
+        return (BitSet) signed.get(site.self()).clone();
+    }
+
     /** Whether the peer has been silent for so long that its copies are not counted. */
     boolean isGone(String peer) {
         return isGone.test(peer);

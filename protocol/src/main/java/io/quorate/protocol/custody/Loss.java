@@ -13,7 +13,8 @@ import java.util.Set;
  * <p>A site that starts cannot know what it held before, so it answers for every part that it lacks.
  * Nor can it go by the receipt, whose signers may have lost their copies long ago. It asks them.
  *
- * <p>No time limit ends the wait. The site goes by the receipt only for as many unheard peers as may be faulty beside it.
+ * <p>No time limit ends the wait for a part that it is known to have held. The site goes by the receipt only for as many
+ * unheard peers as may be faulty beside it.
  */
 final class Loss {
     // A liar holds up a restoration for one scrub period and a rescue for two. After three, an operator is told.
@@ -30,6 +31,7 @@ final class Loss {
     }
 
     private final Surroundings site;
+    private final String jobId;
     private final Copies copies;
     private final Agenda.Timer reviewing;
     private final Readiness readiness;
@@ -41,8 +43,9 @@ final class Loss {
     private long progressMillis;
 
     /** @param reviewing leads to {@link #assess} */
-    Loss(Surroundings site, Copies copies, Agenda.Timer reviewing, Readiness readiness) {
+    Loss(Surroundings site, String jobId, Copies copies, Agenda.Timer reviewing, Readiness readiness) {
         this.site = site;
+        this.jobId = jobId;
         this.copies = copies;
         this.reviewing = reviewing;
         this.readiness = readiness;
@@ -78,6 +81,7 @@ final class Loss {
 
     /** @param lost the parts among {@code lacking} that the site took itself to hold */
     void scrubbed(BitSet lacking, BitSet lost) {
+        boolean wasUnchecked = unchecked;
         BitSet more = unchecked ? lacking : lost;
         if (!more.isEmpty()) {
             asking = true;
@@ -85,6 +89,27 @@ final class Loss {
             progressMillis = site.nowMillis();
         }
         unchecked = false;
+        BitSet owed = owed();
+        owed.or(lost);
+        // The first scrub after a start takes all that the site once signed for to be lost.
+        if (!wasUnchecked && !owed.equals(owed())) {
+            readiness.owedParts().set(jobId, owed);
+        }
+    }
+
+    /** Journals which parts a later start must answer for. After {@link #assess}. */
+    void record(boolean evenTheFirstChange) {
+        BitSet owed = owed();
+        owed.and(parts);
+        owed.or(copies.own());
+        if (!owed.equals(owed())
+                && (evenTheFirstChange || readiness.owedParts().of(jobId).isPresent())) {
+            readiness.owedParts().set(jobId, owed);
+        }
+    }
+
+    private BitSet owed() {
+        return readiness.owedParts().of(jobId).orElseGet(copies::signedHere);
     }
 
     /** Whether the peers should say what they hold, even if it is what they signed for. */
@@ -138,10 +163,23 @@ final class Loss {
         }
         long leftMillis = progressMillis + overdueMillis() - site.nowMillis();
         if (leftMillis <= 0) {
-            return State.OVERDUE;
+            dropWhatWasNeverHeld();
+            return parts.isEmpty() ? State.MADE_UP : State.OVERDUE;
         }
         reviewing.within(leftMillis);
         return State.RESTORING;
+    }
+
+    /**
+     * A liar can deny its copy to this site alone, and then no holder sends another. The wait for a part that the journal
+     * knows nothing of was only for the case of a rollback that nobody noticed.
+     */
+    private void dropWhatWasNeverHeld() {
+        if (!readiness.isJournalKnownLost()) {
+            BitSet owed = owed();
+            parts.stream().filter(part -> copies.count(part) == 0).forEach(owed::set);
+            parts.and(owed);
+        }
     }
 
     /** A mere restart does not wait for a peer that is down, but takes it at its signature as the others do. */

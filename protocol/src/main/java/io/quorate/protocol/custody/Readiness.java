@@ -15,6 +15,7 @@ final class Readiness {
 
     private final Surroundings site;
     private final SortedMap<String, Loss.State> awaited = new TreeMap<>();
+    private final OwedParts owedParts;
     private boolean journalWasLost;
     private boolean journalKnownLost;
     private boolean started;
@@ -22,10 +23,15 @@ final class Readiness {
 
     Readiness(Surroundings site, Recovered journal) {
         this.site = site;
+        this.owedParts = new OwedParts(site, journal);
         Optional<LossesMadeUp> entry = journal.read(KEY, LossesMadeUp.parser());
         this.journalKnownLost = entry.filter(LossesMadeUp::getPending).isPresent();
         this.saved = entry.isPresent() && !journalKnownLost;
         this.journalWasLost = !saved;
+    }
+
+    OwedParts owedParts() {
+        return owedParts;
     }
 
     /** Also after a restart, if the site had not made up for the loss by then. */

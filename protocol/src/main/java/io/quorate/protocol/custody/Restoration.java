@@ -236,12 +236,15 @@ final class Restoration {
         }
     }
 
-    /** A removed dataset's files, if the site still has them, serve only for a part that cannot be copied. */
+    /** A removed dataset's files, if the site still has them, serve only for a part that has no copy, or that nobody sends. */
     private boolean canRecompute() {
         boolean rested = failedRuns < FAILED_RUNS_TO_REST
                 || site.nowMillis() - failedRunMillis >= site.timing().scrubMillis();
+        boolean hasAskedInVain = needed
+                && failedPasses > 0
+                && site.nowMillis() - neededSinceMillis >= site.timing().scrubMillis();
         return rested
-                && (isLastResort || !job.dataset().isRemoved())
+                && (isLastResort || hasAskedInVain || !job.dataset().isRemoved())
                 && job.dataset().isHeldBy(site.self());
     }
 

@@ -75,7 +75,7 @@ final class StoredOutput implements Scrubber.Subject {
         this.restoration = new Restoration(services, recomputer, job, result, copies, this, reviewing);
         this.audit = new Audit(services, job, copies, this);
         this.readiness = readiness;
-        this.loss = new Loss(site, copies, reviewing, readiness);
+        this.loss = new Loss(site, job.id(), copies, reviewing, readiness);
         this.costOfAll =
                 where(part -> true).stream().mapToLong(restoration::costOf).sum();
         this.knownSinceMillis = site.nowMillis();
@@ -157,6 +157,7 @@ final class StoredOutput implements Scrubber.Subject {
         restoration.pursue(new BitSet(), new BitSet());
         job.dataset().keepFor(job.id(), false);
         reportShortage.accept(Optional.empty());
+        readiness.owedParts().forget(job.id());
         readiness.report(job.id(), Loss.State.MADE_UP);
     }
 
@@ -308,6 +309,9 @@ final class StoredOutput implements Scrubber.Subject {
         announce();
         reportShortage.accept(shortage());
         readiness.report(job.id(), loss.assess(restoration.isUnderWay()));
+        // Small output is copied to spare sites as a matter of course, which is not worth a journal entry for every
+        // job.
+        loss.record(costOfAll > ALWAYS_READ_BYTES);
     }
 
     /** The parts that it is this site's turn to restore. Sets the timer for those whose turn is still to come. */

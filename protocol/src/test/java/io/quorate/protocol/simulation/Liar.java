@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.BiPredicate;
 import java.util.function.IntUnaryOperator;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 
 /** Stands between a Byzantine site's real core and the network. With no lie switched on, it changes nothing. */
@@ -63,6 +64,8 @@ final class Liar {
     boolean boasts;
     /** A fuzzer's hand in every message. */
     UnaryOperator<PeerMessage> lastWord = UnaryOperator.identity();
+    /** Who gets the last word's message. The others get the true one. */
+    Predicate<String> isDeceived = site -> true;
 
     Liar(World world, Node node) {
         this.world = world;
@@ -90,7 +93,10 @@ final class Liar {
 
     void send(String to, PeerMessage honest) {
         keep(honest);
-        PeerMessage message = lastWord.apply(equivocates ? equivocator.twist(honest) : honest);
+        PeerMessage message = equivocates ? equivocator.twist(honest) : honest;
+        if (isDeceived.test(to)) {
+            message = lastWord.apply(message);
+        }
         if (boasts && message.hasHeartbeat()) {
             message = boast(message.getHeartbeat());
         }

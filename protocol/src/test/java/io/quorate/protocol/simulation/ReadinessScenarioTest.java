@@ -2,6 +2,7 @@ package io.quorate.protocol.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.quorate.protocol.wire.Announcement;
 import io.quorate.protocol.wire.PeerMessage;
 import java.util.List;
 import java.util.TreeMap;
@@ -67,6 +68,45 @@ class ReadinessScenarioTest {
     }
 
     @Test
+    void aSignerThatDeniesItsCopyToOneSiteDoesNotKeepThatSitesInputForEver() {
+        denyCopiesTo("a", "d");
+        scenario.world.client().remove(scenario.dataset);
+        scenario.pass(4 * scenario.world.timing().scrubMillis());
+
+        assertThat(scenario.site("d").store().purges).isPositive();
+    }
+
+    @Test
+    void norDoesItKeepThatSiteUnreadyAfterARestart() {
+        scenario.world.client().remove(scenario.dataset);
+        scenario.pass(60_000);
+        denyCopiesTo("a", "d");
+        scenario.site("d").crash();
+        scenario.site("d").start();
+        scenario.pass(4 * scenario.world.timing().scrubMillis());
+
+        assertThat(scenario.site("d").core().view().getCustody().getRestoring()).isEmpty();
+    }
+
+    /** More than f sites fail here. Site c has signed for nothing, so only its journal tells what it held. */
+    @Test
+    void aSiteThatHasLostACopyWhichItHadMadeStaysUnreadyWhileNobodyRestoresIt() {
+        scenario.await(wipe("a")::isReady);
+        scenario.world.client().remove(scenario.dataset);
+        scenario.pass(60_000);
+        scenario.site("b").turnByzantine().lastWord =
+                message -> message.getCustody().hasPiece() ? PeerMessage.getDefaultInstance() : message;
+        Node c = scenario.site("c");
+        c.crash();
+        c.store().loseParts();
+        c.start();
+        scenario.pass(4 * scenario.world.timing().scrubMillis());
+
+        assertThat(scenario.fewestCopies()).isEqualTo(1);
+        assertThat(c.isReady()).isFalse();
+    }
+
+    @Test
     void outputThatIsLostKeepsItsSignersUnreadyUntilItIsRemoved() {
         scenario.world.client().remove(scenario.dataset);
         scenario.pass(60_000);
@@ -93,6 +133,22 @@ class ReadinessScenarioTest {
         assertThat(scenario.world.nodes())
                 .filteredOn(node -> node.store().input().isWhole(scenario.dataset))
                 .hasSizeGreaterThanOrEqualTo(2);
+    }
+
+    /** The other signer hears the truth, so it sees no reason to send a copy beyond the budget. */
+    private void denyCopiesTo(String signer, String deceived) {
+        Liar liar = scenario.site(signer).turnByzantine();
+        liar.isDeceived = deceived::equals;
+        liar.lastWord = message -> {
+            PeerMessage.Builder lie = message.toBuilder();
+            if (message.getCustody().hasAnnouncements()) {
+                lie.getCustodyBuilder()
+                        .getAnnouncementsBuilder()
+                        .getItemsBuilderList()
+                        .forEach(Announcement.Builder::clearStoredParts);
+            }
+            return lie.build();
+        };
     }
 
     private Node wipe(String site) {
