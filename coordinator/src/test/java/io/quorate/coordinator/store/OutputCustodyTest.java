@@ -259,9 +259,22 @@ class OutputCustodyTest {
     }
 
     @Test
+    void aPartThatNobodySendsIsRecomputedFromARemovedDatasetThatIsStillThere() throws IOException {
+        commit(LARGE);
+        federation.remove("night");
+        b.lie = message -> Optional.empty();
+        a.wipe();
+        federation.run(4 * TIMING.scrubMillis());
+
+        assertThat(federation.fewestCopies("job")).isGreaterThanOrEqualTo(2);
+        assertThat(a.custody().view().getRestoring()).isEmpty();
+    }
+
+    @Test
     void aRestorationThatMakesNoProgressIsReportedAndKeepsTheSiteUnready() throws IOException {
         commit(LARGE);
         federation.remove("night");
+        federation.run(20_000);
         b.lie = message -> Optional.empty();
         a.wipe();
         federation.run(2 * TIMING.scrubMillis());
