@@ -11,6 +11,8 @@ import io.quorate.protocol.wire.VotingMessage;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /**
  * Site d disputes one reduce after another, each just before its partner has run the last one again. So every partner
@@ -27,6 +29,7 @@ class DisputesInTurnScenarioTest {
 
     private final Scenario scenario = federation();
     private FakeJob job;
+    private long turnMillis = TASK_MILLIS * 8L / 10;
 
     @Test
     void inARoundThatAnotherWaitsFor() {
@@ -46,6 +49,14 @@ class DisputesInTurnScenarioTest {
     @Test
     void inSomeOfItsStripes() {
         assertBounded(List.of(REDUCES, 1), List.of(3, 4), false);
+    }
+
+    /** The partners then claim to have run only now and then. A next round of 600 takes several pauses. */
+    @ParameterizedTest
+    @CsvSource({"5500, true, 1", "5100, true, 600", "9500, false, 600"})
+    void withAPauseAfterEachRedo(long turnMillis, boolean corrects, int parts) {
+        this.turnMillis = turnMillis;
+        assertBounded(List.of(REDUCES, parts), STRIPES_OF_D, corrects);
     }
 
     private void assertBounded(List<Integer> partitions, List<Integer> disputedStripes, boolean corrects) {
@@ -90,7 +101,7 @@ class DisputesInTurnScenarioTest {
             hasBegun[0] = true;
             for (int turn = 0; turn < REDUCES; turn++) {
                 int task = firstReduce + turn;
-                long atMillis = Network.ONE_WAY_MILLIS + turn * (TASK_MILLIS * 8L / 10);
+                long atMillis = Network.ONE_WAY_MILLIS + turn * turnMillis;
                 scenario.world.timeline().after(atMillis, () -> voteAsD(IntStream.of(task), WRONG));
                 if (corrects) {
                     scenario.world.timeline().after(atMillis + 200, () -> voteAsD(IntStream.of(task), 0));

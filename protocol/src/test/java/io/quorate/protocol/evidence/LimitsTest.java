@@ -1,0 +1,84 @@
+package io.quorate.protocol.evidence;
+
+import static java.util.Collections.nCopies;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import io.quorate.protocol.model.Digests;
+import io.quorate.protocol.model.Names;
+import io.quorate.protocol.wire.Committed;
+import io.quorate.protocol.wire.Counter;
+import io.quorate.protocol.wire.JobResult;
+import io.quorate.protocol.wire.Part;
+import io.quorate.protocol.wire.Proposal;
+import io.quorate.protocol.wire.ResultStatement;
+import io.quorate.protocol.wire.Signed;
+import io.quorate.protocol.wire.StripeCounters;
+import org.junit.jupiter.api.Test;
+
+class LimitsTest {
+    private static final String LONGEST_ID = "j".repeat(128);
+    private static final ByteString DIGEST = bytes(Digests.BYTES);
+    private static final int PARTS_PER_STRIPE = Limits.MAX_PARTITIONS / Limits.MAX_STRIPES;
+
+    /** Every limit is reached at once, the output is a petabyte, and all seven sites sign for every stripe. */
+    @Test
+    void theLargestOutcomeOfSevenSitesCanBeProposed() {
+        Committed.Builder committed = Committed.newBuilder();
+        for (int stripe = 0; stripe < Limits.MAX_STRIPES; stripe++) {
+            committed
+                    .addResults(largestResult(stripe))
+                    .addAllStatements(nCopies(7, largestStatement(stripe)))
+                    .addCounters(largestCounters(stripe));
+        }
+        Proposal outcome = Proposal.newBuilder()
+                .setName(Names.OUTCOME + LONGEST_ID)
+                .setCommitted(committed)
+                .build();
+
+        assertThat(outcome.getSerializedSize()).isLessThanOrEqualTo(Limits.MAX_PROPOSAL_BYTES);
+    }
+
+    private static JobResult largestResult(int stripe) {
+        Part part =
+                Part.newBuilder().setSha256(DIGEST).setLengthBytes(31L << 30).build();
+        return JobResult.newBuilder()
+                .setJobId(LONGEST_ID)
+                .setStripe(stripe)
+                .setSpecificationDigest(DIGEST)
+                .addAllRoundDigests(nCopies(Limits.MAX_ROUNDS + 1, DIGEST))
+                .addAllParts(nCopies(PARTS_PER_STRIPE, part))
+                .setIntermediateBytes(Long.MAX_VALUE)
+                .build();
+    }
+
+    private static Signed largestStatement(int stripe) {
+        ResultStatement statement = ResultStatement.newBuilder()
+                .setJobId(LONGEST_ID)
+                .setStripe(stripe)
+                .setJobResultDigest(DIGEST)
+                .setCountersDigest(DIGEST)
+                .setNeedsCounters(true)
+                .setComputed(bytes(Limits.MAX_ROUNDS * PARTS_PER_STRIPE / Byte.SIZE))
+                .setStored(bytes(PARTS_PER_STRIPE / Byte.SIZE))
+                .build();
+        return Signed.newBuilder()
+                .setSigner("s".repeat(64))
+                .setPayload(statement.toByteString())
+                .setSignature(bytes(64))
+                .build();
+    }
+
+    /** One long name takes more on the wire than many short ones of the same weight. */
+    private static StripeCounters largestCounters(int stripe) {
+        String name = "c".repeat(Limits.counterBytesPerStripe(Limits.MAX_STRIPES) - Limits.BYTES_PER_COUNTER);
+        return StripeCounters.newBuilder()
+                .setStripe(stripe)
+                .addTotals(Counter.newBuilder().setName(name).setValue(Long.MIN_VALUE))
+                .build();
+    }
+
+    private static ByteString bytes(int count) {
+        return ByteString.copyFrom(new byte[count]);
+    }
+}
