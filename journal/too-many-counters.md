@@ -15,11 +15,17 @@ Once the tasks that it has added are agreed, and their totals [fit the votes](fl
 If some agreed tasks exceed the limit, all of them together do, so the order in which a site ran its tasks does not matter. A bad machine's counters do not fit the votes, and fail nothing.
 Nothing of this is journaled: a site that restarts on such a job finds it again.
 
+At first a liar could vote as it should and keep back only its failure statement. No standby began until its partner had run the whole job, and the partner's
+engine kept the counters of every task. Now a site that finds too many says that its run can go no further (`Recovery.isBlocked`), so a standby begins an allowance later.
+
 ## The test
 
-`CountersScenarioTest` (`tooMany...`, `noneIsKeptForASingleTask`) and `CounterTotalsTest`.
+`CountersScenarioTest` (`tooMany...`, `noneIsKeptForASingleTask`, `aLiarThatWillNotSaySo...`) and `CounterTotalsTest`.
+`LimitsTest` shows that full totals still fit the largest outcome of seven sites.
 
 ## What it costs
 
 A job with more than about 5,000 short names fails, or 850 in each of six stripes, or 80 in each of 64. Hadoop allows a job 120.
-The engine still keeps each task's counters beside its output, at roughly 130 bytes each.
+The engine still keeps each task's counters beside its output, at about 80 bytes and the name for each: 1.3 GB for 90,000 maps with 120 names of 40 characters,
+and at most 87 KB a task with ASCII names. It also runs a job on until that has failed, so an engine that is far ahead of all others can fill its heap
+(`aSiteThatIsAheadOfAllOthersPausesAJobWithTooMany`, which is expected to fail).

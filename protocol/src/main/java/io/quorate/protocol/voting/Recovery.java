@@ -308,9 +308,13 @@ final class Recovery {
         return Optional.empty();
     }
 
-    /** Whether a task gives no output and is not being tried again, so that this site's run has come as far as it can alone. */
+    /**
+     * Whether this site's run has come as far as it can alone: the job has too many counters, or a task gives no output
+     * and is not being tried again.
+     */
     boolean isBlocked() {
-        return failed.stream().anyMatch(task -> stuck.get(task) || !engine.isUnanswered(task));
+        return results.counters().seemTooLarge()
+                || failed.stream().anyMatch(task -> stuck.get(task) || !engine.isUnanswered(task));
     }
 
     /**

@@ -21,6 +21,7 @@ import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Whichever sites certify a result, its outcome holds the right totals of its counters, and so every site does. */
 class CountersScenarioTest {
@@ -175,6 +176,87 @@ class CountersScenarioTest {
     }
 
     @Test
+    void tooManyFailTheJobThoughALiarWillNotSaySo() {
+        Liar liar = scenario.site("b").turnByzantine();
+        liar.withheld.addAll(List.of(Liar.Withheld.STATEMENTS, Liar.Withheld.REGISTER));
+        assertHasTooManyCounters(scenario.submit(scenario.job("greedy").countingTooMuch()));
+    }
+
+    @Test
+    void tooManyFailAStripedJobThoughALiarWillNotSaySo() {
+        Liar liar = scenario.site("b").turnByzantine();
+        liar.withheld.addAll(List.of(Liar.Withheld.STATEMENTS, Liar.Withheld.REGISTER));
+        assertHasTooManyCounters(
+                scenario.submit(scenario.stripedJob("greedy", 6, List.of(2)).countingTooMuch()));
+    }
+
+    /** An engine keeps the counters of every task that it has run, which here are 90 KB each. */
+    @Test
+    void aLiarThatWillNotSaySoCannotMakeItsPartnerRunTheWholeJob() {
+        Scenario large = new Scenario(new World.Shape(4, 1, 2, Timing.DEFAULT, 250), 120);
+        Liar liar = large.site("b").turnByzantine();
+        liar.withheld.addAll(List.of(Liar.Withheld.STATEMENTS, Liar.Withheld.REGISTER));
+        liar.lastWord = honest -> {
+            PeerMessage.Builder altered = honest.toBuilder();
+            if (honest.hasHeartbeat()) {
+                altered.getHeartbeatBuilder().getJobsBuilderList().forEach(claim -> claim.setHasRun(false));
+            }
+            return altered.build();
+        };
+        FakeJob greedy = large.submit(large.job("greedy").countingTooMuch().taking(5_000));
+
+        assertThat(large.outcome(greedy).hasFailed()).isTrue();
+        assertThat(large.tasksRunAt("a")).hasSizeLessThan(30);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "until a job has failed for too many counters, an engine runs it on and keeps those of every task",
+            withExceptions = AssertionError.class)
+    void aSiteThatIsAheadOfAllOthersPausesAJobWithTooMany() {
+        Scenario large = new Scenario(new World.Shape(4, 1, 2, Timing.DEFAULT, 250), 120);
+        List.of("b", "c", "d").forEach(site -> large.afflictAll(site, Defect.NEVER_FINISHES));
+        large.submit(large.job("greedy").countingTooMuch().taking(5_000));
+        large.pass(100_000);
+
+        assertThat(large.tasksRunAt("a")).hasSizeLessThan(30);
+    }
+
+    @Test
+    void aLiarsWordThatThereAreTooManyFailsNothingEvenBesideAFlip() {
+        scenario.strikeOnce("a", 3, Defect.FLIPS_A_COUNTER);
+        scenario.site("b").turnByzantine();
+        scenario.submit(job);
+        scenario.awaitAttempts("a", 1);
+        FailureStatement claim = FailureStatement.newBuilder()
+                .setJobId(job.id())
+                .setSpecificationDigest(job.specificationDigest())
+                .setKind(FailureKind.FAILURE_KIND_TOO_MANY_COUNTERS)
+                .build();
+        sendAsB(VotingMessage.newBuilder()
+                .setFailureStatement(scenario.world.keys().sign("b", claim)));
+
+        assertCertifiedBy("a");
+    }
+
+    @Test
+    void aSiteThatRestartsWhileItAddsThemUpAgainCountsNothingTwice() {
+        scenario.strikeOnce("a", 3, Defect.FLIPS_A_COUNTER);
+        scenario.submit(job);
+        scenario.awaitAttempts("a", 1);
+        assertThat(scenario.world
+                        .timeline()
+                        .runUntil(() -> scenario.explanation("a", job).contains("added up again"), 600_000))
+                .isTrue();
+        scenario.site("a").crash();
+        scenario.engine("a").forgetEverything();
+        List.of("c", "d").forEach(site -> scenario.afflictAll(site, Defect.NEVER_FINISHES));
+        scenario.site("a").start();
+
+        assertCertifiedBy("a", "b");
+    }
+
+    @Test
     void everyStripeMayHaveAsManyAsHadoopAllowsAJob() {
         FakeJob many = scenario.stripedJob("many", 6, List.of(2)).counting(task -> names(120, 256));
         scenario.run(many);
@@ -224,7 +306,6 @@ class CountersScenarioTest {
         scenario.world.oracle().onSigning = (node, signed) -> {
             if (node.site().equals("a") && signed instanceof ResultStatement statement) {
                 VotingMessage.Builder copy = VotingMessage.newBuilder()
-                        .setJobId(job.id())
                         .setResultStatement(scenario.world
                                 .keys()
                                 .sign(
@@ -232,11 +313,15 @@ class CountersScenarioTest {
                                         statement.toBuilder()
                                                 .clearNeedsCounters()
                                                 .build()));
-                PeerMessage message = PeerMessage.newBuilder().setVoting(copy).build();
-                List.of("a", "c", "d")
-                        .forEach(site -> scenario.world.network().send(scenario.site("b"), site, message));
+                sendAsB(copy);
             }
         };
+    }
+
+    private void sendAsB(VotingMessage.Builder voting) {
+        PeerMessage message =
+                PeerMessage.newBuilder().setVoting(voting.setJobId(job.id())).build();
+        List.of("a", "c", "d").forEach(site -> scenario.world.network().send(scenario.site("b"), site, message));
     }
 
     /** The liar's own core would offer its true statement, so it is kept out of the register. */
