@@ -92,7 +92,7 @@ final class TestSite implements Custody.Host {
         outbox = new Outbox();
         waitingPurges.clear();
         guard = new UploadGuard(() -> federation.nowMillis * 1_000_000);
-        commands = new StoreCommands(store, new ManifestCache(store.blobs()), guard, Runnable::run);
+        commands = new StoreCommands(store, new ManifestCache(store.blobs()), guard, Runnable::run, job -> {});
         Notary notary = TestFederation.NOTARY;
         Context context = new Context(
                 name,
