@@ -30,8 +30,11 @@ class LineReaderTest {
         List<String> expected = lines.stream()
                 .map(line -> line.length() > longest ? TOO_LONG : line)
                 .toList();
-        assertThat(read(text, longest, splitBytes, random.nextBoolean()).equals(expected))
-                .isTrue();
+        boolean oneReader = random.nextBoolean();
+        for (boolean raw : List.of(true, false)) {
+            assertThat(read(text, longest, splitBytes, oneReader, raw).equals(expected))
+                    .isTrue();
+        }
     }
 
     @Property(tries = 300)
@@ -46,9 +49,44 @@ class LineReaderTest {
         int longest = 1 + random.nextInt(usualBytes << random.nextInt(8));
         int splitBytes = 1 + text.length() / 100 + random.nextInt(1 + text.length());
 
-        Dataset dataset = Tasks.dataset(text.toString());
-        LineReader reader = new LineReader(dataset, longest, new byte[LineReader.BUFFER_BYTES]);
         int[] starts = new int[2 + random.nextInt(64)];
+        for (boolean raw : List.of(true, false)) {
+            assertThat(readInBatches(text.toString(), longest, splitBytes, starts, raw)
+                            .equals(read(text.toString(), longest, splitBytes, true, raw)))
+                    .isTrue();
+        }
+    }
+
+    /** Unless its input is raw, the reader looks ahead for a header when a line starts in a buffer's last bytes. */
+    @Property(tries = 300)
+    void shortLinesAtTheEdgesOfChunksAreReadOnce(@ForAll long seed) throws IOException {
+        Random random = new Random(seed);
+        StringBuilder text = new StringBuilder();
+        for (int chunk = 1, chunks = random.nextInt(1, 10); chunk <= chunks; chunk++) {
+            int edge = chunk * InputFiles.CHUNK_BYTES;
+            text.append("x".repeat(edge - random.nextInt(40) - text.length()));
+            for (int end = edge + random.nextInt(-20, 40); text.length() < end; ) {
+                text.append(random.nextInt(5) == 0 ? '\n' : (char) random.nextInt('a', 'x'));
+            }
+        }
+        int longest = List.of(3, 65_500, 1 << 20).get(random.nextInt(3));
+        int splitBytes = random.nextInt(1, 7) * InputFiles.CHUNK_BYTES + random.nextInt(-20, 20) * random.nextInt(2);
+
+        List<String> expected = text.toString()
+                .lines()
+                .map(line -> line.length() > longest ? TOO_LONG : line)
+                .toList();
+        assertThat(read(text.toString(), longest, splitBytes, random.nextBoolean(), false)
+                        .equals(expected))
+                .isTrue();
+        assertThat(readInBatches(text.toString(), longest, splitBytes, new int[2 + random.nextInt(64)], false)
+                        .equals(expected))
+                .isTrue();
+    }
+
+    private static List<String> readInBatches(String text, int longest, int splitBytes, int[] starts, boolean raw)
+            throws IOException {
+        LineReader reader = new LineReader(Tasks.dataset(text), longest, new byte[LineReader.BUFFER_BYTES], raw);
         List<String> lines = new ArrayList<>();
         for (long offset = 0; offset < text.length(); offset += splitBytes) {
             reader.open(new Split(0, offset, splitBytes));
@@ -61,14 +99,13 @@ class LineReaderTest {
                 }
             }
         }
-        assertThat(lines.equals(read(text.toString(), longest, splitBytes, true)))
-                .isTrue();
+        return lines;
     }
 
     @Test
     void anEmptyFileHasNoLineAndALoneLineFeedHasOne() throws IOException {
-        assertThat(read("", 10, 10, false)).isEmpty();
-        assertThat(read("\n", 10, 10, false)).containsExactly("");
+        assertThat(read("", 10, 10, false, false)).isEmpty();
+        assertThat(read("\n", 10, 10, false, false)).containsExactly("");
     }
 
     @Test
@@ -88,13 +125,14 @@ class LineReaderTest {
         return Math.max(0, (1 << Math.max(0, largestExponent - random.nextInt(6))) + random.nextInt(5) - 3);
     }
 
-    private static List<String> read(String text, int longest, int splitBytes, boolean oneReader) throws IOException {
+    private static List<String> read(String text, int longest, int splitBytes, boolean oneReader, boolean raw)
+            throws IOException {
         Dataset dataset = Tasks.dataset(text);
         byte[] buffer = new byte[LineReader.BUFFER_BYTES];
-        LineReader shared = new LineReader(dataset, longest, buffer);
+        LineReader shared = new LineReader(dataset, longest, buffer, raw);
         List<String> lines = new ArrayList<>();
         for (long offset = 0; offset == 0 || offset < text.length(); offset += splitBytes) {
-            LineReader reader = oneReader ? shared : new LineReader(dataset, longest, buffer);
+            LineReader reader = oneReader ? shared : new LineReader(dataset, longest, buffer, raw);
             reader.open(new Split(0, offset, splitBytes));
             while (reader.next()) {
                 lines.add(reader.isTooLong() ? TOO_LONG : Tasks.text(reader.line()));
