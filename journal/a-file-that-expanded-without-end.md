@@ -28,3 +28,4 @@ In `InputFormatsTest`: `aSmallFileThatExpandsWithoutEndFailsTheJob`, `aDecoderTh
 ## What it costs
 
 A storm of gigabytes that was compressed twice, gigabytes of a single byte in bzip2, and one compressed file of over 2 TiB are refused.
+The storm's lines are valid, so that is a bug: `aStormOfValidLinesIsReadEvenIfItWasCompressedTwice` shows it, and is expected to fail. Such a file is as small as a bomb, so a higher bound only moves the line.

@@ -80,6 +80,15 @@ public enum FileFormat {
     /** How much of a file is looked at. The signature that lies deepest is tar's, at byte 257. */
     static final int HEAD_BYTES = 512;
 
+    /**
+     * How a line of settlement starts: eight fields of printable ASCII, with 64 bytes or more. Every format above has other
+     * bytes before whatever text it stores as it is.
+     */
+    private static final String RECORD = "(?=[ -~]{64})([ -+\\--~]{0,64},){7}";
+
+    private static final Pattern STARTS_WITH_RECORD = Pattern.compile(RECORD);
+    private static final Pattern HAS_RECORD = Pattern.compile("\\n" + RECORD);
+
     /** A line of settlement has at least seven in its first 100 bytes. */
     private static final int MOST_COMMAS_IN_A_NAME = 6;
 
@@ -105,19 +114,31 @@ public enum FileFormat {
         return of(dataset.path(file), head);
     }
 
-    /** A name counts only if the bytes show no format, so that a file with a damaged header does not pass for text. */
+    /**
+     * A name counts only if the bytes show no format, so that a file with a damaged header does not pass for text. It does
+     * not count against a file that starts with a record.
+     */
     static FileFormat of(String name, byte[] head) {
         String bytes = new String(head, 0, Math.min(head.length, HEAD_BYTES), ISO_8859_1);
         FileFormat named = TEXT;
         for (FileFormat format : values()) {
-            if (format.signature.matcher(bytes).lookingAt() && (format != TAR || isTarHeader(bytes))) {
+            if (format.signature.matcher(bytes).lookingAt() && format.isBorneOutBy(bytes)) {
                 return format;
             }
             if (named == TEXT && format.suffix.matcher(name).find()) {
                 named = format;
             }
         }
-        return named;
+        return STARTS_WITH_RECORD.matcher(bytes).lookingAt() ? TEXT : named;
+    }
+
+    /** What some signatures need besides. A wide encoding has zeros between the characters of a record. */
+    private boolean isBorneOutBy(String head) {
+        return switch (this) {
+            case TAR -> isTarHeader(head);
+            case UTF_16, UTF_32 -> !HAS_RECORD.matcher(head).find();
+            default -> true;
+        };
     }
 
     /**

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_16;
 import static java.nio.charset.StandardCharsets.UTF_16LE;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.github.luben.zstd.Zstd;
@@ -36,6 +37,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.tukaani.xz.LZMA2Options;
 import org.tukaani.xz.XZOutputStream;
 
@@ -44,6 +46,9 @@ class InputFormatsTest {
     private static final List<String> COMPRESSIONS = List.of("gzip", "bzip2", "zstd", "xz");
     private static final String LINES =
             new Random(1).longs(40_000).mapToObj(each -> each + "\n").collect(Collectors.joining());
+
+    private static final String RECORD =
+            "00000000-9a47-4d06-b5e1-0c7d2a96f3b8,BK01DEFF,BK01DEFF,BK02GB2L,EUR,5,2027-01-05,NEW,,,\n";
 
     private final StringBuilder seen = new StringBuilder();
     private final Mapper ofLines =
@@ -375,6 +380,45 @@ class InputFormatsTest {
         assertRefused("a.gz", "plain\n", "cannot be decoded as gzip");
         assertRefused("a.Snappy", "plain\n", "Snappy");
         assertRefused("a.snappy.gz", pack("gzip", "plain\n"), "Snappy");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"br", "pdf", "xls", "zip", "tar", "tgz", "pgp", "snappy", "gz", "bz2", "zst", "xz"})
+    void recordsAreTextWhateverTheirFileIsCalled(String suffix) throws Exception {
+        String longest = RECORD.replace(",5,", "," + "9".repeat(18) + ",").replace(",,,", ",\0,\u00ff,\r");
+        for (String records : List.of(RECORD, longest.repeat(600))) {
+            assertReads("bank." + suffix, records, records);
+            assertReads("bank." + suffix + ".gz", pack("gzip", records), records);
+        }
+    }
+
+    @Test
+    void recordsThatAFormatStoresAsTheyAreDoNotMakeItText() throws Exception {
+        String records = RECORD.repeat(9);
+        assertRefused("a.br", "\u008b\u0087\u0081" + records + "\3", "Brotli");
+        assertRefused("a.snappy", "\u0098\6\u00f4\u0017\3" + records, "Snappy");
+        assertRefused("a.gz", "\0" + records, "cannot be decoded as gzip");
+        assertRefused("a", pack("tar", records), "the format tar,");
+        for (String encoding : List.of("UTF-16", "UTF-16LE", "UTF-16BE", "UTF-32LE", "UTF-32BE")) {
+            assertRefused("a", new String(records.getBytes(encoding), ISO_8859_1), encoding.substring(0, 6));
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"UTF-16", "x-UTF-16LE-BOM", "UTF-16BE", "UTF-16LE", "UTF-32BE", "UTF-32LE"})
+    void recordsAfterOneLineInAWideEncodingAreText(String encoding) throws Exception {
+        String text = new String("an export of 2027-01-05".getBytes(encoding), ISO_8859_1) + "\n" + RECORD.repeat(9);
+        assertReads("a.csv", text, text);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "a line that is repeated for gigabytes and compressed twice passes the bound on a file's content",
+            withExceptions = AssertionError.class)
+    void aStormOfValidLinesIsReadEvenIfItWasCompressedTwice() throws Exception {
+        String storm = pack("gzip", pack("zstd", RECORD.repeat(100_000)).repeat(200));
+        assertThatCode(() -> read((SplitMapper) (split, context) -> {}, "bank.csv", storm))
+                .doesNotThrowAnyException();
     }
 
     @ParameterizedTest

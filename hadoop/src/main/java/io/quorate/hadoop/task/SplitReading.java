@@ -29,6 +29,9 @@ final class SplitReading {
 
     private static final Set<String> SUFFIXES_THE_KERNEL_DECODES = Set.of(".gz", ".bz2", ".zst");
 
+    /** Hadoop's codecs for these can take plain text for a block that was cut short, and then end without an error. */
+    private static final Set<String> SUFFIXES_OF_BLOCKS = Set.of(".lz4", ".snappy");
+
     /** For each suffix, the names of the streams that decode it. Hadoop's codecs have no zstd or xz here. */
     private static final Map<String, String> DECODERS = Map.of(
             "gz", "gzip\\w*|compressor|Codec\\.create",
@@ -42,6 +45,7 @@ final class SplitReading {
     private final Configuration configuration;
     private final String jobsCodecs;
     private final boolean raw;
+    private final boolean isReadAsBlocks;
     private final RawSplit stored;
 
     /** Changes the configuration, until {@link #afterInitialising}, so that Hadoop does not decode again what the kernel has decoded. */
@@ -51,6 +55,7 @@ final class SplitReading {
         jobsCodecs = configuration.get(CommonConfigurationKeys.IO_COMPRESSION_CODECS_KEY, "");
         CompressionCodec codec = new CompressionCodecFactory(configuration).getCodec(path);
         raw = (codec != null && isDecodedByJob(codec)) || configuration.getBoolean(RAW_INPUT, hasDecoder(format, path));
+        isReadAsBlocks = codec != null && SUFFIXES_OF_BLOCKS.contains(codec.getDefaultExtension());
         if (!raw && codec != null && SUFFIXES_THE_KERNEL_DECODES.contains(codec.getDefaultExtension())) {
             // Hadoop uses the last codec that is named for a suffix.
             configuration.set(CommonConfigurationKeys.IO_COMPRESSION_CODECS_KEY, PassthroughCodec.class.getName());
@@ -71,6 +76,11 @@ final class SplitReading {
         configuration.set(CommonConfigurationKeys.IO_COMPRESSION_CODECS_KEY, jobsCodecs);
         if (!raw && readsText(reader, MAX_WRAPPERS)) {
             split.requireText();
+            if (isReadAsBlocks) {
+                throw new UnsupportedOperationException(
+                        stored.path()
+                                + " holds text, but Hadoop would decode it because of its suffix. Rename it, and make a new dataset");
+            }
         } else if (!split.equals(stored)
                 && reader.getClass().getClassLoader() instanceof TaskClassLoader
                 && configuration.get(RAW_INPUT) == null) {
