@@ -16,6 +16,7 @@ and nothing checked that. Combiners, earlier rounds' reducers, counters of empty
 - The combiner is new for each key, as the reducer was already. The reducer of an empty partition adds nothing to a counter.
 - A user's job of several rounds has one stripe. A new reducer for each key of an earlier round would have been far slower than no stripes, and the next combiner would still have seen other groups.
 - A user's map never reads several splits.
+- The sample that cuts the stripes does not ask a user's `ValidatingMapper` about its lines. One that needed its header threw there, and failed only in several stripes.
 - Only classes in the project's own packages keep the shortcut. The job's class decides, and not its plan or its interfaces, so no job inherits it. The client gives such a class
   stripes only if its jar is the client's own, byte for byte.
 

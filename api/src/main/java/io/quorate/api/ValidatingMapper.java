@@ -1,9 +1,9 @@
 package io.quorate.api;
 
 /**
- * A mapper that accounts for the lines that it cannot use. Only valid lines decide where {@link Plan#stripedBy stripes}
- * are cut. In a {@link Jobs#isBuiltIn built-in} job an invalid line belongs to the last stripe, whatever its stripe key,
- * so only the sites of that stripe have to validate every line.
+ * A mapper that accounts for the lines that it cannot use. In a {@link Jobs#isBuiltIn built-in} job only valid lines decide
+ * where {@link Plan#stripedBy stripes} are cut, and an invalid line belongs to the last stripe, whatever its stripe key.
+ * So only the sites of that stripe have to validate every line.
  */
 public interface ValidatingMapper extends Mapper {
     /**

@@ -24,9 +24,10 @@ record JobSample(List<byte[]> starts, StripeRanges ranges, List<Partitioner> par
     private static final int VALIDATION_PERCENT = 15;
 
     /** Reads nothing for a job that does not sort, if it has one stripe or the starts of its stripes are given. */
-    static JobSample take(Task task, Plan plan, Dataset dataset, int stripes, List<byte[]> given, int partitions)
+    static JobSample take(
+            Task task, Plan plan, boolean builtIn, Dataset dataset, int stripes, List<byte[]> given, int partitions)
             throws IOException, JobFailure {
-        List<byte[]> starts = given.size() == stripes - 1 ? given : cut(task, plan, dataset, stripes);
+        List<byte[]> starts = given.size() == stripes - 1 ? given : cut(task, plan, builtIn, dataset, stripes);
         StripeRanges ranges = new StripeRanges(starts);
         Round first = plan.rounds().get(0);
         boolean cutsPartitions = first.sorted() && partitions > 1;
@@ -42,11 +43,14 @@ record JobSample(List<byte[]> starts, StripeRanges ranges, List<Partitioner> par
         return new JobSample(starts, ranges, partitioners, cutsPartitions);
     }
 
-    private static List<byte[]> cut(Task task, Plan plan, Dataset dataset, int stripes) throws IOException, JobFailure {
+    private static List<byte[]> cut(Task task, Plan plan, boolean builtIn, Dataset dataset, int stripes)
+            throws IOException, JobFailure {
         Mapper mapper = task.blame().call(() -> StripedMapper.newMapper(plan));
-        LineKeys lineKeys = new LineKeys(plan.stripeKey().orElseThrow(), mapper);
+        // A user's mapper may need the lines before a window to judge those in it, so it is not asked.
+        ValidatingMapper validator = builtIn && mapper instanceof ValidatingMapper validating ? validating : null;
+        LineKeys lineKeys = new LineKeys(plan.stripeKey().orElseThrow(), validator);
         List<byte[]> keys = KeySample.takeByCount(task, plan.mappedBy(() -> lineKeys), dataset, stripes);
-        return StripeCuts.of(keys, stripes, mapper instanceof ValidatingMapper ? VALIDATION_PERCENT : 0);
+        return StripeCuts.of(keys, stripes, validator != null ? VALIDATION_PERCENT : 0);
     }
 
     /** Emits the stripe key of each valid line. The job's mapper is only asked which those are. */
@@ -57,9 +61,9 @@ record JobSample(List<byte[]> starts, StripeRanges ranges, List<Partitioner> par
 
         private final BytesBuilder scratch = new BytesBuilder();
 
-        LineKeys(StripeKey stripeKey, Mapper mapper) {
+        LineKeys(StripeKey stripeKey, ValidatingMapper validator) {
             this.stripeKey = stripeKey;
-            this.validator = mapper instanceof ValidatingMapper validating ? validating : null;
+            this.validator = validator;
         }
 
         @Override

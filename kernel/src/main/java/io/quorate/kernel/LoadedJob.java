@@ -286,7 +286,8 @@ public final class LoadedJob {
         synchronized (sample) {
             if (sample.get() == null) {
                 try (Task task = new Task(resources, files)) {
-                    sample.set(JobSample.take(task, plan, dataset, stripes, givenStarts, partitions.get(0)));
+                    sample.set(JobSample.take(
+                            task, plan, Jobs.isBuiltIn(className), dataset, stripes, givenStarts, partitions.get(0)));
                 }
             }
             return sample.get();

@@ -137,6 +137,35 @@ class StripedUserJobsTest {
                 .isEqualTo(run(plan, input, splitBytes, 1, List.of(List.of(0))));
     }
 
+    /** Cannot judge a line until it has mapped the header. */
+    private static final class NeedingHeader implements ValidatingMapper {
+        private List<String> columns;
+
+        @Override
+        public boolean isValid(Bytes line) {
+            return !line.toString().startsWith("#") && line.toString().split(",", -1).length == columns.size();
+        }
+
+        @Override
+        public void mapValid(Bytes line, Context context) {
+            context.emit(line, Codecs.DECIMAL.encode(1L));
+        }
+
+        @Override
+        public void mapInvalid(Bytes line, Context context) {
+            columns = List.of(line.toString().split(",", -1));
+        }
+    }
+
+    @Test
+    void theSampleThatCutsTheStripesCannotFailAMapperThatNeedsItsHeader() throws Exception {
+        String input = "#account,amount\na,1\nb,2\nc,3\n";
+        Plan plan = Plan.map(NeedingHeader::new).stripedBy(StripeKey.ITSELF).reduce(Round.of(Totalling::new));
+
+        assertThat(run(plan, input, 1000, 1, List.of(List.of(0, 2), List.of(1))))
+                .isEqualTo(run(plan, input, 1000, 1, List.of(List.of(0))));
+    }
+
     @Test
     void aJobOfSeveralRoundsDoesNotRunInSeveralStripes() {
         Plan plan = Plan.map(Remembering::new)
