@@ -134,6 +134,23 @@ class HadoopIT {
 
     @Test
     @Execution(CONCURRENT)
+    void recordsInAFileThatIsNamedAsCompressedAreReadOrRefusedButNeverLost() throws IOException {
+        String record = "a field of text,".repeat(8) + "\n";
+        String command = "hadoop --split-size 16 %s %s " + CopyLines.class.getName() + " %s %s";
+        Path read = lab.write("misnamed", Map.of("a.bz2", record.repeat(2), "b.gz", record));
+        lab.run(command, "misnamed", JAR, read, lab.file("misnamed-lines")).expect(0);
+        assertThat(Lab.joinParts(lab.file("misnamed-lines")))
+                .isEqualTo(("a.bz2\t" + record).repeat(2) + "b.gz\t" + record);
+
+        Path refused = lab.write("blocks", Map.of("c.snappy", record));
+        assertThat(lab.run(command, "blocks", JAR, refused, lab.file("no-blocks"))
+                        .expect(1)
+                        .err())
+                .contains("c.snappy holds text");
+    }
+
+    @Test
+    @Execution(CONCURRENT)
     void tasksAndTheDriverLearnAboutTheirJobWhatTheyDoOnHadoop() throws IOException, InterruptedException {
         Path input = lab.write("documents", Map.of("a", "one\n"));
         String expected = onLocalRunner(
