@@ -11,7 +11,7 @@ The client looked only for literal names, and only warned of absolute ones. The 
 ## The fix
 
 Absolute paths of the submitter's files and folders are refused. `ComputedNames` reads `rates-$currency.txt` and its like as patterns, and matches them against the submitter's files and
-the job's parameters. `ReflectiveCalls` applies the rules for direct calls to `Method.invoke`, `Constructor.newInstance` and method handles.
+the job's parameters. In `/tmp`, where anyone's files lie, the pattern must say something of the name itself. `ReflectiveCalls` applies the rules for direct calls to `Method.invoke`, `Constructor.newInstance` and method handles.
 
 Two cases stay open: a command that computes a file's whole name as it runs, and a Hadoop task that reaches a file through native code or a class loader of its own.
 To see those, a site must see every failed lookup, and Linux reports them only to a tracer or a file system, which take native code and rights that a site may lack.

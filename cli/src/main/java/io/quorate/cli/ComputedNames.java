@@ -73,7 +73,9 @@ final class ComputedNames {
 
     private Stream<String> matches(String word) {
         String folder = word.substring(0, word.lastIndexOf('/') + 1);
-        if (folder.contains(GAP) || !SPECIFIC.matcher(word).find()) {
+        // Anyone's files lie in a folder for scratch files, so there the name itself must say enough.
+        String telling = word.replaceFirst("^(/var)?/tmp/", "");
+        if (folder.contains(GAP) || !SPECIFIC.matcher(telling).find()) {
             return Stream.empty();
         }
         Predicate<String> fits = Pattern.compile(

@@ -73,6 +73,17 @@ class UnshippedFilesTest {
                 .hasMessageContainingAll(here.toString(), "if every site has it");
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"t=/tmp/$RANDOM; cat > $t; sort $t", "python3 -c \"open('/tmp/' + name, 'w')\""})
+    void aScratchFileMayHaveAnyNameWhateverElseIsInTmp(String command) throws IOException {
+        Path other = Files.createTempFile(Path.of("/tmp"), "other", "");
+        try {
+            check(Map.of("mapper", command), "map.py", "pass");
+        } finally {
+            Files.delete(other);
+        }
+    }
+
     @Test
     void theSubmitterCanOverruleTheRefusal() throws IOException {
         check(Map.of("mapper", "grep rates", "quorate.allow.unshipped.files", "true"), "map.py", "pass");
