@@ -19,4 +19,4 @@ Streaming jobs keep the order of the paths, so that `cat` still copies a sorted 
 
 ## What it costs
 
-Each map goes through the list of files once. `AdapterContext` has two new methods. With `quorate.raw.input`, one map now reads a whole `.bz2` file.
+Each map task goes through the list of files once, however many small files it reads. `AdapterContext` has two new methods. With `quorate.raw.input`, one map now reads a whole `.bz2` file.

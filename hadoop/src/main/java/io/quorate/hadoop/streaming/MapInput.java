@@ -4,6 +4,7 @@ import io.quorate.api.AdapterContext;
 import io.quorate.api.HiddenFiles;
 import io.quorate.api.RawSplit;
 import io.quorate.hadoop.pairs.FileCuts;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
 
@@ -14,24 +15,29 @@ import java.util.Optional;
  * @param maps how many run in the whole job
  */
 record MapInput(RawSplit split, FileCuts.Stretch stretch, int number, int maps) {
-    /** Empty if a map that starts in an earlier split reads this one's lines. */
-    static Optional<MapInput> of(RawSplit split, AdapterContext context, long leastBytes) {
-        long mapBytes = Math.max(leastBytes, context.splitBytes());
-        Optional<FileCuts.Stretch> stretch = Optional.empty();
-        int before = 0;
-        int maps = 0;
-        for (AdapterContext.InputFile file : context.inputFiles()) {
-            FileCuts cuts = FileCuts.of(file.path(), file.lengthBytes(), mapBytes);
-            if (file.path().equals(split.path())) {
-                stretch = cuts.startingIn(split);
-                before = maps;
+    /** Goes through the dataset's files once, since one task may read thousands of small ones. */
+    static final class Numbering {
+        private record File(FileCuts cuts, int firstMap) {}
+
+        private final Map<String, File> files = new HashMap<>();
+        private int maps;
+
+        Numbering(AdapterContext context, long leastBytes) {
+            long mapBytes = Math.max(leastBytes, context.splitBytes());
+            for (AdapterContext.InputFile file : context.inputFiles()) {
+                FileCuts cuts = FileCuts.of(file.path(), file.lengthBytes(), mapBytes);
+                files.put(file.path(), new File(cuts, maps));
+                maps += HiddenFiles.isHidden(file.path()) ? 0 : cuts.maps();
             }
-            maps += HiddenFiles.isHidden(file.path()) ? 0 : cuts.maps();
         }
-        return stretch.isEmpty()
-                ? Optional.empty()
-                : Optional.of(new MapInput(
-                        split, stretch.get(), before + stretch.get().number(), maps));
+
+        /** Empty if a map that starts in an earlier split reads this one's lines. */
+        Optional<MapInput> of(RawSplit split) {
+            File file = files.get(split.path());
+            return file.cuts()
+                    .startingIn(split)
+                    .map(stretch -> new MapInput(split, stretch, file.firstMap() + stretch.number(), maps));
+        }
     }
 
     Map<String, String> variables() {

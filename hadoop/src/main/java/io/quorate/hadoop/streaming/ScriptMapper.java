@@ -16,6 +16,7 @@ import java.util.function.Consumer;
 /** Pipes a split through the mapper, and then all of its sorted output through one run of the combiner, if any. */
 final class ScriptMapper implements SplitMapper {
     private final Settings settings;
+    private MapInput.Numbering numbering;
 
     ScriptMapper(Settings settings) {
         this.settings = settings;
@@ -23,7 +24,10 @@ final class ScriptMapper implements SplitMapper {
 
     @Override
     public void mapSplit(RawSplit split, AdapterContext context) throws IOException, InterruptedException {
-        Optional<MapInput> input = MapInput.of(split, context, settings.leastSplitBytes);
+        if (numbering == null) {
+            numbering = new MapInput.Numbering(context, settings.leastSplitBytes);
+        }
+        Optional<MapInput> input = numbering.of(split);
         if (input.isPresent()) {
             run(input.get(), context);
         }

@@ -33,9 +33,15 @@ import org.apache.hadoop.mapreduce.task.TaskAttemptContextImpl;
 final class MapTask implements SplitMapper {
     private record Input(Description.Source source, RawSplit split, FileCuts.Stretch stretch, SplitReading reading) {}
 
+    /** Asked for once, since that lists the dataset's files, and one task may read thousands of small ones. */
+    private MapNumbers numbers;
+
     @Override
     public void mapSplit(RawSplit split, AdapterContext context) throws Exception {
-        for (MapNumbers.Reading each : JobSetup.of(context).maps(context).readingsOf(split.path())) {
+        if (numbers == null) {
+            numbers = JobSetup.of(context).maps(context);
+        }
+        for (MapNumbers.Reading each : numbers.readingsOf(split.path())) {
             Optional<FileCuts.Stretch> stretch = each.cuts().startingIn(split);
             if (stretch.isEmpty()) {
                 continue;

@@ -21,11 +21,13 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 
 /** Runs a streaming job once on the kernel. */
 final class ScriptRun implements Dataset {
     final Map<String, Long> counters = new TreeMap<>();
     int splitBytes = Integer.MAX_VALUE;
+    int lengthsAsked;
 
     private final Path folder;
     private final Resources resources;
@@ -88,6 +90,17 @@ final class ScriptRun implements Dataset {
         return parts.toString(UTF_8);
     }
 
+    /** Runs one map task that has a split for each file. */
+    void mapAllInOneTask(String mapper) throws IOException, JobFailure {
+        Plan plan = new StreamingJob().plan(new Parameters(with(StreamingJob.MAPPER, mapper).parameters));
+        List<Split> splits = IntStream.range(0, files())
+                .mapToObj(file -> new Split(file, 0, splitBytes))
+                .toList();
+        new LoadedJob(plan, plan.partitions(1), shipped)
+                .map(0, this, splits, List.of(0), resources)
+                .close();
+    }
+
     @Override
     public int files() {
         return names.size();
@@ -105,6 +118,7 @@ final class ScriptRun implements Dataset {
 
     @Override
     public long lengthBytes(int file) {
+        lengthsAsked++;
         return pathOf(path(file)).toFile().length();
     }
 

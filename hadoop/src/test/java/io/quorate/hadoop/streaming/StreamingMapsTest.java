@@ -64,6 +64,16 @@ class StreamingMapsTest {
     }
 
     @Test
+    void aTaskOfManySmallFilesDoesNotGoThroughThemAllForEach() throws Exception {
+        int files = 60;
+        for (int file = 0; file < files; file++) {
+            run.input("bank" + file, "x\n");
+        }
+        run.mapAllInOneTask("cat");
+        assertThat(run.lengthsAsked).isBetween(files, files * files - 1);
+    }
+
+    @Test
     void aReducerIsNeverToldAWrongNumberOfMaps() throws Exception {
         run.input("a", "x\n")
                 .with("mapreduce.job.maps", "9")
