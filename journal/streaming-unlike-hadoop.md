@@ -15,6 +15,13 @@ A combiner's lines were cut at the mapper's separator, where Hadoop's combiner i
 The combiner uses the reducer's separator, and the file is `quorate:/PATH`. Bash's own names are refused. The command's status is Bash's, and traps note every failed stage
 of every pipeline (`Shell`). `pipefail` would not do: it misses `a | b; c`, and lets `sort | head && c` depend on timing.
 
+Both changes first brought wrong answers of their own. A combiner that wrote `key,sum`, as its mapper did, had whole lines for keys, and one key's sums went to
+several partitions. In Hadoop they stay where they were, so the partition is now chosen by what would be the mapper's key. A combiner whose keys would lose a
+field that they are sorted by is refused. And with `trap 'rm copy; exit' EXIT` a failed command ended with 0, since any other trap makes Bash forget the status that such an `exit`
+keeps. That is refused, and so are a command's own traps on DEBUG and RETURN. A shipped script may have all three.
+
+Still unseen, as in plain Bash, are a pipeline in the background and a last stage inside a function or subshell. `StreamingShellTest` expects both to fail.
+
 ## The test
 
 `StreamingShellTest`. It asks the installed Bash for its variables, so a new one cannot slip through.

@@ -66,6 +66,10 @@ final class KeyFields implements KeyOrder {
         return option.group(group) == null ? otherwise : Integer.parseInt(option.group(group));
     }
 
+    boolean readsBeyond(long field) {
+        return parts.stream().anyMatch(part -> part.lastField() == 0 || part.lastField() > field);
+    }
+
     int partition(Bytes key, int partitions) {
         long sum = 0;
         for (Part part : parts) {

@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /** A streaming job's parameters, checked. Most have Hadoop's names, the older spellings included. Immutable. */
 final class Settings {
@@ -110,6 +111,14 @@ final class Settings {
             throw new IllegalArgumentException(
                     "a reducer is not told mapreduce_job_maps. Have each mapper write a line, and count those");
         }
+        if (combiner.isPresent() && !isMapOnly() && combinerCutsOffASortedField()) {
+            throw new IllegalArgumentException("a combiner's keys would be shorter than the mapper's, and lack a field"
+                    + " that they are sorted by. Add -D stream.num.reduce.output.key.fields=" + mapOutput.keyFields());
+        }
+        if (Stream.of(mapper, combiner.orElse(""), reducer.orElse("")).anyMatch(Shell::spoilsATrapOf)) {
+            throw new IllegalArgumentException("a command cannot trap DEBUG or RETURN, nor end a trap on EXIT with an"
+                    + " `exit` that has no status. Put the command into a script, and ship that with --file");
+        }
         if (mapper.isBlank()
                 || reducer.filter(String::isBlank)
                         .or(() -> combiner.filter(String::isBlank))
@@ -120,6 +129,15 @@ final class Settings {
 
     boolean isMapOnly() {
         return reducer.equals(Optional.of("NONE")) || reduces.equals(Optional.of(0));
+    }
+
+    /** Hadoop would keep each map's order and merge them by the shortened keys, which gives no order at all. */
+    private boolean combinerCutsOffASortedField() {
+        return mapOutput.separator().equals(reduceOutput.separator())
+                && mapOutput.keyFields() > reduceOutput.keyFields()
+                && sortFields
+                        .filter(fields -> fields.readsBeyond(reduceOutput.keyFields()))
+                        .isPresent();
     }
 
     /** Every site would ignore a setting alike, so one of Hadoop's is refused unless it is known to do no harm. */

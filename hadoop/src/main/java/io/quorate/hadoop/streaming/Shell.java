@@ -59,7 +59,29 @@ final class Shell {
             exit
             """;
 
+    /** Group 1 is the action, and group 2 the signals. */
+    private static final Pattern TRAP =
+            Pattern.compile("\\btrap +(?:-- +)?((?:'[^']*+'|\"[^\"]*+\"|[^\\s'\";]++)++)((?: +\\w++)++)");
+
+    private static final Pattern BARE_EXIT = Pattern.compile("(?<![\\w$./-])exit *(?:$|[;'\"\n&|)])");
+    private static final Pattern FUNCTION = Pattern.compile("\\w *\\( *\\)\\s*[{(]|\\bfunction +\\w");
+
     private Shell() {}
+
+    /**
+     * Whether the command sets a trap that those above would spoil. Its own DEBUG or RETURN would replace them and run in
+     * every function. And each trap makes Bash forget the status that a bare {@code exit} keeps in a trap on EXIT, so a
+     * command that has failed would end with 0.
+     */
+    static boolean spoilsATrapOf(String command) {
+        boolean hasFunctions = FUNCTION.matcher(command).find();
+        return TRAP.matcher(command).results().anyMatch(trap -> {
+            String signals = trap.group(2);
+            boolean exits =
+                    BARE_EXIT.matcher(hasFunctions ? command : trap.group(1)).find();
+            return signals.matches("(?i).* (DEBUG|RETURN)\\b.*") || (exits && signals.matches("(?i).* (EXIT|0)\\b.*"));
+        });
+    }
 
     static String variableFor(String parameter) {
         return parameter.replaceAll("[^A-Za-z0-9]", "_").replaceFirst("^(?=[0-9])", "_");

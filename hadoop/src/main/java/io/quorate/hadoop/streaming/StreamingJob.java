@@ -1,7 +1,9 @@
 package io.quorate.hadoop.streaming;
 
+import io.quorate.api.Bytes;
 import io.quorate.api.Job;
 import io.quorate.api.Parameters;
+import io.quorate.api.Partitioner;
 import io.quorate.api.Plan;
 import io.quorate.api.Round;
 import io.quorate.hadoop.pairs.MapOnly;
@@ -24,6 +26,8 @@ public final class StreamingJob implements Job {
         Round round = Round.of(() -> new ScriptReducer(settings));
         if (settings.isMapOnly()) {
             round = round.partitionedBy(MapOnly.PARTITIONER);
+        } else if (settings.combiner.isPresent()) {
+            round = round.partitionedBy(byMappersKey(settings));
         } else if (settings.partitionFields.isPresent()) {
             round = round.partitionedBy(settings.partitionFields.get()::partition);
         }
@@ -35,5 +39,17 @@ public final class StreamingJob implements Job {
             rest.writeTo(part);
             part.write('\n');
         });
+    }
+
+    /**
+     * In Hadoop a combiner's line stays in the partition that it came from. If it is written as the mapper's are, its key may
+     * run on into the value, so only what would be a mapper's key chooses the partition.
+     */
+    private static Partitioner byMappersKey(Settings settings) {
+        Partitioner usual = settings.partitionFields
+                .<Partitioner>map(fields -> fields::partition)
+                .orElse(Partitioner.HASH);
+        return (key, partitions) ->
+                usual.partition(new Bytes().viewPart(key, 0, settings.mapOutput.keyEnd(key)), partitions);
     }
 }

@@ -14,6 +14,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A command means what it does in Bash and in Hadoop, except that no stage of a pipeline may fail. */
 @Timeout(120)
@@ -43,6 +44,8 @@ class StreamingShellTest {
                 "set -eu; copy() { cat | cat; }; (copy) # and a comment",
                 "cat > /dev/null; true | false || test \"${PIPESTATUS[*]}\" = '0 1' && (: x; echo $_)",
                 "cat > /dev/null; (exit 7); (test $? = 7) && echo x",
+                "trap 'rm -f copy' EXIT; cat > copy || exit; grep -v DEBUG copy",
+                "trap 'status=$?; rm -f copy; exit $status' EXIT; trap exit TERM; cat",
                 "trap 'echo x' EXIT; cat > /dev/null"
             })
     void aCommandThatSucceedsInBashSucceeds(String command) throws Exception {
@@ -68,6 +71,35 @@ class StreamingShellTest {
     void aStageThatFailsInAnyPipelineFailsTheCommand(String command) {
         assertThatThrownBy(() -> run.result(command.replace("@", "awk 'END { exit 3 }'"), "NONE"))
                 .hasMessageContaining("exited with 3");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "trap 'rm -f copy; exit' EXIT; awk 'END { exit 3 }'",
+                "trap \"rm -f copy; exit\" 0 1 2 15; awk 'END { exit 3 }'",
+                "tidy() { rm -f copy; exit; }; trap tidy EXIT; cat; exit 3",
+                "trap : DEBUG; awk 'END { exit 3 }' | sort",
+                "log() { :; }; work() { trap 'rm -f copy' RETURN; cat > copy; log; cat copy; true; }; work"
+            })
+    void aTrapThatWouldNotWorkAsInBashIsRefused(String command) {
+        assertThatThrownBy(() -> run.result(command, "NONE")).hasMessageContainingAll("trap", "--file");
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "as in plain Bash, a stage of a pipeline in the background may fail unseen",
+            withExceptions = AssertionError.class)
+    void aStageThatFailsInTheBackgroundFailsTheCommand() {
+        aStageThatFailsInAnyPipelineFailsTheCommand("exec 3<&0; @ <&3 | sort & wait");
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "as in plain Bash, the last stage of a pipeline in a function or subshell may fail unseen",
+            withExceptions = AssertionError.class)
+    void aLastStageThatFailsInASubshellFailsTheCommand() {
+        aStageThatFailsInAnyPipelineFailsTheCommand("{ cat | @; echo end; } | sort");
     }
 
     @Test
@@ -103,5 +135,31 @@ class StreamingShellTest {
     void aCombinersLinesAreCutAsAReducersAre() throws Exception {
         run.with("stream.map.output.field.separator", ",").with(StreamingJob.COMBINER, "cat");
         assertThat(run.result("sed s/$/,1/", "cat -A")).isEqualTo("x^I1$\n");
+    }
+
+    /** In Hadoop a combiner's lines stay in their partition, wherever they are cut. */
+    @Test
+    void aCombinerThatWritesAsItsMapperDoesLeavesEachKeyInOnePartition() throws Exception {
+        for (int count = 1; count <= 8; count++) {
+            run.input("more" + count, "x\n".repeat(count));
+        }
+        String add = "awk -F, '{ sum[$1] += $2 } END { for (key in sum) print key FS sum[key] }'";
+        run.with("stream.map.output.field.separator", ",")
+                .with("stream.reduce.input.field.separator", ",")
+                .with("mapreduce.job.reduces", "4")
+                .with(StreamingJob.COMBINER, add);
+        assertThat(run.result("sed s/$/,1/", add)).isEqualTo("x,37\n");
+    }
+
+    @Test
+    void aCombinerCannotCutOffAFieldThatKeysAreSortedBy() throws Exception {
+        run.input("refunds/jan", "x\t9\ta\nx\t10\tb\n")
+                .with("stream.num.map.output.key.fields", "2")
+                .with("mapreduce.partition.keycomparator.options", "-k1,1 -k2,2n")
+                .with(StreamingJob.COMBINER, "cat");
+        assertThatThrownBy(() -> run.result("cat", "cat"))
+                .hasMessageContaining("stream.num.reduce.output.key.fields=2");
+        run.with("stream.num.reduce.output.key.fields", "2");
+        assertThat(run.result("cat", "cat")).isEqualTo("x\t9\ta\nx\t10\tb\n");
     }
 }
