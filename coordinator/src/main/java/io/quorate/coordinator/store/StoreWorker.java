@@ -18,6 +18,7 @@ import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -39,6 +40,9 @@ public final class StoreWorker implements AutoCloseable {
 
     private final ExecutorService writing = pool("store-write", 1);
     private final ExecutorService tidying = pool("store-scrub", 2);
+
+    /** In turn, and not behind a scrub: the longer a deletion waits, the likelier it is to be withdrawn. */
+    private final ExecutorService deleting = pool("store-delete", 1);
 
     /** Checks the parts that peers are reading. When it is behind, a part goes unchecked until the next scrub. */
     private final ExecutorService verifying = new ThreadPoolExecutor(
@@ -72,21 +76,22 @@ public final class StoreWorker implements AutoCloseable {
     /** Never blocks. The core bounds how many commands it has outstanding. */
     public void perform(StoreCommand command) {
         ExecutorService pool = switch (command.getKindCase()) {
-            case CHECK_BLOB, CHECK_INPUT, KIND_NOT_SET -> checking;
+            case CHECK_BLOB, CHECK_INPUT, WITHDRAW_DELETIONS, KIND_NOT_SET -> checking;
             case CHECK_PARTS -> vouching;
             case READ -> reading.computeIfAbsent(command.getRead().getPeer(), peer -> pool("store-read", 4));
             case WRITE, ABANDON -> writing;
-            case SCRUB, PURGE, TIDY -> tidying;
+            case SCRUB -> tidying;
+            case PURGE, TIDY -> deleting;
         };
+        Supplier<StoreEvent> work = commands.accept(command);
         try {
-            pool.execute(() -> answer(command));
+            pool.execute(() -> answer(command, work.get()));
         } catch (RejectedExecutionException closed) {
             LOG.debug("dropped a store command while shutting down");
         }
     }
 
-    private void answer(StoreCommand command) {
-        StoreEvent answer = commands.perform(command);
+    private void answer(StoreCommand command, StoreEvent answer) {
         if (answer.hasIntactParts()) {
             replicas.check((command.hasScrub() ? command.getScrub() : command.getCheckParts()).getJobId());
         }
@@ -95,7 +100,8 @@ public final class StoreWorker implements AutoCloseable {
 
     @Override
     public void close() {
-        List.of(checking, vouching, writing, tidying, verifying, watching).forEach(ExecutorService::shutdownNow);
+        List.of(checking, vouching, writing, tidying, deleting, verifying, watching)
+                .forEach(ExecutorService::shutdownNow);
         reading.values().forEach(ExecutorService::shutdownNow);
     }
 
