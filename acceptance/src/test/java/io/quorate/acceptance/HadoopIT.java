@@ -176,6 +176,20 @@ class HadoopIT {
 
     @Test
     @Execution(CONCURRENT)
+    @ExpectedToFail(
+            value = "a driver that lists its output with java.io finds _RECEIPT there",
+            withExceptions = AssertionError.class)
+    void aDriverThatListsItsOutputWithoutHadoopFindsOnlyHadoopsFiles() {
+        Path input = lab.write("listed", Map.of("a", "x\n"));
+        String command = "hadoop --timeout 4m listed %s %s -D list=true %s %s";
+        assertThat(lab.run(command, JAR, Publishing.class.getName(), input, lab.file("listed-out"))
+                        .out()
+                        .lines())
+                .doesNotContain("_RECEIPT");
+    }
+
+    @Test
+    @Execution(CONCURRENT)
     void aDriverFindsTheDatasetThatItsMapsWroteByHadoopsNames() {
         Path input = lab.write("relayed", Map.of("a", "one\n"));
         String command = "hadoop --timeout 4m relayed %s %s -D between=quorate:/relay %s %s";

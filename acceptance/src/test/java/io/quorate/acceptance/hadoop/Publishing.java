@@ -44,6 +44,9 @@ public final class Publishing extends Mapper<Object, Text, String, String> {
         if (arguments.length > 2) {
             FileSystem.get(configuration).rename(new Path(arguments[1]), new Path(output));
         }
+        if (configuration.getBoolean("list", false)) {
+            System.out.println(String.join("\n", new File(output).list()));
+        }
         for (File part : new File(output).listFiles((folder, name) -> name.startsWith("part-m-"))) {
             System.out.print(Files.readString(part.toPath()));
         }

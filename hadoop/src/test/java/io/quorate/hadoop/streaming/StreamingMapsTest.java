@@ -16,6 +16,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Which maps a streaming job has, and what they are told about themselves. */
 @Timeout(120)
@@ -61,6 +62,19 @@ class StreamingMapsTest {
                                 "NONE")
                         .lines())
                 .containsExactly("0 000000 4 4 1", "1 000001 4 4 4", "2 000002 4 4 4", "3 000003 4 4 0");
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "a compressed file whose name does not say so is counted as several maps",
+            withExceptions = AssertionError.class)
+    void aCompressedFileWithoutASuffixIsOneMap() throws Exception {
+        run.input("a", "").input("b", "x\n").splitBytes = 8;
+        try (OutputStream out = new GZIPOutputStream(Files.newOutputStream(run.pathOf("a")))) {
+            out.write("packed\n".getBytes(UTF_8));
+        }
+        assertThat(run.result("echo $mapreduce_task_partition $mapreduce_job_maps $(cat)", "NONE"))
+                .isEqualTo("0 2 packed\n1 2 x\n");
     }
 
     @Test
