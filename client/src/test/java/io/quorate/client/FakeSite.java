@@ -85,6 +85,7 @@ final class FakeSite {
     volatile UnaryOperator<SurveyReply> survey = UnaryOperator.identity();
     volatile Optional<Status> surveyFailure = Optional.empty();
     volatile JobView view = JobView.getDefaultInstance();
+    volatile Optional<Status> viewFailure = Optional.empty();
     volatile Kept kept = Kept.getDefaultInstance();
     volatile ClientRole role = ClientRole.OPERATE;
     volatile Optional<Status> offerFailure = Optional.empty();
@@ -189,7 +190,7 @@ final class FakeSite {
 
         @Override
         public void describeJob(DescribeJobRequest request, StreamObserver<JobView> out) {
-            stream(List.of(view), out);
+            viewFailure.ifPresentOrElse(status -> out.onError(status.asException()), () -> stream(List.of(view), out));
         }
 
         @Override
