@@ -134,6 +134,23 @@ class HadoopIT {
 
     @Test
     @Execution(CONCURRENT)
+    void recordsInAFileThatIsNamedAsCompressedAreReadOrRefusedButNeverLost() throws IOException {
+        String record = "a field of text,".repeat(8) + "\n";
+        String command = "hadoop --split-size 16 %s %s " + CopyLines.class.getName() + " %s %s";
+        Path read = lab.write("misnamed", Map.of("a.bz2", record.repeat(2), "b.gz", record));
+        lab.run(command, "misnamed", JAR, read, lab.file("misnamed-lines")).expect(0);
+        assertThat(Lab.joinParts(lab.file("misnamed-lines")))
+                .isEqualTo(("a.bz2\t" + record).repeat(2) + "b.gz\t" + record);
+
+        Path refused = lab.write("blocks", Map.of("c.snappy", record));
+        assertThat(lab.run(command, "blocks", JAR, refused, lab.file("no-blocks"))
+                        .expect(1)
+                        .err())
+                .contains("c.snappy holds text");
+    }
+
+    @Test
+    @Execution(CONCURRENT)
     void tasksAndTheDriverLearnAboutTheirJobWhatTheyDoOnHadoop() throws IOException, InterruptedException {
         Path input = lab.write("documents", Map.of("a", "one\n"));
         String expected = onLocalRunner(
@@ -172,6 +189,20 @@ class HadoopIT {
                         .out())
                 .isEqualTo(expected);
         lab.run("verify %s", lab.file("published")).expect(0);
+    }
+
+    @Test
+    @Execution(CONCURRENT)
+    @ExpectedToFail(
+            value = "a driver that lists its output with java.io finds _RECEIPT there",
+            withExceptions = AssertionError.class)
+    void aDriverThatListsItsOutputWithoutHadoopFindsOnlyHadoopsFiles() {
+        Path input = lab.write("listed", Map.of("a", "x\n"));
+        String command = "hadoop --timeout 4m listed %s %s -D list=true %s %s";
+        assertThat(lab.run(command, JAR, Publishing.class.getName(), input, lab.file("listed-out"))
+                        .out()
+                        .lines())
+                .doesNotContain("_RECEIPT");
     }
 
     @Test

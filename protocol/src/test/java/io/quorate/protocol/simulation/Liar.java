@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.BiPredicate;
 import java.util.function.IntUnaryOperator;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 
@@ -72,6 +73,8 @@ final class Liar {
     boolean boasts;
     /** A fuzzer's hand in every message. */
     UnaryOperator<PeerMessage> lastWord = UnaryOperator.identity();
+    /** Who gets the last word's message. The others get the true one. */
+    Predicate<String> isDeceived = site -> true;
 
     Liar(World world, Node node) {
         this.world = world;
@@ -99,7 +102,10 @@ final class Liar {
 
     void send(String to, PeerMessage honest) {
         keep(honest);
-        PeerMessage message = lastWord.apply(equivocates ? equivocator.twist(honest) : honest);
+        PeerMessage message = equivocates ? equivocator.twist(honest) : honest;
+        if (isDeceived.test(to)) {
+            message = lastWord.apply(message);
+        }
         if (boasts && message.hasHeartbeat()) {
             message = boast(message.getHeartbeat());
         }
