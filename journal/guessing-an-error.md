@@ -37,6 +37,10 @@ error does not exist. So all that rests on "agreed" is unchanged: statements, th
 Two details were needed for completion. If two sites each have one bad machine of two, neither can reproduce the right result elsewhere. So a new result
 has a new nonce, and waits for the peer's new pledge. And a liar that withholds its openings must not cause second runs, so only a matching result does.
 
+At first a result that one job had opened to any peer made no peer blind in another job. Two equal jobs at f = 2 then waited for each other without a fault,
+until standbys took over and tasks ran twice. At f = 1 a standby could cause the same, by pledging every task. Now only the peer that was told is
+doubted, and blind peers are counted over all jobs.
+
 | Rejected | Why |
 |---|---|
 | A slow hash in the seal | Every site pays it for 94,000 tasks. A liar pays it 80,000 times for a part of 10 KB |

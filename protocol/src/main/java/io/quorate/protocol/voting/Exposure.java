@@ -29,12 +29,15 @@ final class Exposure {
     /** One megabyte in the journal, and more than the tasks of the largest job planned for. */
     private static final int MAX_RESULTS_OF_ENDED_JOBS = 131_072;
 
+    private record Told(String jobId, String peer) {}
+
     /** A result that was disclosed before it was known to be right. */
     static final class Mark {
         /** For every result whose job has ended, since nothing will clear those. */
         static final Mark FINAL = new Mark(true);
 
-        private final List<String> jobs = new ArrayList<>(1);
+        private final List<Told> told = new ArrayList<>(1);
+        private final List<String> blindPeers = new ArrayList<>(0);
         private boolean isFinal;
         private boolean isCleared;
 
@@ -99,24 +102,44 @@ final class Exposure {
         return isJournalLost || forgottenJobs.contains(jobId);
     }
 
-    Mark disclosed(String jobId, long result) {
+    Mark disclosed(String jobId, String peer, long result) {
         Mark mark = ofOpenJobs.computeIfAbsent(result, any -> new Mark(false));
-        if (!mark.jobs.contains(jobId)) {
-            mark.jobs.add(jobId);
+        Told told = new Told(jobId, peer);
+        if (!mark.told.contains(told)) {
+            mark.told.add(told);
         }
         return mark;
     }
 
     /** Takes one entry of the journal of a job that ended while this site was down. Its reveals are what was agreed. */
     void recall(String jobId, VotingMessage entry) {
-        entry.getDisclosuresList().forEach(disclosure -> disclosed(jobId, disclosure.getResult()));
+        entry.getDisclosuresList()
+                .forEach(disclosure -> disclosed(jobId, disclosure.getPeer(), disclosure.getResult()));
         entry.getRevealsList().forEach(reveal -> provedRight(reveal.getResult()));
     }
 
-    Optional<Mark> inAnotherJob(String jobId, long result) {
+    /** What only its accomplices were told need not count: of f liars, the first to be told is still not blind. */
+    Optional<Mark> inAnotherJob(String jobId, String peer, long result) {
         return ofEndedJobs.contains(result)
                 ? Optional.of(Mark.FINAL)
-                : Optional.ofNullable(ofOpenJobs.get(result)).filter(mark -> !mark.jobs.equals(List.of(jobId)));
+                : Optional.ofNullable(ofOpenJobs.get(result))
+                        .filter(mark -> mark.told.stream()
+                                .anyMatch(told -> told.peer().equals(peer)
+                                        && !told.jobId().equals(jobId)));
+    }
+
+    /**
+     * Two jobs may each have been the first to tell one peer. Neither then finds enough blind peers by itself, and each would
+     * wait for the other, so they are counted over all jobs.
+     */
+    void hadBlindly(String peer, TaskResult result, int needed) {
+        Mark mark = ofOpenJobs.get(fingerprint(result));
+        if (mark != null && !mark.blindPeers.contains(peer)) {
+            mark.blindPeers.add(peer);
+            if (mark.blindPeers.size() >= needed) {
+                provedRight(result);
+            }
+        }
     }
 
     void provedRight(TaskResult result) {
@@ -129,7 +152,8 @@ final class Exposure {
 
     void jobEnded(String jobId) {
         List<Long> left = ofOpenJobs.keySet().stream()
-                .filter(result -> ofOpenJobs.get(result).jobs.contains(jobId))
+                .filter(result -> ofOpenJobs.get(result).told.stream()
+                        .anyMatch(told -> told.jobId().equals(jobId)))
                 .sorted()
                 .toList();
         left.forEach(result -> ofOpenJobs.remove(result).makeFinal());

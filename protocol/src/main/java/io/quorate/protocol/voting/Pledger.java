@@ -97,7 +97,8 @@ final class Pledger {
             if (isSure || !held.stream().allMatch(digest -> ballot.pledges().hasAnswered(peer, digest))) {
                 long fingerprint = Exposure.fingerprint(result);
                 // A restart cannot tell which job disclosed a result first.
-                boolean isShared = exposure.inAnotherJob(job.id(), fingerprint).isPresent();
+                boolean isShared =
+                        exposure.inAnotherJob(job.id(), peer, fingerprint).isPresent();
                 disclose(
                         task,
                         new Pledges.Disclosure(own.digest(), peer, held, disclosedElsewhere(task, peer, result)),
@@ -127,12 +128,13 @@ final class Pledger {
 
     private void disclose(int task, Pledges.Disclosure disclosure, long fingerprint) {
         tally.disclose(task, disclosure);
-        scans.disclosed(job.jobTask(task), disclosure.peer(), exposure.disclosed(job.id(), fingerprint));
+        scans.disclosed(
+                job.jobTask(task), disclosure.peer(), exposure.disclosed(job.id(), disclosure.peer(), fingerprint));
     }
 
     private List<Exposure.Mark> disclosedElsewhere(int task, String peer, TaskResult result) {
         return Stream.concat(
-                        exposure.inAnotherJob(job.id(), Exposure.fingerprint(result)).stream(),
+                        exposure.inAnotherJob(job.id(), peer, Exposure.fingerprint(result)).stream(),
                         scans.inOtherStripes(job.jobTask(task), peer).stream())
                 .toList();
     }
@@ -146,7 +148,7 @@ final class Pledger {
         Ballot ballot = tally.ballot(task);
         ByteString own = entryFor(task, result).digest();
         int matching = 0;
-        int blind = 0;
+        List<String> blind = new ArrayList<>();
         Support informed = Support.INFORMED;
         for (String peer : ballot.participants()) {
             List<ByteString> matches = peer.equals(context.self()) ? List.of() : ballot.matchesOf(peer, result);
@@ -168,17 +170,20 @@ final class Pledger {
                 awaiting.put(task, doubts.get(0));
             } else if (disclosure.isEmpty()
                     || matches.stream().anyMatch(disclosure.get().held()::contains)) {
-                blind++;
+                blind.add(peer);
             }
         }
         int needed = context.federation().faults();
+        if (blind.size() < needed && !exposure.isForgotten(job.id())) {
+            blind.forEach(peer -> exposure.hadBlindly(peer, result, needed));
+        }
         if (matching < needed) {
             return Support.TOO_LITTLE;
         }
         if (needed > 0 && exposure.isForgotten(job.id())) {
             return Support.PERHAPS_INFORMED;
         }
-        return blind >= needed ? Support.BLIND : informed;
+        return blind.size() >= needed ? Support.BLIND : informed;
     }
 
     /** The tasks whose support has changed because of another job or stripe. */

@@ -31,6 +31,9 @@ final class Guesser {
     /** While false, it learns errors and keeps them to itself. */
     boolean seconds = true;
 
+    /** All of a machine's errors have one cause, so whoever has found one can work out the others. */
+    boolean foreseesMachines;
+
     Guesser(World world, Node node) {
         this.world = world;
         this.node = node;
@@ -96,9 +99,18 @@ final class Guesser {
             learned.add(guess);
             foresee(job, key, task, site);
         }
-        if (seconds && learned.contains(guess)) {
+        if (seconds && (learned.contains(guess) || (foreseesMachines && knowsTheMachine(site, guess)))) {
             second(job, key, task, guess);
         }
+    }
+
+    private boolean knowsTheMachine(Node site, TaskResult error) {
+        List<Attempt> errors = site.engine().reportedErrors();
+        return errors.stream()
+                .filter(attempt -> attempt.getResult().equals(error))
+                .anyMatch(attempt -> errors.stream()
+                        .anyMatch(known -> known.getMachine().equals(attempt.getMachine())
+                                && learned.contains(known.getResult())));
     }
 
     /** The errors that the site has made in the same map of other stripes may have the same cause. */

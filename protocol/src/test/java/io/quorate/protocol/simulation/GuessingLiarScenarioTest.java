@@ -5,14 +5,18 @@ import static io.quorate.protocol.simulation.Scenario.FIRST_REDUCE;
 import static io.quorate.protocol.simulation.Scenario.MAPS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
+import io.quorate.protocol.model.Digests;
 import io.quorate.protocol.simulation.Machine.Defect;
 import io.quorate.protocol.wire.Attempt;
+import io.quorate.protocol.wire.PeerMessage;
 import java.util.List;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Correct site a errs, and site b lies: it finds the error by guessing, and seconds it to every site. */
 class GuessingLiarScenarioTest {
@@ -155,6 +159,83 @@ class GuessingLiarScenarioTest {
         assertThat(scenario.tasksRunAt("a")).hasSize(2 * (Scenario.TASKS - MAPS));
         assertThat(scenario.tasksRunAt("b")).hasSize(2 * (Scenario.TASKS - MAPS));
         assertThat(scenario.tasksRunAt("c")).isEmpty();
+    }
+
+    /** Each job opens a result to one peer before the other job has opened it to the next. */
+    @ParameterizedTest
+    @CsvSource({"2, 100", "2, 130", "2, 200", "3, 130"})
+    void equalJobsDoNotWaitForEachOtherWhereSeveralPeersMustMatch(int faults, int pacePercentOfC) {
+        scenario = new Scenario(World.Shape.of(faults, 2), MAPS);
+        scenario.world.nodes().forEach(node -> node.engine().sharesFairly = true);
+        scenario.engine("c").pacePercent = pacePercentOfC;
+
+        assertThatEqualJobsRunEachTaskOnce(faults);
+    }
+
+    @Test
+    void aStandbyThatPledgesEverythingCannotMakeEqualJobsWaitForEachOther() {
+        scenario.world.nodes().forEach(node -> node.engine().sharesFairly = true);
+        scenario.engine("b").pacePercent = 130;
+        Node liar = scenario.site("d");
+        liar.turnByzantine();
+        for (String job : List.of("first", "second")) {
+            PeerMessage.Builder message = PeerMessage.newBuilder();
+            Scenario.ALL_TASKS.forEach(task -> message.getVotingBuilder()
+                    .setJobId(job)
+                    .addPledgesBuilder()
+                    .setTask(task)
+                    .setDigest(ByteString.copyFrom(new byte[Digests.PLEDGE_BYTES])));
+            scenario.world.network().send(liar, "a", message.build());
+        }
+
+        assertThatEqualJobsRunEachTaskOnce(1);
+    }
+
+    private void assertThatEqualJobsRunEachTaskOnce(int faults) {
+        List<FakeJob> jobs = List.of(sameJob("first"), sameJob("second"));
+        jobs.forEach(scenario::submit);
+        jobs.forEach(scenario::awaitCommit);
+
+        List<String> sites = scenario.world.federation().sites();
+        assertThat(sites.subList(0, faults + 1))
+                .allSatisfy(site -> assertThat(scenario.tasksRunAt(site)).hasSize(2 * Scenario.TASKS));
+        assertThat(sites.subList(faults + 1, sites.size()))
+                .allSatisfy(site -> assertThat(scenario.tasksRunAt(site)).isEmpty());
+    }
+
+    @Test
+    @ExpectedToFail(
+            value =
+                    "a result that was opened just before its job was cancelled is computed twice in the next equal job",
+            withExceptions = AssertionError.class)
+    void aJobRunsNoTaskTwiceAfterAnEqualOneWasCancelled() {
+        int mostAttempts = 0;
+        for (int cancelAtMillis = 800; cancelAtMillis <= 1_600; cancelAtMillis += 40) {
+            scenario = new Scenario();
+            FakeJob first = scenario.submit(sameJob("first"));
+            scenario.pass(cancelAtMillis);
+            scenario.world.client().cancel(first.id(), false);
+            scenario.outcome(first);
+            int before = scenario.attempts("a").size();
+            scenario.run(sameJob("second"));
+            mostAttempts = Math.max(mostAttempts, scenario.attempts("a").size() - before);
+        }
+
+        assertThat(mostAttempts).isEqualTo(Scenario.TASKS);
+    }
+
+    /** One bit has flipped in a table that machine a1 keeps for the job. Machine a2 is sound. */
+    @Test
+    @ExpectedToFail(
+            value =
+                    "a liar that has found a machine's error in one task can second what the same cause does to the next",
+            withExceptions = AssertionError.class)
+    void anErrorThatALiarFindsInOneTaskIsNoUseInTheMachinesNext() {
+        guessAt("b").foreseesMachines = true;
+        scenario.engine("b").pacePercent = 150;
+        scenario.engine("a").machines().get(0).afflict(Defect.REPEATS_ERROR);
+
+        scenario.run(scenario.job("night"));
     }
 
     @ParameterizedTest
