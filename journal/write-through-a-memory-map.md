@@ -14,12 +14,15 @@ it has been synced, but only the reader of a file's first range synced it, and t
 - A local file has a trusted stamp only if its device is mounted as ext3, ext4 or XFS. NFS and FUSE may answer from a cache, and an overlay can lie on anything.
 - Every reader syncs the file before its first read, and first lets the clock tick if the file has only just changed.
 - A write sets the time when it begins, and may go on for long. So every reader also waits for the inode's lock, by one direct read. If that is not possible, nothing is remembered.
+  That read needs a second open. At first it went by name, so a named pipe in the file's place hung it, and a link led it out of the store or to another inode's lock.
+  It now goes through `Fence`, and counts only if it found the same inode.
 - The stamp includes the kernel's boot ID, since a power cut can keep a file's new bytes and lose its new time.
 
 ## The test
 
 In `HashMemoryTest`: `aWriteThroughAMemoryMapIsNoticedOnAFileSystemThatDoesNotStampIt`, `aWriteToAPageThatWasDirtyWhenItsRangeWasHashedIsNoticed`,
-`aWriteThatHadBegunBeforeTheListingIsWaitedFor` and `onlyDisksThatStampEveryWriteAreTrusted`.
+`aWriteThatHadBegunBeforeTheListingIsWaitedFor` and `onlyDisksThatStampEveryWriteAreTrusted`. `ReopenedFileTest` has the second open.
+It also shows, as expected to fail, what is left of any open: Java cannot open a file without blocking, so a pipe that takes its name just after the last check holds the thread.
 
 ## What it costs
 

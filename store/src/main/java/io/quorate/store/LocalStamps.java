@@ -3,14 +3,12 @@ package io.quorate.store;
 import com.google.common.base.Splitter;
 import com.google.common.base.Suppliers;
 import com.google.common.util.concurrent.Uninterruptibles;
-import com.sun.nio.file.ExtendedOpenOption;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.FileTime;
 import java.time.Duration;
 import java.time.Instant;
@@ -88,12 +86,15 @@ final class LocalStamps {
 
     /**
      * A write sets the time of change when it begins, and may go on for long. A direct read waits for the lock that it holds.
-     * Returns false if there could be none.
+     * Returns false if there could be none, as when the path no longer leads to the file with this key.
      */
-    static boolean awaitWriteInProgress(Path file) {
-        try (FileChannel direct = FileChannel.open(file, StandardOpenOption.READ, ExtendedOpenOption.DIRECT)) {
-            direct.read(DIRECT_BUFFER.get().clear(), 0);
-            return true;
+    static boolean awaitWriteInProgress(Fence fence, Path file, Object fileKey) {
+        try {
+            Fence.Opened again = fence.openDirect(file);
+            try (FileChannel direct = again.channel()) {
+                direct.read(DIRECT_BUFFER.get().clear(), 0);
+            }
+            return again.fileKey().equals(fileKey);
         } catch (IOException | UnsupportedOperationException movedOrNoDirectReads) {
             return false;
         }

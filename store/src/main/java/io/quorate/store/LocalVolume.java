@@ -77,7 +77,8 @@ final class LocalVolume implements Volume {
         LocalSource source = open(path);
         try {
             LocalStamps.awaitNextTick(source.file);
-            source.awaitedWrites = stamps.of(source.file).isTrusted() && LocalStamps.awaitWriteInProgress(source.file);
+            source.awaitedWrites = stamps.of(source.file).isTrusted()
+                    && LocalStamps.awaitWriteInProgress(fence, source.file, source.fileKey);
             // A page that is dirty in a memory map can be written again without a trace, until it is synced.
             source.channel.force(false);
             return source;
