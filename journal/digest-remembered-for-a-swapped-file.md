@@ -14,6 +14,7 @@ The stamp came from a listing before the reads and from one after them. Renaming
 A `Stamp` has an identity and a version. Each reader of a file without a digest reports the identity of the file that it has open, and the digest is remembered only if
 all of them had the listed one. On a local disk that is the inode, read in the open folder. HDFS is read by the inode's path, since its streams look blocks up by path again.
 An object is read under its ETag. If `adopt` itself finds that it has read another file or version than the listed one, the site refuses.
+A local version has the two times and not the inode's number. Each machine may number the files of a FUSE mount differently, and a site of several would then refuse every `adopt`.
 
 ## The test
 

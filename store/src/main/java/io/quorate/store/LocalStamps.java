@@ -55,13 +55,13 @@ final class LocalStamps {
     /** Of the file that has this path now. */
     Stamp of(Path file) {
         try {
-            Map<String, Object> found = Files.readAttributes(file, "unix:dev,ino,fileKey,ctime,lastModifiedTime");
+            Map<String, Object> found = Files.readAttributes(file, "unix:dev,fileKey,ctime,lastModifiedTime");
             FileTime changed = (FileTime) found.get("ctime");
             boolean trusted = trustedDevices.get().contains((Long) found.get("dev"))
                     && !HashMemory.mayRepeat(changed.toInstant(), Instant.now());
+            // The version has no inode's number, since each machine that mounts a store by FUSE may give its own.
             return new Stamp(
-                    trusted ? identityOf(found.get("fileKey")) : "",
-                    found.get("lastModifiedTime") + " " + found.get("ino") + " " + changed);
+                    trusted ? identityOf(found.get("fileKey")) : "", found.get("lastModifiedTime") + " " + changed);
         } catch (IOException | UnsupportedOperationException goneOrNotUnix) {
             return Stamp.NONE;
         }

@@ -156,6 +156,13 @@ class HashMemoryTest {
                 .isTrue();
     }
 
+    /** One machine of a site lists a file and another reads it. If their versions differed, no adoption would be signed. */
+    @Test
+    void aVersionHasOnlyWhatEveryMachineSeesAlike() throws IOException {
+        assertThat(new LocalStamps().of(file).version())
+                .isEqualTo(Files.getLastModifiedTime(file) + " " + Files.getAttribute(file, "unix:ctime"));
+    }
+
     @Test
     void onlyDisksThatStampEveryWriteAreTrusted() {
         assertThat(LocalStamps.trustedDevicesIn(List.of(
