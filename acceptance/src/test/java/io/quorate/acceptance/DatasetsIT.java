@@ -79,7 +79,8 @@ class DatasetsIT {
         }
         JsonObject sites =
                 lab.run("dataset hash inbox/day --json").expect(0).json().getAsJsonObject("sites");
-        assertThat(sites.getAsJsonObject("a").get("readBytes").getAsLong()).isEqualTo("right\n".length());
+        assertThat(sites.getAsJsonObject("a").get("readBytes").getAsLong())
+                .isEqualTo((lab.remembersDigests() ? "right\n" : "early early\nright\n").length());
 
         assertThat(lab.run("dataset adopt day inbox/day").expect(0).err())
                 .containsPattern("site d .*has other bytes in noon");

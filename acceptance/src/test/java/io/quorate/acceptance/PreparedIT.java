@@ -65,8 +65,9 @@ class PreparedIT {
         assertThat(maps(prepare("evening", LAYOUT), "new").values()).containsOnly(3);
         deliver("evening", files.subList(1, early));
         JsonObject second = prepare("evening", JOB);
-        assertThat(maps(second, "earlier").values()).containsOnly(3);
-        assertThat(maps(second, "new").values()).containsOnly(3 * (early - 1));
+        int earlier = lab.remembersDigests() ? 3 : 0;
+        assertThat(maps(second, "earlier").values()).containsOnly(earlier);
+        assertThat(maps(second, "new").values()).containsOnly(3 * early - earlier);
         assertThat(lab.run("sites").expect(0).out()).containsPattern("B of .*B, for 0 h \\d+ min");
         deliver("evening", files.subList(early, files.size()));
         lab.run("dataset adopt evening evening").expect(0);
@@ -132,7 +133,8 @@ class PreparedIT {
         lab.run("lab cut b").expect(0);
         JsonObject repeat = prepare("dark", JOB + " -D night=dark");
         assertThat(repeat.getAsJsonObject("others").keySet()).containsExactly("b");
-        assertThat(maps(repeat, "new").values()).containsOnly(0);
+        assertThat(maps(repeat, lab.remembersDigests() ? "new" : "earlier").values())
+                .containsOnly(0);
         lab.run("dataset adopt dark dark").expect(0);
 
         Finished.Status status = lab.commit("dark", "--input dark -D night=dark" + JOB);
@@ -150,7 +152,7 @@ class PreparedIT {
                 .isEqualTo(Map.of("a", 0, "b", 0, "c", files.size(), "d", files.size()));
         restart("c");
         assertThat(maps(prepare("forgotten", " --job wordcount"), "new"))
-                .isEqualTo(Map.of("a", 0, "b", 0, "c", files.size(), "d", 0));
+                .isEqualTo(Map.of("a", 0, "b", 0, "c", files.size(), "d", lab.remembersDigests() ? 0 : files.size()));
         restart("d");
         lab.run("dataset adopt forgotten forgotten").expect(0);
 

@@ -58,8 +58,13 @@ class KeptMapsEngineTest {
                 .deliver("_done", lines("x", 4_000))
                 .deliver("e", "");
         Prepared second = night.prepare();
+        // On any other file system no digest is remembered, so every file is mapped again.
+        long earlier = List.of("ext3", "ext4", "xfs")
+                        .contains(Files.getFileStore(rig.folder).type())
+                ? 4
+                : 0;
         assertThat(List.of(second.getNewMaps(), second.getEarlierMaps(), second.getMissingMaps()))
-                .containsExactly(4L, 4L, 0L);
+                .containsExactly(8 - earlier, earlier, 0L);
         assertThat(second.getSurveyed().getManifestDigest())
                 .isEqualTo(rig.survey(night.root).getManifestDigest());
 

@@ -1,15 +1,16 @@
 package io.quorate.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assumptions.assumeThat;
 
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
+import com.google.common.reflect.Reflection;
 import io.quorate.protocol.model.Digests;
 import io.quorate.protocol.model.Manifests;
 import io.quorate.protocol.wire.Manifest;
 import io.quorate.protocol.wire.ManifestFile;
 import java.io.IOException;
+import java.lang.reflect.InvocationTargetException;
 import java.nio.ByteBuffer;
 import java.nio.MappedByteBuffer;
 import java.nio.channels.FileChannel;
@@ -18,8 +19,10 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -29,22 +32,47 @@ class HashMemoryTest {
     @TempDir
     Path folder;
 
+    private boolean stampsAreTrusted;
+    private Volume volume;
     private Store store;
     private Path file;
 
     @BeforeEach
     void hashOneFile() throws IOException {
-        store = Store.open(folder.toString(), Map.of(), Fixtures.KEY);
+        stampsAreTrusted = Set.of("ext3", "ext4", "xfs")
+                .contains(Files.getFileStore(folder).type());
+        volume = stampsAreTrusted ? new LocalVolume(folder) : withIdentities(new LocalVolume(folder));
+        store = new Store(volume, Fixtures.KEY);
         file = Files.writeString(
                 Files.createDirectories(folder.resolve("inbox")).resolve("bank"), "100");
         StoredFile listed = store.inputs().list("inbox").get(0);
-        assumeThat(Files.getFileStore(folder).type())
-                .as("the file system of temporary files")
-                .isIn("ext4", "xfs");
         ManifestFile hashed =
                 store.inputs().index("bank", 3, List.of(store.inputs().hash("inbox", "bank", 0, 3)));
         store.hashMemory().remember("inbox", Manifests.of(List.of(hashed)), Map.of("bank", listed.stamp()));
         assertThat(recall()).containsExactly(Map.entry("bank", hashed));
+    }
+
+    /** So that the memory is tested also where temporary files lie on a file system whose stamps are not trusted. */
+    private Volume withIdentities(Volume local) {
+        return Reflection.newProxy(Volume.class, (proxy, method, arguments) -> {
+            Object result;
+            try {
+                result = method.invoke(local, arguments);
+            } catch (InvocationTargetException e) {
+                throw e.getCause();
+            }
+            if (!method.getName().equals("list")) {
+                return result;
+            }
+            List<StoredFile> files = new ArrayList<>();
+            for (Object each : (List<?>) result) {
+                StoredFile listed = (StoredFile) each;
+                Object inode = Files.getAttribute(folder.resolve(arguments[0] + "/" + listed.path()), "unix:ino");
+                files.add(new StoredFile(
+                        listed.path(), listed.lengthBytes(), listed.modifiedEpochMillis(), inode + listed.stamp()));
+            }
+            return files;
+        });
     }
 
     @Test
@@ -118,9 +146,12 @@ class HashMemoryTest {
             byte[] found = new byte[1];
             try (Volume.Source source = new LocalVolume(folder).openToHash("inbox/bank")) {
                 source.read(lastChunk, found, 0, 1);
+                assertThat(source.stamp().isTrusted()).isEqualTo(stampsAreTrusted);
             }
             assertThat(oneWrite.get()).isEqualTo(lengthBytes);
-            assertThat(found).containsExactly(9);
+            if (stampsAreTrusted) {
+                assertThat(found).containsExactly(9);
+            }
         }
     }
 
@@ -153,7 +184,7 @@ class HashMemoryTest {
         }
         assertThat(listed.isConfirmedBy(
                         store.inputs().hashWithStamp("inbox", "bank", 0, 3).stamp()))
-                .isTrue();
+                .isEqualTo(stampsAreTrusted);
     }
 
     /** One machine of a site lists a file and another reads it. If their versions differed, no adoption would be signed. */
@@ -210,7 +241,7 @@ class HashMemoryTest {
     void aMemoryThatAnyoneButTheSiteWroteCannotPassACorrectedFileOffAsTheOldOne() throws IOException {
         Manifest old = Manifests.of(List.copyOf(recall().values()));
         Files.writeString(file, "900");
-        try (Store forger = Store.open(folder.toString(), Map.of(), StoreKey.random())) {
+        try (Store forger = new Store(volume, StoreKey.random())) {
             String stamp = forger.inputs().list("inbox").get(0).stamp();
             forger.hashMemory().remember("inbox", old, Map.of("bank", stamp));
         }

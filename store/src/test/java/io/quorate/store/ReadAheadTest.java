@@ -125,7 +125,7 @@ class ReadAheadTest {
 
     /** The old bytes are in the buffer, and the thread has the old file open. */
     @Test
-    void aFileWithoutADigestIsNeverReadFromWhatAnEarlierJobReadAhead() throws Exception {
+    void aJobIsNeverGivenWhatAnEarlierJobReadAhead() throws Exception {
         makeSlow();
         ReadAhead ahead = store.readAheads().take(whole(first));
         ahead.expect(List.of(whole(first)), LIMIT_BYTES);
@@ -136,11 +136,29 @@ class ReadAheadTest {
 
         ahead.expect(List.of(new Range(2, "in", first, 0, BYTES.length)), LIMIT_BYTES);
         byte[] found = new byte[BYTES.length];
-        try (UnhashedFile file = store.inputs().openUnhashed("in", first)) {
-            file.read(0, found, 0, found.length, Optional.empty());
+        // Unchecked, since a check would hide the old bytes by reading the store again.
+        try (Volume.Source own = new LocalVolume(folder).open("in/first")) {
+            for (int at = 0; at < found.length; at += CHUNK_BYTES) {
+                assertThat(ahead.read("in/first", at, found, at, Math.min(CHUNK_BYTES, found.length - at), own))
+                        .isTrue();
+            }
         }
 
         assertThat(Arrays.mismatch(found, corrected)).isEqualTo(-1);
+    }
+
+    @Test
+    void aFileWithoutADigestIsNotReadAhead() throws IOException {
+        makeSlow();
+        ManifestFile unhashed =
+                first.toBuilder().setDigest(UnhashedFile.NO_DIGEST).build();
+        try (ReadAhead ahead = store.readAheads().take(whole(unhashed));
+                Volume.Source own = new LocalVolume(folder).open("in/first")) {
+            ahead.expect(List.of(whole(unhashed)), LIMIT_BYTES);
+            assertThat(ahead.read("in/first", 0, new byte[CHUNK_BYTES], 0, CHUNK_BYTES, own))
+                    .isFalse();
+        }
+        assertThat(blocksReadAhead.availablePermits()).isZero();
     }
 
     @Test

@@ -88,6 +88,12 @@ public final class Lab {
         return folder.resolve("home");
     }
 
+    /** Whether local stores remember digests here. If not, each hashing reads every file, and each preparation maps it. */
+    public boolean remembersDigests() throws IOException {
+        return List.of("ext3", "ext4", "xfs")
+                .contains(Files.getFileStore(home()).type());
+    }
+
     /** A place for a test's own files. Nothing exists there yet. */
     public Path file(String name) {
         return folder.resolve(name);

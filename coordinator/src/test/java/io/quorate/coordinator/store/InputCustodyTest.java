@@ -285,11 +285,14 @@ class InputCustodyTest {
         List<StoredFile> listing = a.store.inputs().list("in");
         Manifest sound = Manifests.of(List.of(federation.file("night", 0), federation.file("night", 1)));
         a.store.hashMemory().remember("in", sound, HashMemory.stampsOf("in", listing, 0));
-        assertThat(a.store.hashMemory().recall("in", listing)).hasSize(2);
+        // On any other file system nothing is remembered, so every file is read again.
+        boolean remembers = List.of("ext3", "ext4", "xfs")
+                .contains(Files.getFileStore(a.folder).type());
+        assertThat(a.store.hashMemory().recall("in", listing)).hasSize(remembers ? 2 : 0);
 
         report(2);
         federation.run(5_000);
-        assertThat(a.store.hashMemory().recall("in", listing)).containsOnlyKeys("f0");
+        assertThat(a.store.hashMemory().recall("in", listing)).containsOnlyKeys(remembers ? List.of("f0") : List.of());
     }
 
     @Test
