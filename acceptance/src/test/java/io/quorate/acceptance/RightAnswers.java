@@ -52,7 +52,8 @@ abstract class RightAnswers {
         }
         files.put("empty", "");
         files.put("late at 01:00", "rejected");
-        files.put(".hidden", "not read");
+        files.put(".hidden.tmp", "not read");
+        files.put(".drafts/bank", "not read");
         files.put("longer than a split", "x".repeat(300_000) + "\n");
         files.put("huge", "rejected\n".repeat(100_000));
         lab().put("awkward", files);
