@@ -16,6 +16,7 @@ it has been synced, but only the reader of a file's first range synced it, and t
 - A write sets the time when it begins, and may go on for long. So every reader also waits for the inode's lock, by one direct read. If that is not possible, nothing is remembered.
   That read needs a second open. At first it went by name, so a named pipe in the file's place hung it, and a link led it out of the store or to another inode's lock.
   It now goes through `Fence`, and counts only if it found the same inode.
+- A digest is still noted under a stamp that is not trusted, but only so that a site whose copy differs can name the file. Without that, `DatasetsIT` failed on tmpfs.
 - The stamp includes the kernel's boot ID, since a power cut can keep a file's new bytes and lose its new time.
 
 ## The test

@@ -55,6 +55,15 @@ public final class HashMemory {
 
     /** Those of the listed files that have not changed since they were hashed, by path. */
     public Map<String, ManifestFile> recall(String root, List<StoredFile> listing) throws IOException {
+        return lastSeen(
+                root,
+                listing.stream()
+                        .filter(file -> Stamp.parse(file.stamp()).isTrusted())
+                        .toList());
+    }
+
+    /** The same, also by stamps that are not trusted. That is enough to tell an operator which file differs, but never to bind one. */
+    public Map<String, ManifestFile> lastSeen(String root, List<StoredFile> listing) throws IOException {
         Map<String, HashedFile> remembered = new HashMap<>();
         read(StorePaths.hashed(root))
                 .getFilesList()
@@ -63,7 +72,6 @@ public final class HashMemory {
         for (StoredFile file : listing) {
             HashedFile then = remembered.get(file.path());
             if (then != null
-                    && Stamp.parse(file.stamp()).isTrusted()
                     && then.getStamp().equals(file.stamp())
                     && then.getFile().getLengthBytes() == file.lengthBytes()) {
                 unchanged.put(file.path(), then.getFile());
@@ -75,7 +83,7 @@ public final class HashMemory {
     /**
      * Replaces what is remembered of the root, but for files that have changed since they were listed.
      *
-     * @param stamps by path, as listed before the files were read, and {@linkplain Stamp#isConfirmedBy confirmed} by every
+     * @param stamps by path, as listed before the files were read, and if trusted then {@linkplain Stamp#isConfirmedBy confirmed} by every
      *     read. Another file can take a listed one's name for a while and leave no trace. A file without one is not remembered
      */
     public void remember(String root, Manifest manifest, Map<String, String> stamps) throws IOException {

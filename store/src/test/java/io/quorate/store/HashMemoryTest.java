@@ -91,6 +91,7 @@ class HashMemoryTest {
             plain.hashMemory()
                     .remember("inbox", hashed, Map.of("bank", listing.get(0).stamp()));
             assertThat(plain.hashMemory().recall("inbox", listing)).isEmpty();
+            assertThat(plain.hashMemory().lastSeen("inbox", listing)).containsOnlyKeys("bank");
         }
     }
 

@@ -85,7 +85,7 @@ final class InputChecker {
         Map<String, Long> lengths = new HashMap<>();
         List<StoredFile> listing = inputs.list(root, maxBytes);
         listing.forEach(file -> lengths.put(file.path(), file.lengthBytes()));
-        Map<String, ManifestFile> hashed = memory.recall(root, listing);
+        Map<String, ManifestFile> hashed = memory.lastSeen(root, listing);
         for (ManifestFile file : files) {
             long present = lengths.getOrDefault(file.getPath(), 0L);
             boolean differs = present < file.getLengthBytes()

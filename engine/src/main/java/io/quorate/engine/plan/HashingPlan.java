@@ -153,7 +153,7 @@ public final class HashingPlan {
     /** A file can be replaced after it was listed, and be back before anyone lists it again. */
     private void compareWithListing(String path, Stamp read) {
         Stamp listed = expected.get(path);
-        if (!listed.isConfirmedBy(read)) {
+        if (listed.isTrusted() ? !listed.isConfirmedBy(read) : listed.contradicts(read)) {
             stamps.remove(path);
         }
         if (listed.contradicts(read)) {
