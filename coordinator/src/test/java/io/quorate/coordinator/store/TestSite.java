@@ -229,6 +229,11 @@ final class TestSite implements Custody.Host {
     }
 
     @Override
+    public boolean isCurrentAsOf(long millis) {
+        return true;
+    }
+
+    @Override
     public boolean isDeciding() {
         return false;
     }

@@ -76,6 +76,9 @@ public final class Custody {
         /** Whether the register is at work on some name, whose files may be needed any moment. */
         boolean isDeciding();
 
+        /** Whether this site has every decision that a quorum had at that time. If not, it sets out to get them. */
+        boolean isCurrentAsOf(long millis);
+
         /** What this site has supported in the register, and may see decided however long it has lain there. */
         List<Proposal> undecidedValues();
 

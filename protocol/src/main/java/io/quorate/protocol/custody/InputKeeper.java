@@ -155,15 +155,18 @@ final class InputKeeper {
         private final Backoff retries =
                 new Backoff(site.allowances(2), site.timing().scrubMillis());
 
+        private final long learnedMillis = site.nowMillis();
         private boolean wasInTouch = site.isInTouch();
 
         Removal(HeldInput input) {
             this.input = input;
+            // Asked now, so that the answer is there when the timer fires.
+            var unused = site.host().isCurrentAsOf(learnedMillis);
         }
 
-        /** A site that is cut off may have learned of the removal, and not of a job or a derived dataset that came before it. */
+        /** A site may have learned of the removal, and not of a job or a derived dataset that came before it. */
         private boolean mayBeWanted(Dataset dataset) {
-            boolean informed = wasInTouch && site.isInTouch();
+            boolean informed = wasInTouch && site.isInTouch() && site.host().isCurrentAsOf(learnedMillis);
             wasInTouch = site.isInTouch();
             return !informed
                     || site.nowMillis() < promisedUntilMillis.getOrDefault(dataset.root(), Long.MIN_VALUE)

@@ -39,6 +39,8 @@ final class Follower {
     private int cursor;
     private Optional<Listing> page = Optional.empty();
     private boolean hasReachedEnd;
+    private long startedOverMillis = Long.MIN_VALUE;
+    private long readAsOfMillis = Long.MIN_VALUE;
     private long polledMillis;
     private long dueMillis;
     private long nudgedForMillis = Long.MAX_VALUE;
@@ -56,7 +58,16 @@ final class Follower {
         return hasReachedEnd;
     }
 
+    /** Whether the site holds all that the peer had decided by that time. If not, this finds out. */
+    boolean hasReadAsOf(long millis, long nowMillis) {
+        if (startedOverMillis < millis) {
+            startOver(nowMillis);
+        }
+        return readAsOfMillis >= millis;
+    }
+
     void startOver(long nowMillis) {
+        startedOverMillis = nowMillis;
         hasReachedEnd = false;
         nonce++;
         poll(nowMillis);
@@ -113,6 +124,7 @@ final class Follower {
             poll(nowMillis);
         } else {
             hasReachedEnd = true;
+            readAsOfMillis = startedOverMillis;
             dueMillis = nowMillis + POLL_MILLIS;
         }
     }

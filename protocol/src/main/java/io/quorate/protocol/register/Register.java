@@ -162,6 +162,18 @@ public final class Register {
         return isCaughtUp;
     }
 
+    /**
+     * Whether this site holds every decision that the rest of some quorum held at that time. If not, it asks its peers.
+     * Hearing them is not enough: decisions arrive in any order, and a liar can pass on only those that it likes.
+     */
+    public boolean isCurrentAsOf(long millis, long nowMillis) {
+        int informed = 1;
+        for (Follower follower : followers.values()) {
+            informed += follower.hasReadAsOf(millis, nowMillis) ? 1 : 0;
+        }
+        return informed >= site.federation().quorum();
+    }
+
     /** Whether the journal is empty or shown to be old. It stays so for at least one exchange with the peers. */
     public boolean isJournalLost() {
         return site.disk().isOld();

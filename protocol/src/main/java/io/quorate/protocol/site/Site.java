@@ -322,6 +322,11 @@ public final class Site implements SiteCore {
         }
 
         @Override
+        public boolean isCurrentAsOf(long millis) {
+            return register.isCurrentAsOf(millis, clock.millis());
+        }
+
+        @Override
         public List<Proposal> undecidedValues() {
             return register.undecidedValues();
         }

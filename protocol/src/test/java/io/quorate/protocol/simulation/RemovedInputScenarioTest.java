@@ -3,8 +3,12 @@ package io.quorate.protocol.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.quorate.protocol.model.Names;
+import io.quorate.protocol.site.Event;
+import io.quorate.protocol.wire.Decision;
 import io.quorate.protocol.wire.JobBinding;
+import io.quorate.protocol.wire.PeerMessage;
 import io.quorate.protocol.wire.Proposal;
+import io.quorate.protocol.wire.RegisterMessage;
 import io.quorate.protocol.wire.Request;
 import io.quorate.protocol.wire.Signed;
 import java.util.List;
@@ -54,5 +58,37 @@ class RemovedInputScenarioTest {
         scenario.pass(1_000);
         scenario.world.client().remove(scenario.dataset);
         scenario.awaitCommit(job);
+    }
+
+    @Test
+    void aSiteThatHearsOfTheRemovalLongBeforeItHearsOfTheJobKeepsItsInput() {
+        Network network = scenario.world.network();
+        Node behind = scenario.site("d");
+        network.cut(behind);
+        FakeJob job = scenario.submit(scenario.job("early").taking(30_000));
+        scenario.pass(10_000);
+        scenario.world.client().remove(scenario.dataset);
+        scenario.pass(10_000);
+        scenario.site("c").turnByzantine();
+        network.lossByKind.put(PeerMessage.KindCase.REGISTER, 1.0);
+        network.reconnect(behind);
+        scenario.pass(5_000);
+        Decision removal = scenario.site("c")
+                .core()
+                .decision(Names.REMOVAL + scenario.dataset.name())
+                .orElseThrow();
+        behind.fromPeer(new Event.FromPeer(
+                "c",
+                PeerMessage.newBuilder()
+                        .setRegister(RegisterMessage.newBuilder()
+                                .setFetched(RegisterMessage.Fetched.newBuilder().addDecisions(removal)))
+                        .build()));
+        scenario.pass(60_000);
+        network.lossByKind.clear();
+        scenario.pass(10_000);
+
+        assertThat(behind.store().purges).isZero();
+        scenario.awaitCommit(job);
+        scenario.await(() -> behind.store().purges == 1);
     }
 }
