@@ -16,10 +16,12 @@ so no ancestor's manifest is needed, and a client cannot overwrite another datas
 
 The first attempt had the site copy them from another upload, and exited 4 while it lacked any. But a client cannot tell a retry from a refill, so one site could then fail
 every retry. Now the command refills whatever a client can, and a site that still lacks the dataset is named in a warning, as after a `put`.
+If fewer than 2f+1 sites can sign, it exits 4. It used to exit 2, as did a `put` whose second delivery failed, although the name was bound.
 
 ## The test
 
 `SiteFilesTest.aFileGoesUnderAnAncestorsRootOnlyAsABindingSays`, and `CorrectionsIT.aChainOfCorrectionsIsRefilledAfterItsEarlierLinksWereRemoved`.
+For the exit code, `DatasetsTest.aRepeatThatTooFewSitesCanSignForIsNoBadRequest` and `aPutThatHasBoundItsNameIsNeverCalledRefused`.
 
 ## What it costs
 

@@ -136,9 +136,18 @@ final class Datasets {
         Holding holding = deliverAndBind(request, local, jobId, bound, deadline);
         // A site keeps files that have no name only for a while, and its statement may be hours old by now.
         Deadline soon = Patience.after(sites.patience().answer()).minimum(deadline);
-        return Delivery.isStillAt(sites, holding.holders(), local, soon)
-                ? holding
-                : deliverAndBind(request, local, jobId, true, deadline);
+        if (Delivery.isStillAt(sites, holding.holders(), local, soon)) {
+            return holding;
+        }
+        try {
+            return deliverAndBind(request, local, jobId, true, deadline);
+        } catch (QuorateException failure) {
+            throw failure.kind() == QuorateException.Kind.REFUSED
+                    ? QuorateException.noAnswer("dataset " + request.getName()
+                            + " is bound, but a site has lost files of it, and sending them again failed: "
+                            + failure.getMessage())
+                    : failure;
+        }
     }
 
     private Holding deliverAndBind(
@@ -150,7 +159,8 @@ final class Datasets {
         LongSupplier refilled = bound ? delivery::sentBytes : () -> 0;
         Function<Site, Surveys.Survey> send =
                 bound ? site -> delivery.refill(sites, site, request.getName()) : delivery::to;
-        Surveys.Agreement agreement = surveys.collectUploaded(send, refilled, "dataset " + request.getName(), deadline);
+        Surveys.Agreement agreement =
+                surveys.collectUploaded(send, refilled, "dataset " + request.getName(), bound, deadline);
         if (!agreement.manifestDigest().equals(local.manifestDigest())) {
             throw QuorateException.refused(
                     "the sites see other files than those in " + local.folder() + "; did they change? Repeat this");

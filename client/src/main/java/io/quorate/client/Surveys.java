@@ -2,6 +2,7 @@ package io.quorate.client;
 
 import com.google.common.collect.Comparators;
 import com.google.common.collect.Maps;
+import com.google.common.collect.Sets;
 import com.google.protobuf.ByteString;
 import io.grpc.Deadline;
 import io.grpc.Status;
@@ -62,6 +63,7 @@ final class Surveys {
     private final int needed;
     private final Map<String, Deadline> forgiven = new ConcurrentHashMap<>();
     private final Set<String> hopeless = ConcurrentHashMap.newKeySet();
+    private final Set<String> lacking = ConcurrentHashMap.newKeySet();
     private final Map<String, Survey> lastSurveys = new ConcurrentHashMap<>();
     /** The sites that were up when enough others had answered. */
     private Set<String> upAtTheEnd = Set.of();
@@ -162,23 +164,29 @@ final class Surveys {
      * Runs the upload, which ends in {@link #ask}, at every site. It may take hours, while enough sites are at work.
      *
      * @param sentBytes while this grows briskly, the last sites are waited for even though enough others agree
+     * @param bound the name is bound to these files, so sites that lack them do not make this a bad request
      */
     Agreement collectUploaded(
-            Function<Site, Survey> upload, LongSupplier sentBytes, String subject, Deadline deadline) {
+            Function<Site, Survey> upload, LongSupplier sentBytes, String subject, boolean bound, Deadline deadline) {
         try (Canvass<Survey> canvass = sites.canvass(site -> noteFailures(site, upload))) {
-            return collect(canvass, "still receiving or hashing the files", sentBytes, subject, deadline);
+            return collect(canvass, "still receiving or hashing the files", sentBytes, subject, bound, deadline);
         }
     }
 
     /** While it waits for a site, it asks the others again, so that a file which reaches one of them late counts. */
     Agreement collectDelivered(String subject, Deadline deadline) {
         try (Canvass<Survey> canvass = sites.poll(site -> noteFailures(site, this::askAgain))) {
-            return collect(canvass, HASHING, () -> 0, subject, deadline);
+            return collect(canvass, HASHING, () -> 0, subject, false, deadline);
         }
     }
 
     private Agreement collect(
-            Canvass<Survey> canvass, String busy, LongSupplier sentBytes, String subject, Deadline deadline) {
+            Canvass<Survey> canvass,
+            String busy,
+            LongSupplier sentBytes,
+            String subject,
+            boolean bound,
+            Deadline deadline) {
         LateAgreement late = new LateAgreement(sites, canvass);
         Obstacles obstacles = new Obstacles(sites, canvass, late, busy);
         Predicate<Replies<Survey>> agreedAtFirst =
@@ -195,7 +203,8 @@ final class Surveys {
         }
         Replies<Survey> latest = canvass.replies();
         Replies<Survey> replies = agreedAtFirst.test(latest) ? canvass.firstReplies() : late.counted(latest);
-        return agreement(replies, busy, agreedIn(replies).orElseThrow(() -> failure(latest, obstacles, subject)));
+        return agreement(
+                replies, busy, agreedIn(replies).orElseThrow(() -> failure(latest, obstacles, subject, bound)));
     }
 
     /** Waits for a while, and sees which sites are alive meanwhile. True if there is no more to wait for. */
@@ -246,6 +255,9 @@ final class Surveys {
             hopeless.remove(site.name());
             return survey;
         } catch (StatusRuntimeException e) {
+            if (e.getStatus().getCode() == Status.Code.NOT_FOUND) {
+                lacking.add(site.name());
+            }
             if (!Canvass.isRefusal(e.getStatus())
                     && forgiven.computeIfAbsent(
                                     site.name(),
@@ -296,20 +308,26 @@ final class Surveys {
         return Differences.among(sites, replies, sites.patience().answer());
     }
 
-    private QuorateException failure(Replies<Survey> replies, Obstacles obstacles, String subject) {
+    private QuorateException failure(Replies<Survey> replies, Obstacles obstacles, String subject, boolean bound) {
         if (obstacles.onlyARepeatHelps()) {
             return QuorateException.refused(subject + " is refused: the files under " + root
                     + " changed while this waited (" + Claims.attributed(obstacles.find())
                     + "). Once the delivery is complete, repeat this");
         }
-        if (canStillAgree(replies) || replies.answers().isEmpty()) {
+        boolean badRequest = !bound
+                || Sets.difference(replies.refusals().keySet(), lacking).size()
+                        >= sites.federation().witnesses();
+        if (canStillAgree(replies) || (badRequest && replies.answers().isEmpty())) {
             return replies.shortfall(subject, needed, sites.federation(), obstacles.find());
         }
         SortedMap<String, String> found = replies.missing();
         replies.answers().forEach((site, survey) -> found.put(site, describe(survey)));
         differencesAmong(replies).forEach((site, difference) -> found.put(site, found.get(site) + ": " + difference));
-        return QuorateException.refused(subject + " is refused: " + needed + " sites must hold the same files under "
-                + root + " (" + Claims.attributed(found) + "). Deliver the same files to each, then repeat this");
+        String words = needed + " sites must hold the same files under " + root + " (" + Claims.attributed(found)
+                + "). Deliver the same files to each, then repeat this";
+        return badRequest
+                ? QuorateException.refused(subject + " is refused: " + words)
+                : QuorateException.noAnswer(subject + " is bound, but " + words);
     }
 
     private static String describe(Survey survey) {

@@ -98,6 +98,33 @@ class DatasetsTest extends WithFakeSites {
     }
 
     @Test
+    void aRepeatThatTooFewSitesCanSignForIsNoBadRequest() {
+        Status lacking = Status.NOT_FOUND.withDescription("refill the base first");
+        List.of("c", "d").forEach(site -> federation.site(site).surveyFailure = Optional.of(lacking));
+        assertFails(
+                NO_ANSWER, "dataset night is bound", () -> federation.client().put("night", input, AMPLE));
+
+        List.of("b", "c", "d")
+                .forEach(site -> federation.site(site).surveyFailure = Optional.of(Status.PERMISSION_DENIED));
+        assertFails(REFUSED, "is refused", () -> federation.client().put("night", input, AMPLE));
+    }
+
+    @Test
+    void aPutThatHasBoundItsNameIsNeverCalledRefused() throws IOException {
+        Files.writeString(input.resolve("more"), "three\n");
+        for (FakeSite site : federation.sites.values()) {
+            site.survey = reply -> {
+                site.roots.clear();
+                site.surveyFailure = Optional.of(Status.PERMISSION_DENIED);
+                return reply;
+            };
+        }
+        assertFails(
+                NO_ANSWER, "dataset second is bound", () -> federation.client().put("second", input, AMPLE));
+        assertThat(federation.register).containsKey("dataset/second");
+    }
+
+    @Test
     void aSiteThatWasDarkIsGivenTheDatasetLater() {
         liar.dark = true;
         federation.client().put("second", input, AMPLE);
