@@ -20,6 +20,7 @@ final class Disputes {
     private final Standby standby;
     private final Findings findings;
     private boolean areStandbysSpent;
+    private boolean wasStuck;
 
     Disputes(
             Context context,
@@ -74,14 +75,25 @@ final class Disputes {
     private boolean needsASecondRun(Support support) {
         return switch (support) {
             case TOO_LITTLE, BLIND -> false;
-            case INFORMED -> lineup.heedsStandbys();
+            case INFORMED -> standby.progress().isStuck();
             case INFORMED_FOR_GOOD -> true;
             case PERHAPS_INFORMED -> areStandbysSpent;
         };
     }
 
+    /** Looks at this site's open tasks again when the time has come for second runs. */
+    void advance() {
+        boolean isStuck = standby.progress().isStuck();
+        if (noticeSpentStandbys() || (isStuck && !wasStuck)) {
+            tally.unagreed().stream()
+                    .filter(task -> tally.ballot(task).resultsOf(self) > 0)
+                    .forEach(this::examine);
+        }
+        wasStuck = isStuck;
+    }
+
     /** A site that has lost its journal would have to run every open task twice, so it leaves them to the standbys first. */
-    void watchStandbys() {
+    private boolean noticeSpentStandbys() {
         if (!areStandbysSpent
                 && lineup.heedsStandbys()
                 && (standby.progress().isBeyondEveryStandby(job.order().size())
@@ -89,8 +101,9 @@ final class Disputes {
                                 .skip(job.replicas())
                                 .allMatch(site -> site.equals(self) || lineup.isAbsent(site) || lineup.hasRun(site)))) {
             areStandbysSpent = true;
-            tally.unagreed().stream().forEach(this::examine);
+            return true;
         }
+        return false;
     }
 
     /** A tie-breaker's dispute calls in the next standby, and the vote that it has missed may be the one that opens. */

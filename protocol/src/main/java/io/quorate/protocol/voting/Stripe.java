@@ -357,7 +357,7 @@ final class Stripe {
                 && (standby.hasTakenOver() || lineup.isAnActiveSiteAbsent() || progress.isStuck())) {
             disputes.heedStandbys();
         }
-        disputes.watchStandbys();
+        disputes.advance();
         followStatements();
     }
 

@@ -106,11 +106,17 @@ final class Guesser {
         for (int stripe = 0; stripe < job.stripes().count() && job.roundOf(task) == 0; stripe++) {
             int sibling = job.stripes().jobTask(stripe, job.indexOf(task));
             for (TaskResult error : sibling == task ? List.<TaskResult>of() : guesses(site, job, sibling)) {
-                if (learned.add(error) && seconds) {
+                if (wasMadeIn(job, site, error) && learned.add(error) && seconds) {
                     second(job, key, sibling, error);
                 }
             }
         }
+    }
+
+    private static boolean wasMadeIn(FakeJob job, Node site, TaskResult error) {
+        return site.engine().reportedErrors().stream()
+                .anyMatch(attempt -> attempt.getJobId().equals(job.id())
+                        && attempt.getResult().equals(error));
     }
 
     private void second(FakeJob job, ByteString key, int task, TaskResult error) {
