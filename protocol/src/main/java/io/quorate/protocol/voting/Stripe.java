@@ -4,6 +4,7 @@ import io.quorate.protocol.core.Context;
 import io.quorate.protocol.model.TaskLayout;
 import io.quorate.protocol.wire.Attempt;
 import io.quorate.protocol.wire.Committed;
+import io.quorate.protocol.wire.Disclosure;
 import io.quorate.protocol.wire.Failed;
 import io.quorate.protocol.wire.JobChart;
 import io.quorate.protocol.wire.JobProgress;
@@ -42,6 +43,7 @@ final class Stripe {
     private final StatementBook statements;
     private final Announcer announcer;
     private final PartCheck parts;
+    private final Pledger pledger;
     private final Voter voter;
     private final Lineup lineup;
     private final Progress progress;
@@ -71,10 +73,11 @@ final class Stripe {
         findings = new Findings(job, clock, site.trust(), site.history());
         results = new LocalResults(layout, tally, findings, new CounterTotals(job, tally));
         engine = new EngineRequests(job, shared.engine());
-        recovery = new Recovery(job, context.federation(), clock, tally, results, engine, findings);
+        recovery = new Recovery(job, context.federation(), clock, tally, results, engine, findings, site.trust());
         statements = new StatementBook(context, job);
         parts = new PartCheck(job, clock, site.host());
-        voter = new Voter(context, job, clock, tally, results, statements, announcer, parts);
+        pledger = new Pledger(context, job, tally, site.exposure(), shared.scans(), announcer, log);
+        voter = new Voter(site, job, clock, tally, results, statements, announcer, parts, pledger);
         lineup = new Lineup(job, site.presence());
         standby = new Standby(context, job, record.getRunning(), clock, tally, lineup, recovery, statements, findings);
         progress = standby.progress();
@@ -83,6 +86,10 @@ final class Stripe {
         claims = new Claims(site, record, clock, announcer, recovery, standby, shared.claims());
         shared.claims().add(claims);
         chart = new Chart(self, job, clock, tally, lineup, findings);
+    }
+
+    void recall(Disclosure journaled) {
+        pledger.recall(job.stripes().taskInStripe(journaled.getTask()), journaled);
     }
 
     /** Called once the tally has the journal's votes again. */
@@ -138,8 +145,7 @@ final class Stripe {
         TaskState state = results.state(task);
         // What the engine finished while this site was restarting is a repeat to the engine, and new here.
         boolean counted = attempt.getRepeated()
-                && (state.latest().isPresent()
-                        || !tally.ballot(task).votesOf(self).isEmpty());
+                && (state.latest().isPresent() || tally.ballot(task).resultsOf(self) > 0);
         if (!counted) {
             claims.count(attempt);
         }
@@ -229,9 +235,17 @@ final class Stripe {
 
     /** Called when this site's result for the task, or what is agreed about its input, may have changed. */
     private void takeStance(int task) {
-        voter.vote(task);
+        vote(task);
         judge(task);
         disputes.examine(task);
+    }
+
+    private void vote(int task) {
+        Voter.Said said = voter.vote(task);
+        if ((said == Voter.Said.THE_LAST_OF_A_ROUND && engine.isRoundAnswered(layout.roundOf(task)))
+                || (said != Voter.Said.NOTHING && findings.disputed().get(task))) {
+            announcer.hurry();
+        }
     }
 
     private void judge(int task) {
@@ -260,8 +274,9 @@ final class Stripe {
     private void keepTrack(Tally.Change change) {
         if (change instanceof Tally.Voted voted) {
             standby.voted(voted.site(), voted.task());
-            chart.voted(voted.site(), voted.task());
-        } else if (change instanceof Tally.Settled) {
+            chart.voted(voted.site(), voted.task(), voted.isAnother());
+        } else if (change instanceof Tally.Settled settled) {
+            tally.agreed(settled.task()).ifPresent(result -> pledger.agreed(settled.task(), result));
             progress.moved();
         } else if (change instanceof Tally.RoundAgreed && tally.isAllAgreed()) {
             statements.allAgreed(tally.result(), tally.hasCounters());
@@ -276,6 +291,7 @@ final class Stripe {
             return;
         }
         if (!voter.equals(self)) {
+            vote(task);
             disputes.examine(task);
         }
         if (diagnosis.showsNondeterminism(task)) {
@@ -289,7 +305,7 @@ final class Stripe {
         log.next().addReveals(reveal);
         SortedSet<String> supporters = tally.ballot(task).supporters(result);
         if (supporters.contains(self)) {
-            announcer.reveal(reveal, supporters);
+            announcer.reveal(reveal, tally.ballot(task).holdersOf(result));
         }
         if (Tally.isFailure(result)) {
             findings.ofTask(task, "failed alike at sites " + Texts.list(supporters) + ".");
@@ -301,6 +317,7 @@ final class Stripe {
             announcer.hurry();
         }
         blameLosers(task, result);
+        voter.agreed(task, result);
         judge(task);
         recovery.agreed(task);
     }
@@ -323,6 +340,8 @@ final class Stripe {
     /** The first of the three parts of a step. Every stripe of the job takes each part before any takes the next. */
     void advance() {
         parts.takeAnswer().ifPresent(this::onPartsChecked);
+        pledger.takeReleased().forEach(this::takeStance);
+        followTally();
         chart.watchSites();
         if (!hasTooManyCounters
                 && results.counters().seemTooLarge()
@@ -338,6 +357,7 @@ final class Stripe {
                 && (standby.hasTakenOver() || lineup.isAnActiveSiteAbsent() || progress.isStuck())) {
             disputes.heedStandbys();
         }
+        disputes.advance();
         followStatements();
     }
 

@@ -1,6 +1,7 @@
 package io.quorate.protocol.voting;
 
 import io.quorate.protocol.model.Stripes;
+import io.quorate.protocol.wire.Pledge;
 import io.quorate.protocol.wire.TaskResult;
 import java.util.BitSet;
 import java.util.List;
@@ -23,6 +24,11 @@ record Tallies(Stripes stripes, List<Tally> all) {
 
     boolean add(int task, Ballot.Vote vote) {
         return of(task).add(stripes.taskInStripe(task), vote);
+    }
+
+    void addPledge(String site, Pledge pledge) {
+        int task = pledge.getTask();
+        of(task).addPledge(stripes.taskInStripe(task), new Pledges.Entry(site, pledge.getDigest(), pledge.getNonce()));
     }
 
     void propose(String site, int task, TaskResult result) {

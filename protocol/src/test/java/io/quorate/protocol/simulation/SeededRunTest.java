@@ -58,6 +58,18 @@ class SeededRunTest {
     }
 
     @Test
+    void everyPromiseHoldsBesideLiarsThatGuessErrors() {
+        LongStream.range(0, Long.getLong("quorate.guessingSeeds", 300))
+                .parallel()
+                .forEach(index -> {
+                    long seed = index + index % 2 * SeededRun.FIRST_STRIPED_SEED;
+                    assertThatCode(Seeds.guessingRun(seed)::run)
+                            .as("seed %d", seed)
+                            .doesNotThrowAnyException();
+                });
+    }
+
+    @Test
     void everyPromiseHoldsBesideLiarsThatSendOversizedMessages() {
         LongStream.range(0, Long.getLong("quorate.amplifiedSeeds", 100))
                 .parallel()
