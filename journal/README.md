@@ -17,7 +17,7 @@ on which every vote rests; [catch-up](catch-up.md), where our first rule was uns
 | [register](register.md) | Which consensus binds an ID to one job and one result? |
 | [catch-up](catch-up.md) | When may a site with an empty or old disk vote again? |
 | [proof-of-open-names](proof-of-open-names.md) | How does a site with a new disk tell an open name from one that a liar made up? |
-| [guessing-an-error](guessing-an-error.md) | Can a liar be kept from guessing a peer's wrong result, and at what price? |
+| [guessing-an-error](guessing-an-error.md) | How is a liar kept from seconding a peer's wrong result, and at what price? |
 | [trust](trust.md) | Is a lost vote held against the machine, or against the site? |
 | [what-a-client-believes](what-a-client-believes.md) | On how many sites' word does each answer rest? |
 
@@ -130,3 +130,49 @@ on which every vote rests; [catch-up](catch-up.md), where our first rule was uns
 | [stripes-in-custody](stripes-in-custody.md) | How is output proven and restored when no site holds all of it? |
 | [stripes-in-the-engine](stripes-in-the-engine.md) | How does a job declare stripes, and what does skipping a line cost? |
 | [a-cheaper-scan](a-cheaper-scan.md) | Where does a striped map spend its time, and what made it cheaper? |
+
+## Bugs
+
+One file for each bug that was fixed, or for several of one cause: how it showed, the cause, the fix, the test, and what the fix costs. The open ones are in [the README](../README.md#known-issues).
+
+- [A file that expanded without end](a-file-that-expanded-without-end.md)
+- [A full scratch disk was voted on](a-full-disk-was-voted-on.md)
+- [`adopt` was answered by an earlier survey](adopt-answered-by-an-earlier-survey.md)
+- [A bank's file with a hidden name was left out](bank-file-with-a-hidden-name.md)
+- [Cancelling a streaming job left its background processes alive](cancel-left-processes.md)
+- [Netting sets that were chosen to collide](colliding-netting-sets.md)
+- [A copy of removed output could not be refilled](copy-of-removed-output-not-refilled.md)
+- [Counters that were lost with their signers' disks](counters-lost-with-their-signers.md)
+- [A digest was remembered for a file that had been swapped](digest-remembered-for-a-swapped-file.md)
+- [A flipped counter was certified, or stalled its job](flipped-counter.md)
+- [A liar seconded a peer's flipped bit](guessing-an-error.md)
+- [Three ways in which a Hadoop job gave another answer than the local runner](hadoop-unlike-local-runner.md)
+- [One huge file halted every engine](huge-file-halted-engines.md)
+- [A hung `prepare` held every core](hung-prepare-held-every-core.md)
+- [A job was bound after its input was deleted](job-bound-after-its-input-was-deleted.md)
+- [A large part could not be fetched](large-part-could-not-be-fetched.md)
+- [Large parts were never restored](large-parts-were-never-restored.md)
+- [A liar stopped every submit by trickling a manifest](liar-that-trickles-a-manifest.md)
+- [A liar hung the client with colliding hash codes](liar-with-colliding-hash-codes.md)
+- [Lines that vanished in a format, and lines that were taken for one](lines-that-vanished-in-a-format.md)
+- [A long list was cut off](long-list-was-cut-off.md)
+- [A maze of links hung every listing](maze-of-links.md)
+- [Maps were not numbered as in Hadoop](numbers-of-maps.md)
+- [One dispute at a time kept every standby from starting](one-dispute-at-a-time.md)
+- [A site that was handed its own statement never sent it](own-statement-handed-back.md)
+- [A job committed with a part that no site held](part-lost-before-the-commit.md)
+- [A ready site had a part on one disk](part-on-one-disk.md)
+- [A prepared layout made the sites refuse the job](prepared-layout-refused.md)
+- [A late purge deleted a dataset that had just been put](purge-of-a-reused-upload.md)
+- [A site called itself ready because time had passed](ready-by-the-clock.md)
+- [A refused removal was offered again](refused-removal-offered-again.md)
+- [The second of two corrections could not be refilled](second-correction-not-refilled.md)
+- [A slow answer was taken for "no"](slow-answer-taken-for-no.md)
+- [A streaming job cut files that Hadoop leaves whole](streaming-cut-whole-files.md)
+- [Four ways in which a streaming job gave another answer than Hadoop](streaming-unlike-hadoop.md)
+- [Stripes changed a user's result](stripes-changed-a-users-result.md)
+- [A superseded result was called current](superseded-result-called-current.md)
+- [The slices' sample failed a correct map](the-sample-failed-a-map.md)
+- [A job with too many counters killed every coordinator](too-many-counters.md)
+- [A task went on without a file that was not shipped](unshipped-files.md)
+- [A write through a memory map kept a file's stamp](write-through-a-memory-map.md)
