@@ -49,11 +49,6 @@ final class Pledger {
 
     private ByteString secret;
 
-    private record Opened(int task, String machine, String peer, Exposure.Mark mark) {}
-
-    private final List<Opened> opened = new ArrayList<>();
-    final NavigableMap<Integer, String> machines = new TreeMap<>();
-
     Pledger(
             Context context,
             BoundJob job,
@@ -133,11 +128,6 @@ final class Pledger {
 
     private void disclose(int task, Pledges.Disclosure disclosure, long fingerprint) {
         tally.disclose(task, disclosure);
-        opened.add(new Opened(
-                task,
-                machines.getOrDefault(task, ""),
-                disclosure.peer(),
-                exposure.disclosed(job.id(), disclosure.peer(), fingerprint)));
         scans.disclosed(
                 job.jobTask(task), disclosure.peer(), exposure.disclosed(job.id(), disclosure.peer(), fingerprint));
     }
@@ -145,23 +135,13 @@ final class Pledger {
     private List<Exposure.Mark> disclosedElsewhere(int task, String peer, TaskResult result) {
         return Stream.concat(
                         exposure.inAnotherJob(job.id(), peer, Exposure.fingerprint(result)).stream(),
-                        Stream.concat(
-                                scans.inOtherStripes(job.jobTask(task), peer).stream(),
-                                opened.stream()
-                                        .filter(each -> each.task() != task
-                                                && each.peer().equals(peer)
-                                                && each.machine().equals(machines.get(task)))
-                                        .map(Opened::mark)))
+                        scans.inOtherStripes(job.jobTask(task), peer).stream())
                 .toList();
     }
 
     void agreed(int task, TaskResult result) {
         exposure.provedRight(result);
         scans.agreed(job.jobTask(task));
-        opened.removeIf(each -> each.mark().isCleared());
-        opened.stream()
-                .filter(each -> each.task() == task)
-                .forEach(each -> each.mark().makeFinal());
     }
 
     Support supportFor(int task, TaskResult result) {

@@ -80,7 +80,6 @@ final class Voter {
         boolean isSure = agreed.map(result::equals).orElse(true);
         Said said = Said.NOTHING;
         if (agreed.isEmpty() && !Tally.isFailure(result)) {
-            pledger.machines.put(task, results.votable(task).orElseThrow().getMachine());
             if (pledger.pledge(task, result)) {
                 unopened.set(task);
                 unvoted.set(task);
