@@ -51,11 +51,23 @@ doubted, and blind peers are counted over all jobs.
 What remains: a site that makes the same error on two machines, or twice on the only one it can use; a liar that foresees the bit, with eight blind tries, perhaps from what the same machine did to other tasks;
 a rollback of the journal that no peer can expose; and an error that was opened in a job which ended before a loss of the journal, and recurs after it.
 
+### A machine's next error
+
+This one is open. A bit that flips in something that a machine keeps, such as a table of rates, spoils many tasks. A liar finds it in the first opened
+result, and pledges the next wrong result blindly. The same goes for two stripes of one kept map, if two open jobs each disclose one of them.
+
+We tried the rule of `SharedScans` for whole machines: no pledge is blind until all that the peer was told of the machine's earlier results has proved right.
+That stopped the liar, and cost no run without a fault. But a site cannot tell a liar from a correct peer, so every flip paid for it. One flipped map
+cost five reruns in place of one, and one wrong kept map caused a takeover, and 186 s where 121 s are allowed. Ten cases of the fault tests failed, and the history has the attempt.
+A next attempt could exempt pledges that arrived before the first opening, and kept maps that were made apart.
+
 ## The test
 
 `GuessingLiarScenarioTest` has a liar whose guesses include every error: in maps, middle and last rounds, kept maps and stripes, with two liars at f = 2,
 across restarts, lost journals and jobs. 300 seeds of every build have such liars, and `scripts/simulate --guessing` runs more. `SealTest` tries real
 single bits against a pledge. Three of `CunningLiarScenarioTest`'s liars acted on a peer's first vote on a task, and now act on its first pledge.
+Expected to fail are `anErrorThatALiarFindsInOneTaskIsNoUseInTheMachinesNext`, `aJobRunsNoTaskTwiceAfterAnEqualOneWasCancelled`, and
+`HeapScenarioTest.theLargestJobFitsTheHeapBesideALiarThatFillsEveryBallot`.
 
 ## What it costs
 
@@ -66,4 +78,5 @@ single bits against a pledge. Three of `CunningLiarScenarioTest`'s liars acted o
 - A tie-break starts one delay later. With kept maps the reducers would often have begun by then, so a few disputed kept maps run again at once, at both sites.
 - A site that loses its journal is replaced in the jobs that were open, even if it is back at once.
 - A result that was opened in a job that ended before it proved right, by a `cancel` say, is computed twice the next time.
+- Until it is agreed, a task takes about 1.1 KB of heap once its pledge is opened, and 2.1 KB if a liar fills its ballot. The largest job that a heap admits has 1.5 KB for each.
 - Messages and the journal have new fields. A journal from before is read, but the seals that it had sent were not hidden.

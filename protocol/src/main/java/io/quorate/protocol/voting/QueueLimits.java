@@ -49,7 +49,7 @@ public record QueueLimits(int running, int waiting, long heapBytes) {
         return heapBytes / 6 / TASK_BYTES;
     }
 
-    /** The most tasks of a single job. They take a sixth of the heap when they are agreed, and at most two thirds before. */
+    /** The most tasks of a single job. They take a sixth of the heap when they are agreed, and about two thirds before. */
     public long tasksOfOneJob() {
         return 4 * tasks();
     }

@@ -17,6 +17,8 @@ import io.quorate.protocol.wire.PeerMessage;
 import io.quorate.protocol.wire.Proposal;
 import io.quorate.protocol.wire.Request;
 import io.quorate.protocol.wire.Specification;
+import io.quorate.protocol.wire.VoteBatch;
+import io.quorate.protocol.wire.VotingMessage;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -93,6 +95,48 @@ class HeapScenarioTest {
         scenario.pass(1_000);
 
         assertThat(waits(second)).as("the second job still waits").isTrue();
+    }
+
+    /** The peers' budgets do not cover tasks that the site has run itself, so the cost of a few shows that of all. */
+    @Test
+    @ExpectedToFail(
+            value =
+                    "a liar's pledges and votes on tasks that no other site has run can fill the heap in a job of 500,000 tasks",
+            withExceptions = AssertionError.class)
+    void theLargestJobFitsTheHeapBesideALiarThatFillsEveryBallot() {
+        int maps = 2_000;
+        scenario = new Scenario(World.Shape.of(1, 50), maps);
+        List.of("b", "c", "d").forEach(site -> scenario.afflictAll(site, Machine.Defect.NEVER_FINISHES));
+        scenario.site("b").turnByzantine();
+        long before = victim().bytesInMemory();
+        FakeJob job = bind(scenario.job("night").taking(2_000));
+        IntStream.range(0, 4).forEach(lie -> pledgeAndVoteOnEveryMap(job, lie));
+        scenario.awaitAttempts("a", maps);
+
+        assertThat((victim().bytesInMemory() - before) / maps * QueueLimits.DEFAULT.tasksOfOneJob())
+                .isLessThan(QueueLimits.DEFAULT.heapBytes());
+    }
+
+    private void pledgeAndVoteOnEveryMap(FakeJob job, int lie) {
+        VotingMessage.Builder message = VotingMessage.newBuilder().setJobId(job.id());
+        VoteBatch.Builder votes = VoteBatch.newBuilder().setJobKey(Digests.jobKey(job.id(), job.specificationDigest()));
+        List<ByteString> seals = new ArrayList<>();
+        for (int task = 0; task < job.layout().maps(); task++) {
+            ByteString seal = Digests.sha256(ByteString.copyFromUtf8(lie + " " + task));
+            ByteString nonce = Digests.nonce(seal, seal);
+            message.addPledgesBuilder().setTask(task).setNonce(nonce).setDigest(Digests.pledge(nonce, seal));
+            votes.addTasks(task);
+            seals.add(seal);
+        }
+        message.addBatches(scenario.world
+                .keys()
+                .sign("b", votes.setSeals(ByteString.copyFrom(seals)).build()));
+        scenario.world
+                .network()
+                .send(
+                        scenario.site("b"),
+                        "a",
+                        PeerMessage.newBuilder().setVoting(message).build());
     }
 
     @Test
