@@ -124,6 +124,9 @@ class ReuseScenarioTest {
         scenario.world.client().cancel(job.id(), false);
         scenario.outcome(job);
         assertThat(scenario.engine("a").keepCommands).isNotEmpty().noneMatch(KeepOutputs::getLeave);
+        assertThat(scenario.engine("a").keepCommands)
+                .flatMap(KeepOutputs::getDoubtfulTasksList)
+                .containsExactly(7);
         assertThat(scenario.engine("a").kept).containsKey(6).doesNotContainKey(7);
     }
 
