@@ -31,4 +31,4 @@ None was timed.
 
 ## What remains
 
-Writes and deletions are checked and then made by path, since Java has no call that does both. Winning that race can destroy a file outside, but cannot read one.
+Writes and deletions were still checked and then made by path. [That race is closed too](link-swapped-into-a-deletion.md).

@@ -7,6 +7,7 @@ import com.google.common.net.HostAndPort;
 import io.quorate.coordinator.console.ConsoleSettings;
 import io.quorate.coordinator.engine.Sandbox;
 import io.quorate.store.Store;
+import io.quorate.store.StoreWriters;
 import io.quorate.transport.Identity;
 import io.quorate.transport.Settings;
 import io.quorate.transport.SiteEntry;
@@ -91,8 +92,30 @@ final class SiteCheck {
         }
         if (trouble.isEmpty()) {
             fine("the store " + site.store() + " takes a file and gives it back");
+            checkStoreWriters();
         } else {
             problem("the store does not work: " + trouble, "check store.uri, and that this user may write there");
+        }
+    }
+
+    /** Notes only: a cluster's executors may have a user of their own, and nothing here tells it from a bank's. */
+    private void checkStoreWriters() {
+        String advice = "a bank must be able to write only its deliveries: see \"The store\" in docs/operating.md";
+        if (!site.store().getScheme().equals("file")) {
+            out.println("note     who may write to a store of this kind is not checked; " + advice);
+            return;
+        }
+        try {
+            List<String> others = StoreWriters.besides(
+                    System.getProperty("user.name"), Path.of(site.store().getPath()));
+            if (others.isEmpty()) {
+                fine("no other user may write to the store's top, or to outputs and Quorate's other folders there");
+            } else {
+                others.forEach(finding -> out.println("note     " + finding));
+                out.println("         they can delete acknowledged output; " + advice);
+            }
+        } catch (IOException e) {
+            out.println("note     who may write to the store cannot be read (" + e + "); " + advice);
         }
     }
 

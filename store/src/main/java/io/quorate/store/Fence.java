@@ -1,63 +1,158 @@
 package io.quorate.store;
 
-import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
+import static java.nio.file.StandardOpenOption.CREATE_NEW;
 import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.WRITE;
 
-import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
-import java.nio.file.DirectoryStream;
+import java.nio.file.AccessDeniedException;
+import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import java.nio.file.SecureDirectoryStream;
-import java.nio.file.attribute.BasicFileAttributeView;
-import java.util.Set;
+import java.util.UUID;
 
 /**
  * Keeps links from leading out of a local store. Whoever delivers files, or a sandboxed job, cannot open the site's keys,
- * but can leave a link to them in the store at any moment. The site would then serve the keys as a part, or hash them as input.
+ * but can leave a link to them in the store at any moment. The site would then serve the keys as a part, hash them as
+ * input, or delete them.
+ *
+ * <p>So a path's links are resolved and checked, and then its folder is reached from the store's top, name by name. A
+ * link that is swapped in after the check makes that fail. Making, moving and deleting do not follow a path's last name.
  */
 record Fence(Path base) {
+    /** Each further attempt takes another writer that makes the same folder at the same moment. */
+    private static final int MOST_ATTEMPTS = 32;
+
     /**
      * Java cannot ask a channel for its inode, so the key is read in the open folder just before. Only a rename or a
      * deletion of the file with that key can come between, and either moves its time of change.
      */
     record Opened(FileChannel channel, Object fileKey) {}
 
+    private interface Action<T> {
+        T apply(OpenFolder folder, Path name) throws IOException;
+    }
+
+    Opened open(Path file) throws IOException {
+        return inFolderOf(check(file), false, (folder, name) -> {
+            Object fileKey = folder.attributes(name).fileKey();
+            return new Opened(folder.file(name, READ), fileKey);
+        });
+    }
+
+    long lengthBytes(Path file) throws IOException {
+        return inFolderOf(
+                check(file), false, (folder, name) -> folder.attributes(name).size());
+    }
+
+    FileChannel create(Path file) throws IOException {
+        return inMadeFolderOf(file, (folder, name) -> folder.file(name, CREATE_NEW, WRITE));
+    }
+
+    void move(Path from, Path to) throws IOException {
+        inMadeFolderOf(
+                to,
+                (target, newName) -> inFolderOf(from, false, (source, name) -> {
+                    source.move(name, target, newName);
+                    return true;
+                }));
+    }
+
+    void delete(Path path) throws IOException {
+        try {
+            inFolderOf(path, false, (folder, name) -> {
+                folder.delete(name);
+                return true;
+            });
+        } catch (NoSuchFileException noFolder) {
+            // Then there is nothing to delete.
+        }
+    }
+
+    /** A folder that is still empty may be replaced under its writer: see {@link #enterOrMake}. */
+    private <T> T inMadeFolderOf(Path file, Action<T> action) throws IOException {
+        for (int attempt = 1; ; attempt++) {
+            try {
+                return inFolderOf(file, true, action);
+            } catch (FileSystemException e) {
+                // NFS does not call a replaced folder missing, but stale, which has no exception of its own.
+                if (attempt == MOST_ATTEMPTS) {
+                    throw e;
+                }
+            }
+        }
+    }
+
+    private <T> T inFolderOf(Path file, boolean makesFolders, Action<T> action) throws IOException {
+        Path real = check(file.getParent());
+        Path top = withoutLinks(base);
+        if (makesFolders && !Files.isDirectory(top)) {
+            Files.createDirectories(top);
+        }
+        OpenFolder folder = OpenFolder.at(top);
+        try {
+            for (int depth = top.getNameCount(); depth < real.getNameCount(); depth++) {
+                try (OpenFolder outer = folder) {
+                    Path name = real.getName(depth);
+                    folder = makesFolders ? enterOrMake(top, outer, name) : outer.folder(name);
+                }
+            }
+            return action.apply(folder, file.getFileName());
+        } catch (FileSystemException e) {
+            throw withWholePath(e, file);
+        } finally {
+            folder.close();
+        }
+    }
+
+    /**
+     * Java makes a folder only by its path, and the one path that no writer to the store can divert is the top's. So the
+     * folder is made there, and then moved.
+     */
+    private static OpenFolder enterOrMake(Path top, OpenFolder outer, Path name) throws IOException {
+        try {
+            return outer.folder(name);
+        } catch (NoSuchFileException notYet) {
+            Path made = Files.createDirectory(top.resolve(".new-" + UUID.randomUUID()));
+            try (OpenFolder source = OpenFolder.at(top)) {
+                source.move(made.getFileName(), outer, name);
+            } catch (IOException notMoved) {
+                Files.deleteIfExists(made);
+                try {
+                    return outer.folder(name);
+                } catch (NoSuchFileException norMadeByAnother) {
+                    throw notMoved;
+                }
+            }
+            return outer.folder(name);
+        }
+    }
+
+    /** An open folder's errors give only the last name. */
+    private static FileSystemException withWholePath(FileSystemException e, Path file) {
+        FileSystemException whole;
+        if (e instanceof NoSuchFileException) {
+            whole = new NoSuchFileException(file.toString());
+        } else if (e instanceof AccessDeniedException) {
+            whole = new AccessDeniedException(file.toString());
+        } else {
+            String reason = e.getReason() != null ? e.getReason() : e.getClass().getSimpleName();
+            whole = new FileSystemException(file.toString(), null, reason);
+        }
+        whole.addSuppressed(e);
+        return whole;
+    }
+
     /** Returns the path without links. Its end need not exist yet. What lies outside counts as missing. */
-    @CanIgnoreReturnValue
-    Path check(Path path) throws IOException {
+    private Path check(Path path) throws IOException {
         Path real = withoutLinks(path);
         if (!real.startsWith(withoutLinks(base))) {
             throw new FileNotFoundException(path + " leads out of the store; to use another disk, mount it there");
         }
         return real;
-    }
-
-    /** Goes down name by name and follows no link, so one that is swapped in after the check makes it fail. */
-    Opened open(Path file) throws IOException {
-        Path real = check(file);
-        Path top = base.toRealPath();
-        try (DirectoryStream<Path> folder = Files.newDirectoryStream(top)) {
-            if (!(folder instanceof SecureDirectoryStream<Path> secure)) {
-                throw new IOException("this system cannot open " + file + " without following links");
-            }
-            return open(secure, top.relativize(real));
-        }
-    }
-
-    private static Opened open(SecureDirectoryStream<Path> folder, Path rest) throws IOException {
-        if (rest.getNameCount() == 1) {
-            Object fileKey = folder.getFileAttributeView(rest, BasicFileAttributeView.class, NOFOLLOW_LINKS)
-                    .readAttributes()
-                    .fileKey();
-            return new Opened((FileChannel) folder.newByteChannel(rest, Set.of(READ, NOFOLLOW_LINKS)), fileKey);
-        }
-        try (SecureDirectoryStream<Path> inner = folder.newDirectoryStream(rest.getName(0), NOFOLLOW_LINKS)) {
-            return open(inner, rest.subpath(1, rest.getNameCount()));
-        }
     }
 
     private static Path withoutLinks(Path path) throws IOException {

@@ -1,11 +1,7 @@
 package io.quorate.store;
 
-import static java.nio.file.StandardOpenOption.CREATE_NEW;
 import static java.nio.file.StandardOpenOption.READ;
-import static java.nio.file.StandardOpenOption.WRITE;
 
-import com.google.common.io.MoreFiles;
-import com.google.common.io.RecursiveDeleteOption;
 import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -15,11 +11,9 @@ import java.nio.file.FileSystemLoopException;
 import java.nio.file.FileVisitOption;
 import java.nio.file.FileVisitResult;
 import java.nio.file.Files;
-import java.nio.file.LinkOption;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.SimpleFileVisitor;
-import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.util.ArrayList;
 import java.util.EnumSet;
@@ -52,13 +46,6 @@ final class LocalVolume implements Volume {
         this.fence = new Fence(this.base);
     }
 
-    /** Making, moving and deleting follow every link in a path but the last. */
-    private Path toChange(String path) throws IOException {
-        Path file = base.resolve(path);
-        fence.check(file.getParent());
-        return file;
-    }
-
     @Override
     public LocalSource open(String path) throws IOException {
         Path file = base.resolve(path);
@@ -89,21 +76,18 @@ final class LocalVolume implements Volume {
 
     @Override
     public long lengthBytes(String path) throws IOException {
-        return Files.size(base.resolve(path));
+        return fence.lengthBytes(base.resolve(path));
     }
 
     @Override
     public Sink create(String path) throws IOException {
-        Path file = toChange(path);
-        Files.createDirectories(file.getParent());
-        return new LocalSink(FileChannel.open(file, CREATE_NEW, WRITE));
+        return new LocalSink(fence.create(base.resolve(path)));
     }
 
     @Override
     public void move(String from, String to) throws IOException {
-        Path target = toChange(to);
-        Files.createDirectories(target.getParent());
-        Files.move(toChange(from), target, StandardCopyOption.ATOMIC_MOVE);
+        Path target = base.resolve(to);
+        fence.move(base.resolve(from), target);
         syncFoldersAbove(target);
     }
 
@@ -120,8 +104,9 @@ final class LocalVolume implements Volume {
 
     /** The store's own folder may be new too. It was not made in one that is on another disk, or is closed to us. */
     private void syncFoldersAboveBase() throws IOException {
-        Object disk = Files.getAttribute(base, "unix:dev");
-        Path above = base.toRealPath().getParent();
+        Path top = base.toRealPath();
+        Object disk = Files.getAttribute(top, "unix:dev");
+        Path above = top.getParent();
         while (above != null
                 && Files.isReadable(above)
                 && Files.getAttribute(above, "unix:dev").equals(disk)) {
@@ -214,12 +199,7 @@ final class LocalVolume implements Volume {
 
     @Override
     public void delete(String path) throws IOException {
-        Path target = toChange(path);
-        if (Files.isDirectory(target, LinkOption.NOFOLLOW_LINKS)) {
-            MoreFiles.deleteRecursively(target, RecursiveDeleteOption.ALLOW_INSECURE);
-        } else {
-            Files.deleteIfExists(target);
-        }
+        fence.delete(base.resolve(path));
     }
 
     @Override

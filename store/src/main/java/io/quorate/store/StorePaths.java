@@ -20,7 +20,7 @@ public final class StorePaths {
     static final String REPAIRS = "repairs";
     static final String UPLOADS = "uploads";
     static final String LEFTOVER_AGES = HASHED + "/leftover-ages";
-    private static final List<String> RESERVED = List.of(DRAFTS, HASHED, BLOBS, INDEXES, OUTPUTS, REPAIRS);
+    static final List<String> RESERVED = List.of(DRAFTS, HASHED, BLOBS, INDEXES, OUTPUTS, REPAIRS);
 
     private StorePaths() {}
 

@@ -10,44 +10,112 @@ import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Method;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Collections;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CyclicBarrier;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Whoever can write to a local store swaps a folder for a link while the site works in that folder. */
 class LinkRaceTest {
+    private interface Change {
+        void make(Volume volume) throws IOException;
+    }
+
     @TempDir
     Path folder;
 
     @Test
-    @ExpectedToFail(
-            value = "a deletion follows a link that is swapped in after its path was checked",
-            withExceptions = AssertionError.class)
     void aDeletionNeverLandsOutsideTheStore() throws IOException {
-        Path outside = Files.createDirectory(folder.resolve("outside"));
-        Path ledger = Files.createFile(outside.resolve("part"));
+        raceAtEveryStep(volume -> volume.delete("outputs/job/part"));
+    }
+
+    @Test
+    void norDoesTheDeletionOfAFolder() throws IOException {
+        raceAtEveryStep(volume -> volume.delete("outputs/job/inner"));
+    }
+
+    @Test
+    void norDoesANewFile() throws IOException {
+        raceAtEveryStep(volume -> volume.create("outputs/job/new").close());
+    }
+
+    @Test
+    void norDoesANewFolder() throws IOException {
+        raceAtEveryStep(volume -> volume.create("outputs/job/new/file").close());
+    }
+
+    @Test
+    void aRenameReplacesNoFileOutside() throws IOException {
+        raceAtEveryStep(volume -> volume.move("draft", "outputs/job/part"));
+    }
+
+    @Test
+    void aRenameTakesNoFileFromOutside() throws IOException {
+        raceAtEveryStep(volume -> volume.move("outputs/job/part", "stolen"));
+    }
+
+    @Test
+    void writersThatMakeTheSameFolderAtOnceAllKeepTheirFiles() throws Exception {
+        int writers = 8;
+        int jobs = 50;
+        Volume volume = new LocalVolume(folder);
+        CyclicBarrier together = new CyclicBarrier(writers);
+        ExecutorService threads = Executors.newFixedThreadPool(writers);
+        try {
+            for (int job = 0; job < jobs; job++) {
+                String parts = "outputs/" + job + "/parts/";
+                Callable<Boolean> write = () -> {
+                    volume.create(parts + together.await()).close();
+                    return true;
+                };
+                for (Future<Boolean> written : threads.invokeAll(Collections.nCopies(writers, write))) {
+                    written.get();
+                }
+            }
+        } finally {
+            threads.shutdown();
+        }
+        assertThat(volume.list("outputs")).hasSize(writers * jobs);
+        assertThat(folder.toFile().list()).containsExactly("outputs");
+    }
+
+    private void raceAtEveryStep(Change change) throws IOException {
+        Path outside = fill(folder.resolve("outside"));
         for (int moment = 1; ; moment++) {
             Path base = folder.resolve("store-" + moment);
-            Path job = Files.createDirectories(base.resolve("outputs/job"));
-            Files.createFile(job.resolve("part"));
+            Path job = fill(base.resolve("outputs/job"));
+            Files.createFile(base.resolve("draft"));
             Racer racer = new Racer(base, job, outside);
             Volume volume = new LocalVolume(Reflection.newProxy(Path.class, racer));
 
             racer.usesLeft = moment;
             try {
-                volume.delete("outputs/job/part");
+                change.make(volume);
             } catch (IOException refused) {
-                // That is one right answer.
+                assertThat(racer.usesLeft)
+                        .as("refused without a swap: %s", refused)
+                        .isNotPositive();
             }
 
-            assertThat(ledger)
-                    .as("a file outside, after a swap at step %d", moment)
-                    .exists();
+            String what = "what is outside, after a swap at step " + moment;
+            assertThat(outside.toFile().list()).as(what).containsExactlyInAnyOrder("part", "inner");
+            assertThat(outside.resolve("part")).as(what).hasContent("ledger");
+            assertThat(outside.resolve("inner/part")).as(what).hasContent("ledger");
             if (racer.usesLeft > 0) {
                 checkState(moment > 1, "the volume never used its path, so nothing raced it");
                 return;
             }
         }
+    }
+
+    private static Path fill(Path folder) throws IOException {
+        Files.writeString(Files.createDirectories(folder.resolve("inner")).resolve("part"), "ledger");
+        Files.writeString(folder.resolve("part"), "ledger");
+        return folder;
     }
 
     /** Stands in for the store's own path, and swaps the link in at a chosen use of it. So the race needs no luck. */

@@ -1,0 +1,57 @@
+package io.quorate.store;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeFalse;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class StoreWritersTest {
+    @TempDir
+    Path top;
+
+    @BeforeEach
+    void layOutAsTheGuideDoes() throws IOException {
+        permit("", "rwxr-xr-x");
+        permit("outputs", "rwxr-xr-x");
+        permit("delivered/2027-01-05/first-bank", "rwxrwx---");
+    }
+
+    @Test
+    void aBankThatMayWriteOnlyItsDeliveriesIsNoFinding() throws IOException {
+        assertThat(findings()).isEmpty();
+    }
+
+    @Test
+    void whoeverMayWriteToTheTopOrToTheOutputsIsNamed() throws IOException {
+        permit("", "rwxrwxr-x");
+        permit("outputs", "rwxr-xrwx");
+
+        assertThat(findings())
+                .satisfiesExactly(
+                        first -> assertThat(first).startsWith("the group ").endsWith(top.toString()),
+                        second -> assertThat(second).isEqualTo("every user may write to " + top.resolve("outputs")));
+    }
+
+    @Test
+    void soIsAnotherOwner() throws IOException {
+        assumeFalse(Files.getOwner(top).getName().equals("root"), "root may write anywhere, so it is never named");
+
+        assertThat(StoreWriters.besides("another-user", top)).hasSize(2).allMatch(each -> each.contains(" owns "));
+    }
+
+    private List<String> findings() throws IOException {
+        return StoreWriters.besides(Files.getOwner(top).getName(), top);
+    }
+
+    private void permit(String folder, String permissions) throws IOException {
+        Files.setPosixFilePermissions(
+                Files.createDirectories(top.resolve(folder)), PosixFilePermissions.fromString(permissions));
+    }
+}
