@@ -70,7 +70,7 @@ final class Engine implements ControlServer.Listener, SparkDriver.Owner {
             Thread.sleep(DriverStatus.HEARTBEAT_MILLIS);
             act(this::tick);
             if (decide(Planner::isDeserted).orElse(false)) {
-                return "Spark has long given the engine no machine";
+                return "Spark has long given the engine no machine, or its idle machines no task";
             }
         }
         return "Spark has stopped";
@@ -83,6 +83,9 @@ final class Engine implements ControlServer.Listener, SparkDriver.Owner {
         spark.keepOnly(planner.keptShuffles());
         if (planner.awaitsExecutor()) {
             spark.requestExecutor(planner.cores());
+        }
+        if (planner.doubtsScheduler()) {
+            spark.probeScheduler();
         }
         if (planner.hasOnlySoundMachines()) {
             spark.warmUp(planner.cores());

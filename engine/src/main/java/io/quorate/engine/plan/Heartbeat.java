@@ -9,12 +9,19 @@ import java.util.List;
 /**
  * What an executor tells the driver every {@link DriverStatus#HEARTBEAT_MILLIS}.
  *
+ * @param occupied whether it has had any task of Spark's since the last heartbeat, even one that only waits
  * @param progressed whether a task has advanced since the last heartbeat
  * @param failed whether a task has failed since then
  * @param probes the results of the probes that have ended since then
  */
-public record Heartbeat(MachineInfo machine, boolean progressed, boolean failed, List<ProbeResult> probes)
+public record Heartbeat(
+        MachineInfo machine, boolean occupied, boolean progressed, boolean failed, List<ProbeResult> probes)
         implements Serializable {
+
+    /** Of an executor that has a task only if one advances. */
+    Heartbeat(MachineInfo machine, boolean progressed, boolean failed, List<ProbeResult> probes) {
+        this(machine, progressed, progressed, failed, probes);
+    }
 
     /**
      * The driver's answer.

@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
@@ -35,6 +36,7 @@ public final class Planner {
 
     private final ExecutorRegistry executors = new ExecutorRegistry();
     private final MachineHealth health = new MachineHealth();
+    private final SchedulerHealth scheduler = new SchedulerHealth();
     private final Map<String, JobStages> jobs = new LinkedHashMap<>();
     private final Map<String, Preparation> preparations = new LinkedHashMap<>();
     private final PlannerEffects effects = new PlannerEffects();
@@ -188,6 +190,7 @@ public final class Planner {
     public Heartbeat.Reply heartbeat(Heartbeat beat) {
         MachineInfo machine = beat.machine();
         health.heardFrom(machine);
+        scheduler.heardFrom(machine.executor(), beat.occupied());
         beat.probes().forEach(result -> health.probed(machine.executor(), result));
         beat.probes().forEach(result -> makeWay(machine, result.description()));
         if (beat.failed()) {
@@ -212,6 +215,7 @@ public final class Planner {
 
     public void executorRemoved(String executor) {
         health.executorRemoved(executor);
+        scheduler.executorRemoved(executor);
         executors.remove(executor);
         kept.dropUnsound();
         announceChanges();
@@ -270,8 +274,12 @@ public final class Planner {
     }
 
     private void announceProblems() {
-        if (!health.problems().equals(announcedProblems)) {
-            announcedProblems = health.problems();
+        Map<String, String> now = new TreeMap<>(health.problems());
+        if (scheduler.hasProblem()) {
+            executors.names().forEach(name -> now.putIfAbsent(name, SchedulerHealth.PROBLEM));
+        }
+        if (!now.equals(announcedProblems)) {
+            announcedProblems = now;
             MachineProblems.Builder problems = MachineProblems.newBuilder().putAllByName(announcedProblems);
             effects.events()
                     .add(EngineEvent.newBuilder().setMachineProblems(problems).build());
@@ -298,9 +306,11 @@ public final class Planner {
     public void tick() {
         patienceTicks = announcedMachines.getNamesCount() == 0 ? Math.max(0, patienceTicks - 1) : DESERTED_AFTER_TICKS;
         health.tick();
-        if (jobs.values().stream().anyMatch(JobStages::hasUnfinishedStage)) {
+        boolean hasStage = jobs.values().stream().anyMatch(JobStages::hasUnfinishedStage);
+        if (hasStage) {
             workArrived();
         }
+        scheduler.tick(hasStage || hashing);
         demand.ifPresent(each -> each.tick(executors, needsAnotherMachine()));
         announceChanges();
         announceKept(false);
@@ -318,9 +328,14 @@ public final class Planner {
                 || jobs.values().stream().anyMatch(JobStages::needsReleasedMachine);
     }
 
-    /** Whether there has been no machine for so long that the cluster may have forgotten this engine. */
+    /** Whether Spark should be given an empty task, to show that its scheduler still starts any. */
+    public boolean doubtsScheduler() {
+        return scheduler.needsProbe();
+    }
+
+    /** Whether there has been no machine, or no task on idle ones, for so long that Spark may have forgotten them. */
     public boolean isDeserted() {
-        return patienceTicks == 0;
+        return patienceTicks == 0 || scheduler.needsRestart();
     }
 
     /** Returns all that has followed since the last step. */

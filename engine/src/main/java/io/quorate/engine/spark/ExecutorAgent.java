@@ -17,7 +17,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -77,6 +79,8 @@ final class ExecutorAgent implements ExecutorPlugin {
 
     private final ExecutorFolders folders = new ExecutorFolders();
     private final Queue<ProbeResult> probes = new ConcurrentLinkedQueue<>();
+    private final Set<Thread> taskThreads = ConcurrentHashMap.newKeySet();
+    private final AtomicBoolean taskStarted = new AtomicBoolean();
     private final ExecutorService threads = Executors.newCachedThreadPool(
             new ThreadFactoryBuilder().setNameFormat("agent-%d").setDaemon(true).build());
     private volatile ShuffleFolders shuffleFolders = new ShuffleFolders(List.of());
@@ -150,6 +154,7 @@ final class ExecutorAgent implements ExecutorPlugin {
             List<ProbeResult> ended = List.copyOf(probes);
             Object reply = services.ask(new Heartbeat(
                     services.machine(),
+                    taskStarted.getAndSet(false) || !taskThreads.isEmpty(),
                     services.taskRunner().takeProgress(),
                     services.taskFailed().getAndSet(false),
                     ended));
@@ -189,11 +194,19 @@ final class ExecutorAgent implements ExecutorPlugin {
 
     @Override
     public void onTaskStart() {
+        taskThreads.add(Thread.currentThread());
+        taskStarted.set(true);
         shuffleFolders.restore();
     }
 
     @Override
+    public void onTaskSucceeded() {
+        taskThreads.remove(Thread.currentThread());
+    }
+
+    @Override
     public void onTaskFailed(TaskFailedReason reason) {
+        taskThreads.remove(Thread.currentThread());
         if (reason instanceof FetchFailed failure) {
             // Spark names a shuffle file after the attempt that wrote it.
             PairedRdd.runsOf(failure.mapId()).forEach(run -> services().tell(new Messages.FetchFailed(run)));

@@ -79,6 +79,7 @@ public final class SparkDriver {
     private final Owner owner;
     private final DynamicAllocation allocation;
     private final AtomicBoolean awaitingExecutor = new AtomicBoolean();
+    private final AtomicBoolean probingScheduler = new AtomicBoolean();
     private final ShuffleWarmUp warmUp = new ShuffleWarmUp();
     private final AtomicInteger datasetsBeingHashed = new AtomicInteger();
     private final AtomicInteger hashingJobs = new AtomicInteger();
@@ -124,6 +125,22 @@ public final class SparkDriver {
                     LOG.warn("Spark has given up a request for an executor: {}", firstLineOf(e));
                 } finally {
                     awaitingExecutor.set(false);
+                }
+            });
+        }
+    }
+
+    /** Gives Spark an empty task that may run anywhere, unless it has one. Returns at once. */
+    public void probeScheduler() {
+        if (probingScheduler.compareAndSet(false, true)) {
+            threads.execute(() -> {
+                try {
+                    label("probe", "Probing the scheduler", "probe");
+                    spark.parallelize(List.of(), 1).foreachPartition(nothing -> {});
+                } catch (Exception e) {
+                    LOG.warn("Spark has given up a probe of its scheduler: {}", firstLineOf(e));
+                } finally {
+                    probingScheduler.set(false);
                 }
             });
         }

@@ -241,6 +241,9 @@ final class FakeSpark {
     /** By task, the successful attempt that was reported last. */
     final Map<Integer, Attempt> latest = new HashMap<>();
 
+    /** Whether the empty task that probes the scheduler is started. */
+    boolean startsProbes = true;
+
     private final Map<String, MachineInfo> machines = new TreeMap<>();
     private final Set<Integer> unfinished = new TreeSet<>();
     private final Map<BatchId, SparkTask> stored = new HashMap<>();
@@ -276,7 +279,9 @@ final class FakeSpark {
 
     Heartbeat.Reply heartbeat(MachineInfo machine) {
         ProbeResult passed = new ProbeResult(ProbeResult.Finding.PASSED, "");
-        return planner.heartbeat(new Heartbeat(machine, true, false, List.of(passed)));
+        boolean occupied = running.stream().anyMatch(task -> task.machine.equals(machine))
+                || (startsProbes && planner.doubtsScheduler());
+        return planner.heartbeat(new Heartbeat(machine, occupied, true, false, List.of(passed)));
     }
 
     void kill(String name) {
