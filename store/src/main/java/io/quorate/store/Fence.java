@@ -4,6 +4,8 @@ import static java.nio.file.StandardOpenOption.CREATE_NEW;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import com.google.common.annotations.VisibleForTesting;
+import com.sun.nio.file.ExtendedOpenOption;
 import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
@@ -11,7 +13,10 @@ import java.nio.file.AccessDeniedException;
 import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
+import java.nio.file.OpenOption;
 import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributes;
+import java.util.Set;
 import java.util.UUID;
 
 /**
@@ -37,9 +42,23 @@ record Fence(Path base) {
     }
 
     Opened open(Path file) throws IOException {
+        return open(file, Set.of(READ));
+    }
+
+    /** For reads past the cache. */
+    Opened openDirect(Path file) throws IOException {
+        return open(file, Set.of(READ, ExtendedOpenOption.DIRECT));
+    }
+
+    @VisibleForTesting
+    Opened open(Path file, Set<OpenOption> options) throws IOException {
         return inFolderOf(check(file), false, (folder, name) -> {
-            Object fileKey = folder.attributes(name).fileKey();
-            return new Opened(folder.file(name, READ), fileKey);
+            BasicFileAttributes found = folder.attributes(name);
+            // Opening a named pipe waits for its writer.
+            if (!found.isRegularFile()) {
+                throw new FileNotFoundException(file + " is not a file");
+            }
+            return new Opened(folder.file(name, options), found.fileKey());
         });
     }
 
@@ -49,7 +68,7 @@ record Fence(Path base) {
     }
 
     FileChannel create(Path file) throws IOException {
-        return inMadeFolderOf(file, (folder, name) -> folder.file(name, CREATE_NEW, WRITE));
+        return inMadeFolderOf(file, (folder, name) -> folder.file(name, Set.of(CREATE_NEW, WRITE)));
     }
 
     void move(Path from, Path to) throws IOException {

@@ -16,7 +16,6 @@ import java.nio.file.SecureDirectoryStream;
 import java.nio.file.attribute.BasicFileAttributeView;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.util.HashSet;
-import java.util.List;
 import java.util.Set;
 
 /** A folder that is held open, and so stays the same whatever is renamed. Its methods take one name, and follow no link. */
@@ -50,8 +49,8 @@ final class OpenFolder implements Closeable {
         return new OpenFolder(stream.newDirectoryStream(name, NOFOLLOW_LINKS));
     }
 
-    FileChannel file(Path name, OpenOption... options) throws IOException {
-        Set<OpenOption> all = new HashSet<>(List.of(options));
+    FileChannel file(Path name, Set<OpenOption> options) throws IOException {
+        Set<OpenOption> all = new HashSet<>(options);
         all.add(NOFOLLOW_LINKS);
         return (FileChannel) stream.newByteChannel(name, all);
     }

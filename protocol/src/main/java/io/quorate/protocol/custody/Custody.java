@@ -76,6 +76,9 @@ public final class Custody {
         /** Whether the register is at work on some name, whose files may be needed any moment. */
         boolean isDeciding();
 
+        /** Whether this site has every decision that a quorum had at that time. If not, it sets out to get them. */
+        boolean isCurrentAsOf(long millis);
+
         /** What this site has supported in the register, and may see decided however long it has lain there. */
         List<Proposal> undecidedValues();
 
@@ -225,7 +228,7 @@ public final class Custody {
      * @param toSign the stripe's parts that the site will sign for if the store has them, and answers for from then on
      */
     public void checkParts(Scrub parts, BitSet toSign, Consumer<Optional<BitSet>> then) {
-        site.call(StoreCommand.newBuilder().setCheckParts(parts), event -> {
+        site.call(StoreCommand.newBuilder().setCheckParts(openOutputs.distrustMissing(parts, toSign)), event -> {
             if (!event.hasIntactParts()) {
                 then.accept(Optional.empty());
                 return;

@@ -142,6 +142,7 @@ public final class Site implements SiteCore {
         admission.advance(clock.millis());
         if (register.isJournalLost()) {
             custody.journalLost();
+            jobs.journalLost();
         }
         register.tick(clock.millis());
         followDecisions();
@@ -164,6 +165,9 @@ public final class Site implements SiteCore {
         }
         List<String> ready = decisions.takeReady();
         ready.forEach(this::tellJobs);
+        if (!register.isJournalLost()) {
+            jobs.caughtUp();
+        }
         if (started) {
             ready.forEach(name -> custody.decided(valueOf(name), clock.millis()));
             return;
@@ -319,6 +323,11 @@ public final class Site implements SiteCore {
         @Override
         public boolean isDeciding() {
             return register.isDeciding();
+        }
+
+        @Override
+        public boolean isCurrentAsOf(long millis) {
+            return register.isCurrentAsOf(millis, clock.millis());
         }
 
         @Override

@@ -32,6 +32,9 @@ final class FakeJob {
     private final TaskLayout layout;
     private final TaskResult[] truths;
 
+    /** Decides the tasks' results. */
+    private ByteString program;
+
     private int taskMillis = 200;
     private long segmentBytes = 100_000_000;
     private long partBytes = 2_000;
@@ -70,6 +73,7 @@ final class FakeJob {
                 .addAllPartitions(partitions)
                 .build();
         specificationDigest = Digests.of(specification);
+        program = specificationDigest;
         request = SubmitJob.newBuilder().setId(id).setSpecification(specification);
         stripes = new Stripes(specification);
         layout = stripes.layout();
@@ -102,6 +106,12 @@ final class FakeJob {
     FakeJob waveringAt(int task) {
         wavers = true;
         return nondeterministicAt(task);
+    }
+
+    /** Its tasks give the results, and the errors, that the other job's do. */
+    FakeJob computingTheSameAs(FakeJob other) {
+        program = other.program;
+        return this;
     }
 
     FakeJob countingIn(IntPredicate tasks) {
@@ -266,7 +276,7 @@ final class FakeJob {
     }
 
     private ByteString digestOf(int task, long error) {
-        return new Hasher("task").add(specificationDigest).add(task).add(error).finish();
+        return new Hasher("task").add(program).add(task).add(error).finish();
     }
 
     static TaskResult failure(FailureKind kind, String cause) {
