@@ -155,6 +155,7 @@ One file for each bug that was fixed, or for several of one cause: how it showed
 - [A liar stopped every submit by trickling a manifest](liar-that-trickles-a-manifest.md)
 - [A liar hung the client with colliding hash codes](liar-with-colliding-hash-codes.md)
 - [Lines that vanished in a format, and lines that were taken for one](lines-that-vanished-in-a-format.md)
+- [A link swapped into a deletion destroyed a file outside the store](link-swapped-into-a-deletion.md)
 - [A long list was cut off](long-list-was-cut-off.md)
 - [A maze of links hung every listing](maze-of-links.md)
 - [Maps were not numbered as in Hadoop](numbers-of-maps.md)
@@ -164,6 +165,7 @@ One file for each bug that was fixed, or for several of one cause: how it showed
 - [A ready site had a part on one disk](part-on-one-disk.md)
 - [A prepared layout made the sites refuse the job](prepared-layout-refused.md)
 - [A late purge deleted a dataset that had just been put](purge-of-a-reused-upload.md)
+- [An engine whose scheduler started nothing stayed ready](ready-but-starting-nothing.md)
 - [A site called itself ready because time had passed](ready-by-the-clock.md)
 - [A refused removal was offered again](refused-removal-offered-again.md)
 - [The second of two corrections could not be refilled](second-correction-not-refilled.md)
