@@ -15,11 +15,13 @@ Reads went down from the store's top through open folders. Writes, renames and d
 under a random name in the store's top, whose path no writer can divert, and is then renamed into place. That may replace an empty folder that another
 writer has just made, which then tries again. The syncs are as they were.
 
+The store's probe makes a folder too. At first it did not, so a site whose top was closed to it, or on another disk than `outputs/`, was ready and could save no part.
+
 The operating guide has a layout in which a bank can write only its deliveries, and `site check` names whoever else may write to the top or to Quorate's folders.
 
 ## The test
 
-`LinkRaceTest` swaps the link in at each use of the store's path, for each kind of change, and has eight writers make one folder at once. `StoreWritersTest` covers the check.
+`LinkRaceTest` swaps the link in at each use of the store's path, for each kind of change, and has eight writers make one folder at once. `StoreWritersTest` covers the check and the probe.
 
 ## What it costs
 

@@ -203,6 +203,16 @@ final class LocalVolume implements Volume {
         fence.delete(base.resolve(path));
     }
 
+    /** A folder is made in the store's top, which may be closed to this user, or on another disk. */
+    @Override
+    public void probeFolder(String path) throws IOException {
+        try {
+            create(path + "/file").close();
+        } finally {
+            delete(path);
+        }
+    }
+
     @Override
     public long freeBytes() throws IOException {
         return (Files.exists(base) ? base : Files.createDirectories(base))

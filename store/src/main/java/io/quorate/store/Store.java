@@ -78,7 +78,7 @@ public final class Store implements Closeable {
         return volume.freeBytes();
     }
 
-    /** Throws unless a file can be written, synced, renamed, read back and deleted. */
+    /** Throws unless a file can be written, synced, renamed, read back and deleted, and a job's folder made. */
     public void probe() throws IOException {
         ByteString bytes = ByteString.copyFromUtf8(UUID.randomUUID().toString());
         // It goes where a task's part goes, under a name that no job can have.
@@ -89,6 +89,7 @@ public final class Store implements Closeable {
         if (!found.equals(bytes)) {
             throw new IOException("a file did not read back as it was written");
         }
+        volume.probeFolder(path);
     }
 
     /** Deletes the half-written files that crashed writers left. */

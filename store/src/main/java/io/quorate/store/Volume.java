@@ -56,6 +56,9 @@ interface Volume extends Closeable {
         return Long.MAX_VALUE;
     }
 
+    /** Makes this folder and removes it, where that takes more than a new file beside it does. */
+    default void probeFolder(String path) throws IOException {}
+
     /** Removes a file or a whole folder, if there is one. */
     void delete(String path) throws IOException;
 

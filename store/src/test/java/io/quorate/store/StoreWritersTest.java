@@ -6,8 +6,10 @@ import static org.junit.jupiter.api.Assumptions.assumeFalse;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -44,6 +46,22 @@ class StoreWritersTest {
         assumeFalse(Files.getOwner(top).getName().equals("root"), "root may write anywhere, so it is never named");
 
         assertThat(StoreWriters.besides("another-user", top)).hasSize(2).allMatch(each -> each.contains(" owns "));
+    }
+
+    /** Root is refused nothing, so this looks for the trace of a write, and not for a refusal. */
+    @Test
+    void theProbeWritesToTheTopAsAJobsFirstPartDoes() throws IOException {
+        permit("drafts", "rwxr-xr-x");
+        FileTime longAgo = FileTime.fromMillis(0);
+        Files.setLastModifiedTime(top, longAgo);
+
+        try (Store store = Store.open(top.toString(), Map.of(), Fixtures.KEY)) {
+            store.probe();
+        }
+
+        assertThat(Files.getLastModifiedTime(top)).isNotEqualTo(longAgo);
+        assertThat(top.toFile().list()).containsExactlyInAnyOrder("delivered", "drafts", "outputs");
+        assertThat(top.resolve("outputs")).isEmptyDirectory();
     }
 
     private List<String> findings() throws IOException {
