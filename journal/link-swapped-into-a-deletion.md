@@ -18,6 +18,7 @@ writer has just made, which then tries again. The syncs are as they were.
 The store's probe makes a folder too. At first it did not, so a site whose top was closed to it, or on another disk than `outputs/`, was ready and could save no part.
 
 The operating guide has a layout in which a bank can write only its deliveries, and `site check` names whoever else may write to the top or to Quorate's folders.
+Opening a folder takes the right to list it, so the layout gives that to the group, which executors with a user of their own are in.
 
 ## The test
 
