@@ -157,6 +157,7 @@ One file for each bug that was fixed, or for several of one cause: how it showed
 - [Lines that vanished in a format, and lines that were taken for one](lines-that-vanished-in-a-format.md)
 - [A link swapped into a deletion destroyed a file outside the store](link-swapped-into-a-deletion.md)
 - [A long list was cut off](long-list-was-cut-off.md)
+- [A site whose HDFS had lost its blocks could not be refilled](lost-blocks-could-not-be-refilled.md)
 - [A maze of links hung every listing](maze-of-links.md)
 - [Maps were not numbered as in Hadoop](numbers-of-maps.md)
 - [One dispute at a time kept every standby from starting](one-dispute-at-a-time.md)

@@ -278,6 +278,7 @@ final class HadoopVolume implements Volume {
         private final String identity;
         private long runStart;
         private long runEnd;
+        private boolean hasReplicas;
 
         HadoopSource(FSDataInputStream in, String identity) {
             this.in = in;
@@ -294,6 +295,10 @@ final class HadoopVolume implements Volume {
             runStart = position == runEnd ? runStart : position;
             runEnd = position + length;
             try {
+                if (!hasReplicas && in instanceof HdfsDataInputStream hdfs) {
+                    HdfsReplicas.requireAnyReplica(hdfs);
+                    hasReplicas = true;
+                }
                 return in instanceof HdfsDataInputStream && position - runStart < STREAM_AFTER_BYTES
                         ? readPositioned(position, buffer, offset, length)
                         : readStream(position, buffer, offset, length);

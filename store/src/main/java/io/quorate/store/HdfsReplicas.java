@@ -9,10 +9,24 @@ import org.apache.hadoop.fs.LocatedFileStatus;
 import org.apache.hadoop.fs.Path;
 import org.apache.hadoop.fs.RemoteIterator;
 import org.apache.hadoop.hdfs.DistributedFileSystem;
+import org.apache.hadoop.hdfs.client.HdfsDataInputStream;
 
 /** What a NameNode knows of the replicas of blocks. */
 final class HdfsReplicas {
+    /** Opening a file brings the locations of its first ten blocks, so up to here a look at all of them is free. */
+    private static final long PREFETCHED_BYTES = 1L << 30;
+
     private HdfsReplicas() {}
+
+    /** Fails at once for a file that is wholly lost. HDFS would retry for 20 s, and a lost disk takes thousands of files. */
+    static void requireAnyReplica(HdfsDataInputStream in) throws IOException {
+        long lengthBytes = in.getVisibleLength();
+        if (lengthBytes > 0
+                && lengthBytes <= PREFETCHED_BYTES
+                && in.getAllBlocks().stream().allMatch(block -> block.getLocations().length == 0)) {
+            throw new Volume.UnreadableException(new IOException("no DataNode has a replica of it"));
+        }
+    }
 
     /** See {@link Volume#foldersOnOneDisk}. A file that has lost a block is not among them: waiting would not mend it. */
     static SortedSet<String> foldersOnOneDisk(DistributedFileSystem hdfs, Path folder) throws IOException {

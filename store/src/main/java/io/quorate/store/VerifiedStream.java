@@ -30,7 +30,7 @@ final class VerifiedStream extends InputStream {
                 in.fill(buffer, 0, buffer.length);
             }
             return true;
-        } catch (FileNotFoundException | WrongBytesException | Volume.UnreadableException damaged) {
+        } catch (FileNotFoundException | WrongBytesException damaged) {
             return false;
         }
     }
@@ -51,7 +51,13 @@ final class VerifiedStream extends InputStream {
     }
 
     private int fill(byte[] buffer, int offset, int length) throws IOException {
-        int read = source.read(position, buffer, offset, length);
+        int read;
+        try {
+            read = source.read(position, buffer, offset, length);
+        } catch (Volume.UnreadableException lost) {
+            // Such a file needs the same remedy as a damaged one: another copy.
+            throw new WrongBytesException(path + " cannot be read: " + lost.getMessage());
+        }
         sha256.update(buffer, offset, read);
         position += read;
         if (read < length) {

@@ -453,6 +453,19 @@ class SiteFilesTest implements SiteFiles.Host {
     }
 
     @Test
+    void aManifestThatCannotBeReadIsAskedForAgain() throws Exception {
+        ByteString digest = store.blobs().put(Manifests.of(List.of(fileOf("f"))).toByteString());
+        stop();
+        serve(LostBlocks.storeAt(folder), 0);
+        assertFails(
+                () -> blocking()
+                        .missingFiles(MissingFilesRequest.newBuilder()
+                                .setManifestDigest(digest)
+                                .build()),
+                Status.Code.NOT_FOUND);
+    }
+
+    @Test
     void aDownloadBeginsBeforeTheWholeItemHasBeenRead() throws Exception {
         ByteString bytes = ByteString.copyFrom(new byte[5_000_000]);
         commit(storePart(bytes));

@@ -1,0 +1,47 @@
+package io.quorate.acceptance;
+
+import static com.google.common.io.RecursiveDeleteOption.ALLOW_INSECURE;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.io.MoreFiles;
+import com.google.gson.JsonElement;
+import io.quorate.acceptance.harness.Lab;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Order;
+import org.junit.jupiter.api.Test;
+
+@Order(47)
+class LostDisksIT {
+    /** The NameNode still lists every file, at its full length. */
+    @Test
+    void repeatingAPutRefillsASiteWhoseDataNodesHaveLostTheirDisks() throws IOException {
+        Lab lab = Lab.fresh("--cores 2 --heap 768M --site d:workers=2,store=hdfs");
+        lab.put("night", Map.of("one", "a b\n", "two", "b c\n", "three", "c d\n"));
+        for (String machine : List.of("d1", "d2")) {
+            lab.run("lab kill %s", machine).expect(0);
+            MoreFiles.deleteRecursively(lab.home().resolve("sites/d/store/" + machine), ALLOW_INSECURE);
+        }
+        lab.run("lab restart d1").expect(0);
+        lab.run("lab restart d2 --wait").expect(0);
+
+        // A put waits only so long for the last site, and this one's HDFS has just come back.
+        Lab.awaitUntil(
+                "site d holds the dataset again", () -> holdersAfterPut(lab).contains("d"));
+        lab.commit("count", "--input night --job wordcount --partitions 1 --prefer c,d");
+        assertThat(lab.result("count").lines()).containsExactlyInAnyOrder("a\t1", "b\t2", "c\t2", "d\t1");
+    }
+
+    private static List<String> holdersAfterPut(Lab lab) {
+        return lab
+                .run("dataset put night %s --json", lab.file("night"))
+                .expect(0)
+                .json()
+                .getAsJsonArray("holders")
+                .asList()
+                .stream()
+                .map(JsonElement::getAsString)
+                .toList();
+    }
+}
