@@ -61,6 +61,9 @@ That stopped the liar, and cost no run without a fault. But a site cannot tell a
 cost five reruns in place of one, and one wrong kept map caused a takeover, and 186 s where 121 s are allowed. Ten cases of the fault tests failed, and the history has the attempt.
 A next attempt could exempt pledges that arrived before the first opening, and kept maps that were made apart.
 
+Pledges brought one race. The loser of a tie-break could run its map again before the agreement, and the active sites then neither named it nor gave it a demerit.
+Now whoever has shown another result for such a map has lost (`CorruptionScenarioTest.theLoserOfATieBreakIsNamedHoweverSoonItCorrectsItself`).
+
 ## The test
 
 `GuessingLiarScenarioTest` has a liar whose guesses include every error: in maps, middle and last rounds, kept maps and stripes, with two liars at f = 2,

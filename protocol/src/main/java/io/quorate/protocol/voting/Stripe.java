@@ -322,9 +322,19 @@ final class Stripe {
         recovery.agreed(task);
     }
 
+    /** The loser of a tie-break may have run the map again before the agreement. It has lost all the same. */
     private void blameLosers(int task, TaskResult agreed) {
         Ballot ballot = tally.ballot(task);
-        ballot.against(agreed).forEach(loser -> findings.siteLost(loser, task, agreed, ballot.supporters(agreed)));
+        SortedSet<String> losers = ballot.against(agreed);
+        if (task < layout.maps() && findings.disputed().get(task)) {
+            SortedSet<String> compared = ballot.comparable();
+            if (compared.size() > site.context().federation().witnesses()) {
+                compared.stream()
+                        .filter(each -> ballot.contradicts(each, agreed))
+                        .forEach(losers::add);
+            }
+        }
+        losers.forEach(loser -> findings.siteLost(loser, task, agreed, ballot.supporters(agreed)));
     }
 
     private void onRoundAgreed(int round) {

@@ -39,6 +39,21 @@ class CorruptionScenarioTest {
                 .contains("Map 1", "disputed", "sites b, c", machines.get(0), "run again");
     }
 
+    /** A short map is run again between the tie-breaker's opening and its vote. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 10, 30})
+    void theLoserOfATieBreakIsNamedHoweverSoonItCorrectsItself(int taskMillis) {
+        scenario.strikeOnce("a", 1, Defect.FLIPS_BITS);
+        FakeJob job = scenario.job("night").taking(taskMillis);
+        scenario.run(job);
+
+        for (String site : List.of("a", "b")) {
+            assertThat(scenario.explanation(site, job))
+                    .contains("Site a voted otherwise, and is outvoted")
+                    .doesNotContain("Site b voted otherwise");
+        }
+    }
+
     @ParameterizedTest
     @CsvSource({"15, 100", "13, 190"})
     void aLateDisputeRunsAgainOnlyTheReducersWhoseInputChanged(int map, int peerPacePercent) {
