@@ -18,6 +18,7 @@ import io.quorate.protocol.wire.Trouble;
 import io.quorate.protocol.wire.VotingMessage;
 import java.util.BitSet;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SortedSet;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -325,9 +326,9 @@ final class Stripe {
     /** The loser of a tie-break may have run the map again before the agreement. It has lost all the same. */
     private void blameLosers(int task, TaskResult agreed) {
         Ballot ballot = tally.ballot(task);
-        SortedSet<String> losers = ballot.against(agreed);
+        Set<String> losers = ballot.against(agreed);
         if (task < layout.maps() && findings.disputed().get(task)) {
-            SortedSet<String> compared = ballot.comparable();
+            Set<String> compared = ballot.comparable();
             if (compared.size() > site.context().federation().witnesses()) {
                 compared.stream()
                         .filter(each -> ballot.contradicts(each, agreed))
