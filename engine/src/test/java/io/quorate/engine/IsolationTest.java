@@ -212,6 +212,7 @@ class IsolationTest {
 
         assertThat(attempt.hasResult()).isFalse();
         assertThat(attempt.getTrouble().getDescription()).contains("No space left on device", "only quotes");
+        assertThat(attempt.getTrouble().getScratchFull()).isTrue();
     }
 
     @Test

@@ -2,6 +2,7 @@ package io.quorate.engine.plan;
 
 import static com.google.common.base.Preconditions.checkState;
 
+import io.quorate.api.DiskErrors;
 import io.quorate.engine.model.JobHandle;
 import io.quorate.protocol.wire.Attempt;
 import io.quorate.protocol.wire.EngineEvent;
@@ -39,7 +40,11 @@ record AttemptReporter(JobHandle job, PlannerEffects effects) {
     }
 
     void send(Attempt attempt) {
-        effects.events().add(EngineEvent.newBuilder().setAttempt(attempt).build());
+        EngineEvent.Builder event = EngineEvent.newBuilder().setAttempt(attempt);
+        if (DiskErrors.in(attempt.getTrouble().getDescription()).isPresent()) {
+            event.getAttemptBuilder().getTroubleBuilder().setScratchFull(true);
+        }
+        effects.events().add(event.build());
     }
 
     /** The run's current task has met an error of its machine's disk. */

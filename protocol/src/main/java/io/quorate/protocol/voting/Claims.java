@@ -103,7 +103,7 @@ final class Claims {
                                 || each.standby.progress().hasEnded());
     }
 
-    private Optional<String> reasonToStepAside() {
+    Optional<String> reasonToStepAside() {
         return host.cannotServe(job.id())
                 .or(() -> allStripes.stream()
                         .flatMap(each -> each.recovery.reasonToStepAside().stream())

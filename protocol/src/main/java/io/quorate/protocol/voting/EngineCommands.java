@@ -9,6 +9,7 @@ import io.quorate.protocol.wire.SubmitJob;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 
 /**
  * Gathers what a job's stripes ask of the engine in one step, and sends it in as few commands as it can. Stripes that
@@ -21,6 +22,9 @@ final class EngineCommands {
     private final Outbox outbox;
     private final Map<Manner, RunTasks.Builder> unsent = new LinkedHashMap<>();
     private boolean opened;
+
+    /** Why the engine must not have the job for now: see {@link ScratchTurns}. */
+    private Optional<String> suspension = Optional.empty();
 
     EngineCommands(OpenJob open, Outbox outbox) {
         this.outbox = outbox;
@@ -58,7 +62,30 @@ final class EngineCommands {
         opened = false;
     }
 
+    void suspend(String reason) {
+        if (suspension.isEmpty()) {
+            outbox.command(
+                    EngineCommand.newBuilder().setCloseJob(open.getJobId()).build());
+        }
+        suspension = Optional.of(reason);
+        opened = false;
+    }
+
+    /** Returns whether the job was suspended. If so, its tasks must be asked for again. */
+    boolean resume() {
+        boolean wasSuspended = suspension.isPresent();
+        suspension = Optional.empty();
+        return wasSuspended;
+    }
+
+    Optional<String> suspension() {
+        return suspension;
+    }
+
     void flush() {
+        if (suspension.isPresent()) {
+            unsent.clear();
+        }
         if (!unsent.isEmpty() && !opened) {
             opened = true;
             outbox.command(EngineCommand.newBuilder().setOpenJob(open).build());

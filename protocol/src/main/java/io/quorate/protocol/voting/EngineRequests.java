@@ -2,6 +2,7 @@ package io.quorate.protocol.voting;
 
 import java.util.BitSet;
 import java.util.List;
+import java.util.Optional;
 
 /** The tasks of one stripe that the engine owes an answer for. */
 final class EngineRequests {
@@ -35,6 +36,11 @@ final class EngineRequests {
     /** Whether every task below {@code end} is answered, but for those that are excused. */
     boolean isAnsweredBelow(int end, BitSet excused) {
         return unanswered.stream().takeWhile(task -> task < end).allMatch(excused::get);
+    }
+
+    /** Why the tasks that are asked for do not reach the engine. */
+    Optional<String> suspension() {
+        return commands.suspension();
     }
 
     void connectionLost() {

@@ -28,6 +28,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Predicate;
 import java.util.function.ToIntFunction;
 import java.util.function.ToLongFunction;
 
@@ -62,6 +63,12 @@ final class Job {
     private final Takeovers takeovers;
     private boolean hasBlobs;
     private boolean hasOutcome;
+
+    /** When a task last got its first output, or the engine was given the job. */
+    private long outputAtMillis;
+
+    /** When the engine last had tasks that it could be expected to finish. */
+    private long workedAtMillis;
 
     /** @param pendingElsewhere the sum of {@link #pendingBytesOf} over the other open jobs */
     Job(
@@ -158,7 +165,11 @@ final class Job {
             if (attempt.hasResult()) {
                 inStripe.setResult(CounterChecksums.addTo(attempt.getResult(), attempt.getCountersList()));
             }
-            stripes.get(numbers.stripeOf(task)).onAttempt(inStripe.build());
+            Stripe stripe = stripes.get(numbers.stripeOf(task));
+            if (stripe.recovery().isFirstOutput(inStripe.build())) {
+                outputAtMillis = clock.millis();
+            }
+            stripe.onAttempt(inStripe.build());
         }
     }
 
@@ -178,6 +189,64 @@ final class Job {
 
     void inputRepaired() {
         stripes.forEach(Stripe::inputRepaired);
+    }
+
+    /** Keeps the job from the engine until {@link #resume}. Its results stay, and are still voted for. */
+    void suspend(String reason) {
+        if (usesScratch()) {
+            note("Site " + site.context().self()
+                    + " drops the job's intermediate data, since its scratch disks are full.");
+        }
+        engine.suspend(reason);
+    }
+
+    void resume() {
+        if (engine.resume()) {
+            engineReplaced();
+            roomWasMade();
+            outputAtMillis = clock.millis();
+        }
+    }
+
+    void roomWasMade() {
+        workedAtMillis = clock.millis();
+        stripes.forEach(stripe -> stripe.recovery().releaseStuck());
+    }
+
+    boolean usesScratch() {
+        return engine.isOpened();
+    }
+
+    boolean lacksScratch() {
+        return usesScratch() && inAnyRun(Recovery::lacksScratch);
+    }
+
+    boolean needsEngine() {
+        return inAnyRun(Recovery::needsEngine);
+    }
+
+    private boolean inAnyRun(Predicate<Recovery> holds) {
+        return stripes.stream().anyMatch(stripe -> stripe.wantsAnything() && holds.test(stripe.recovery()));
+    }
+
+    long millisIdle() {
+        return clock.millis() - workedAtMillis;
+    }
+
+    long millisWithoutOutput() {
+        return clock.millis() - outputAtMillis;
+    }
+
+    Optional<String> reasonToStepAside() {
+        return claims.get(0).reasonToStepAside();
+    }
+
+    String id() {
+        return job.id();
+    }
+
+    long inputBytes() {
+        return site.host().inputBytes(job.id());
     }
 
     List<Signed> statements() {
@@ -207,6 +276,8 @@ final class Job {
         stripes.forEach(Stripe::followTakeover);
         boolean mayAsk = engineAttached && stripes.stream().anyMatch(Stripe::wantsAnything) && hasWhatTasksRead();
         stripes.forEach(stripe -> stripe.act(mayAsk));
+        outputAtMillis = engine.isOpened() ? outputAtMillis : clock.millis();
+        workedAtMillis = inAnyRun(Recovery::isAtWork) ? clock.millis() : workedAtMillis;
         engine.flush();
         announcer.flush();
         exchange.askForWhatIsMissing(site.presence(), stripes.get(0).standby().lineup()::claimOf);

@@ -47,6 +47,7 @@ public final class Jobs {
     private final JobQueue queue;
     private final QueueLimits limits;
     private final LateJobs late;
+    private final ScratchTurns scratch = new ScratchTurns();
 
     /** Of the jobs that are bound and have no outcome, by ID. */
     private final Map<String, Long> specificationBytes = new HashMap<>();
@@ -191,6 +192,7 @@ public final class Jobs {
         queue.remove(bound.id());
         specificationBytes.remove(bound.id());
         late.ended(bound.id());
+        scratch.ended(bound.id());
         job.ifPresent(ended -> ended.keepOutputs(outcome.hasCommitted(), binding));
         context.outbox().erase(VoteLog.prefixOf(bound.id()));
         context.outbox()
@@ -289,6 +291,11 @@ public final class Jobs {
             List<Job> placed = jobsWithAPlace();
             queue.takeDue(limits.running() - placed.size(), roomForTasks(placed))
                     .forEach(due -> start(due.stripes(), due.open(), nowMillis));
+        }
+        if (engineAttached) {
+            boolean isOtherWorkDue =
+                    !queue.ids().isEmpty() || !site.host().recomputingJobs().isEmpty();
+            scratch.advance(open.values(), isOtherWorkDue, nowMillis);
         }
         open.values().forEach(job -> job.advance(nowMillis, engineAttached));
     }

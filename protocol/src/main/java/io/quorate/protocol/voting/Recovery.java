@@ -49,6 +49,7 @@ final class Recovery {
 
     private final BitSet toReproduce = new BitSet();
     private final BitSet failed = new BitSet();
+    private final BitSet metFullScratch = new BitSet();
     private final BitSet awaitingTieBreak = new BitSet();
     private final BitSet paused = new BitSet();
     private final BitSet stuck = new BitSet();
@@ -183,6 +184,7 @@ final class Recovery {
         int task = attempt.getTask();
         engine.answered(task);
         redone.set(task, redone.get(task) && disputed.get(task));
+        metFullScratch.set(task, attempt.getTrouble().getScratchFull());
         failed.set(task, attempt.hasTrouble() || Tally.isFailure(attempt.getResult()));
         review(task);
         if (attempt.hasTrouble()) {
@@ -205,6 +207,7 @@ final class Recovery {
     void engineReplaced() {
         engine.connectionLost();
         results.forgetOutputs();
+        metFullScratch.clear();
         toReview.or(wanted);
     }
 
@@ -336,6 +339,9 @@ final class Recovery {
 
     /** Why a standby should take this site's place: it keeps losing a vote, or cannot run a task. */
     Optional<String> reasonToStepAside() {
+        if (engine.suspension().isPresent() && needsEngine()) {
+            return engine.suspension();
+        }
         for (int task = stuck.nextSetBit(0); task >= 0; task = stuck.nextSetBit(task + 1)) {
             Optional<Attempt> trouble = results.state(task).trouble();
             if (trouble.isPresent() && !trouble.get().getTrouble().hasDamagedInput()) {
@@ -364,6 +370,26 @@ final class Recovery {
      */
     boolean isHeldUpByRedos() {
         return isRedoing() && engine.isAnsweredBelow(layout.end(layout.roundOf(redone.nextSetBit(0))), redone);
+    }
+
+    boolean isFirstOutput(Attempt attempt) {
+        return attempt.hasResult()
+                && !Tally.isFailure(attempt.getResult())
+                && results.state(attempt.getTask()).latest().isEmpty();
+    }
+
+    /** Whether a task has met a full scratch disk although it was tried on several machines. */
+    boolean lacksScratch() {
+        return stuck.intersects(metFullScratch) && !isDone();
+    }
+
+    boolean needsEngine() {
+        return (!failed.isEmpty() || !engine.isAnsweredBelow(layout.tasks(), new BitSet())) && !isDone();
+    }
+
+    /** Whether the engine has tasks that it can be expected to finish. */
+    boolean isAtWork() {
+        return !engine.isAnsweredBelow(layout.tasks(), stuck) && !isBlocked();
     }
 
     boolean isRedoing() {

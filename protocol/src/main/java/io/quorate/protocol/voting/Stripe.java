@@ -451,6 +451,10 @@ final class Stripe {
         return job.stripe();
     }
 
+    Recovery recovery() {
+        return recovery;
+    }
+
     Standby standby() {
         return standby;
     }

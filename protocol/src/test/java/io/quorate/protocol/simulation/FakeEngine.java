@@ -445,6 +445,7 @@ final class FakeEngine {
         if (defect == Defect.FULL_DISK || (job.isLast(task) ? store.full : isScratchFull())) {
             return Trouble.newBuilder()
                     .setDescription("no space left on device")
+                    .setScratchFull(true)
                     .build();
         }
         if (defect == Defect.DAMAGES_SPILLS) {

@@ -2,26 +2,26 @@ package io.quorate.protocol.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.quorate.protocol.voting.QueueLimits;
+import io.quorate.protocol.wire.Attempt;
 import io.quorate.protocol.wire.JobView;
 import java.util.List;
 import java.util.OptionalInt;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Every site's scratch disks hold one job's intermediate data and a fifth more. No site is faulty. */
 class ScratchScenarioTest {
     private static final long HOUR_MILLIS = 3_600_000;
 
-    private final Scenario scenario = new Scenario();
+    private Scenario scenario = withSmallDisks(new Scenario());
 
-    @BeforeEach
-    void shrinkTheDisks() {
+    private static Scenario withSmallDisks(Scenario scenario) {
         for (Node node : scenario.world.nodes()) {
             node.engine().scratchOutputs = OptionalInt.of(Scenario.FIRST_FINAL * 6 / 5);
             node.engine().sharesFairly = true;
         }
+        return scenario;
     }
 
     @Test
@@ -32,9 +32,6 @@ class ScratchScenarioTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "jobs that run together fill every site's scratch disks, and none gives its files up",
-            withExceptions = AssertionError.class)
     void jobsThatEachFitCommitWhenTheyAreSubmittedTogether() {
         List<FakeJob> jobs = fourJobs();
         jobs.forEach(scenario::submit);
@@ -46,6 +43,122 @@ class ScratchScenarioTest {
                 .as("jobs that have not ended after an hour")
                 .isEmpty();
         jobs.forEach(scenario::awaitCommit);
+    }
+
+    @Test
+    void stripedJobsCommitThoughASiteIsDark() {
+        scenario.site("b").crash();
+        scenario.world.nodes().forEach(node -> node.engine().scratchOutputs = OptionalInt.of(110));
+
+        commitTogether(IntStream.range(0, 3)
+                .mapToObj(index -> scenario.stripedJob("night-" + index, 6, List.of(2, 1)))
+                .toList());
+    }
+
+    @Test
+    void aJobThatCanNeverFitSaysSoHoldsNobodyUpAndCommitsOnLargerDisks() {
+        FakeJob tooLarge = scenario.submit(tooLarge());
+
+        commitTogether(fourJobs());
+        assertThat(scenario.view("a", tooLarge).getStallReason()).contains("no space left on device");
+        commitTogether(List.of(scenario.job("later"), scenario.job("latest")));
+
+        scenario.world.nodes().forEach(node -> node.engine().scratchOutputs = OptionalInt.empty());
+        scenario.awaitCommit(tooLarge);
+    }
+
+    @Test
+    void newJobsDoNotProlongTheTurnOfAJobThatCanNeverFit() {
+        scenario.submit(tooLarge());
+        FakeJob first = scenario.submit(scenario.job("night"));
+
+        for (int minute = 0; minute < 10; minute++) {
+            scenario.submit(scenario.job("night-" + minute));
+            scenario.pass(60_000);
+        }
+
+        assertThat(scenario.hasEnded(first)).isTrue();
+    }
+
+    /** Sites with full disks say that they cannot compute, and then no job leaves the queue. */
+    @Test
+    void aJobThatCanNeverFitFreesTheDisksForAQueuedJob() {
+        scenario = withSmallDisks(new Scenario(World.Shape.of(1, 2), Scenario.MAPS, new QueueLimits(1, 8)));
+        scenario.submit(tooLarge());
+        scenario.pass(60_000);
+
+        scenario.run(scenario.job("queued"));
+    }
+
+    @Test
+    void aJobThatIsStalledForAnotherReasonLosesItsTurn() {
+        FakeJob random = scenario.submit(scenario.job("a-random").nondeterministicAt(Scenario.FIRST_FINAL));
+
+        commitTogether(fourJobs());
+
+        scenario.await(() -> scenario.view("a", random).getStallReason().contains("nondeterministic"));
+    }
+
+    @Test
+    void aJobWithATaskThatNeverEndsLosesItsTurn() {
+        for (Node node : scenario.world.nodes()) {
+            node.engine().taskMillis = (open, task) ->
+                    open.id.equals("a-endless") && task == Scenario.TASKS - 1 ? 99 * HOUR_MILLIS : 1_000;
+        }
+        scenario.submit(scenario.job("a-endless"));
+
+        commitTogether(fourJobs());
+    }
+
+    @Test
+    void aJobThatHasGivenWayStillVotesWithASiteThatRunsItLater() {
+        scenario.site("d").crash();
+        scenario.afflictAll("c", Machine.Defect.FULL_DISK);
+        scenario.site("b").detachEngine();
+        FakeJob early = scenario.submit(scenario.job("z-early"));
+        scenario.pass(300_000);
+        FakeJob late = scenario.submit(scenario.job("late"));
+        scenario.await(() -> scenario.explanation("a", early).contains("drops the job's intermediate data"));
+
+        scenario.site("b").attachEngine();
+
+        List.of(early, late).forEach(scenario::awaitCommit);
+    }
+
+    @Test
+    void coordinatorsThatRestartDuringATurnFindAnother() {
+        List<FakeJob> jobs = fourJobs();
+        jobs.forEach(scenario::submit);
+        scenario.await(() -> scenario.attempts("a").stream().anyMatch(Attempt::hasTrouble));
+
+        for (String site : List.of("a", "b", "a")) {
+            scenario.pass(4_000);
+            scenario.site(site).crash();
+            scenario.site(site).start();
+        }
+
+        jobs.forEach(scenario::awaitCommit);
+    }
+
+    @Test
+    void oneFullMachineCostsNoJobItsData() {
+        scenario.world.nodes().forEach(node -> node.engine().scratchOutputs = OptionalInt.empty());
+        scenario.engine("a").machines().get(0).afflict(Machine.Defect.FULL_DISK);
+        List<FakeJob> jobs = fourJobs();
+
+        commitTogether(jobs);
+
+        assertThat(jobs).noneMatch(job -> scenario.explanation("a", job).contains("drops"));
+    }
+
+    private void commitTogether(List<FakeJob> jobs) {
+        jobs.forEach(scenario::submit);
+        jobs.forEach(scenario::awaitCommit);
+    }
+
+    /** Its ID gives it the first turn. */
+    private FakeJob tooLarge() {
+        return new FakeJob("a-large", "a-large", scenario.dataset, List.of(16, 2)).taking(1_000);
     }
 
     private List<FakeJob> fourJobs() {
