@@ -17,8 +17,7 @@ since a class may have been initialised from a file that was cut short.
 
 The words of other errors, such as `Input/output error`, do not count. A broken disk fails the check after the task, and a passing error strikes one machine, which is outvoted.
 
-A task that hides a refused write, on a disk that was never seen nearly full, leaves no trace outside itself. That takes a quota, a single large `fallocate`, or a watching thread
-that did not run while the disk was full. `IsolationTest.aTaskThatHidesARefusedWriteHasNoOutcomeToVoteOn` shows it, and is expected to fail. Only tracing the task's system calls could close it.
+A task that hides a refused write, on a disk that was never seen nearly full, is left to [trial writes](a-quota-was-voted-on.md).
 
 ## The test
 

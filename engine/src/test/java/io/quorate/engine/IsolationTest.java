@@ -217,7 +217,7 @@ class IsolationTest {
 
     @Test
     @ExpectedToFail(
-            value = "a refused write that a task hides, on a disk that never looks full, leaves no trace",
+            value = "a refused write that a task hides, and that no trial write meets again, leaves no trace",
             withExceptions = AssertionError.class)
     void aTaskThatHidesARefusedWriteHasNoOutcomeToVoteOn() throws Exception {
         assertThat(open("full-hides", Neighbours.MeetsAFullDisk.class, "hides")

@@ -103,6 +103,23 @@ class ScratchDiskTest {
         assertThat(job.attempts()).extracting(Attempt::getMachine).containsOnly("a2");
     }
 
+    /** Like a quota, the limit does not show in the free space, and small files can still be written. */
+    @Test
+    void aTaskThatHidesARefusedWriteAndDeletesItsFileHasNoResult() throws Exception {
+        Specification.Builder hides =
+                Specification.newBuilder().setClassName(Neighbours.HidesARefusedWrite.class.getName());
+        TestJob job = new TestJob(rig, "hides", 1, List.of("0", "20"), hides);
+        limitFilesTo("10000000");
+
+        assertThat(job.run(0, false, "a2").hasResult()).isTrue();
+        Attempt refused = job.run(1, false, "a2");
+
+        assertThat(refused.hasResult()).isFalse();
+        assertThat(refused.getTrouble().getDescription()).contains("refused a trial write");
+        assertThat(job.run(1, false, "a1").hasResult()).isTrue();
+        job.close();
+    }
+
     /** A script that goes on after a failed write computes a wrong result, and its machine would lose the vote. */
     @Test
     void whatAChildComputedOnAFullDiskIsNoResultAndTheMachineReturnsOnceItsDiskIsWell() throws Exception {

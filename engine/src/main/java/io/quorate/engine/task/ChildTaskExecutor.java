@@ -64,6 +64,8 @@ final class ChildTaskExecutor implements TaskExecutor, Closeable {
     /** Null until the first task. */
     private volatile ScratchWatch watch;
 
+    private volatile Optional<TrialWrites> trials = Optional.empty();
+
     ChildTaskExecutor(MachineSettings settings, LocalJobs jobs, Path scratch, int serial, long heapBytes) {
         this.settings = settings;
         this.jobs = jobs;
@@ -127,22 +129,27 @@ final class ChildTaskExecutor implements TaskExecutor, Closeable {
             throws IOException {
         ScratchDisk disk = new ScratchDisk(Files.createDirectories(scratch));
         AttemptOutcome outcome;
-        try (ScratchWatch started = ScratchWatch.start(disk::isFull)) {
+        trials = Optional.empty();
+        try (ScratchWatch started = ScratchWatch.start(() -> isFull(disk))) {
             watch = started;
             onFirstTask = child == null;
             if (onFirstTask) {
                 start();
             }
             started.follow(child.getErrorStream());
-            progress.returnToJob();
-            progress.tick();
-            outcome = exchange(spec, input, output, progress);
+            try (TrialWrites trying = TrialWrites.start(scratch, child.pid())) {
+                trials = Optional.of(trying);
+                progress.returnToJob();
+                progress.tick();
+                outcome = exchange(spec, input, output, progress);
+            }
         }
+        progress.waitForSite();
+        trials.orElseThrow().writeWhatWasDeleted();
         String thrown = outcome instanceof AttemptOutcome.Failed failed
                 ? failed.attempt().getDetail()
                 : "";
-        Optional<String> trouble =
-                watch.trouble().or(() -> DiskErrors.in(thrown).map(DiskErrors::describe));
+        Optional<String> trouble = diskTrouble().or(() -> DiskErrors.in(thrown).map(DiskErrors::describe));
         if (trouble.isPresent()) {
             throw new IOException(trouble.get());
         }
@@ -152,7 +159,16 @@ final class ChildTaskExecutor implements TaskExecutor, Closeable {
 
     /** May be called from any thread. Whether the disk has been full or has failed during the current task. */
     boolean hasMetDiskTrouble() {
-        return watch != null && watch.trouble().isPresent();
+        return watch != null && diskTrouble().isPresent();
+    }
+
+    private Optional<String> diskTrouble() {
+        return watch.trouble().or(() -> trials.flatMap(TrialWrites::trouble));
+    }
+
+    private boolean isFull(ScratchDisk disk) {
+        trials.ifPresent(TrialWrites::look);
+        return disk.isFull();
     }
 
     private AttemptOutcome exchange(TaskSpec spec, PieceSource input, PieceSink output, Progress progress)

@@ -13,7 +13,7 @@ import java.util.regex.Pattern;
 /** Tells whether the disk under one of a machine's scratch folders works, and what its operator should do if not. */
 public record ScratchDisk(Path folder) {
     /** A task that fills a disk deletes its files as it fails, so a full disk is seldom found with nothing free. */
-    private static final long LEAST_FREE_BYTES = 32L << 20;
+    static final long LEAST_FREE_BYTES = 32L << 20;
 
     /** Java gives no error number, only the text of the C library. Executors and their children run in its C locale. */
     private static final Pattern ERRORS = Pattern.compile("No space left on device|Disk quota exceeded|File too large"

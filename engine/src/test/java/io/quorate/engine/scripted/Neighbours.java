@@ -235,6 +235,18 @@ public final class Neighbours {
         }
     }
 
+    /** Writes so many MiB to a file, ignores any error, and deletes the file at once, as {@code sort} does. */
+    public static final class HidesARefusedWrite extends Answering {
+        @Override
+        String answer(String line) throws Exception {
+            new ProcessBuilder("sh", "-c", "head -c " + line + "M /dev/zero > file; rm file")
+                    .redirectError(ProcessBuilder.Redirect.DISCARD)
+                    .start()
+                    .waitFor();
+            return "what was left";
+        }
+    }
+
     public static final class FailsOnItsSecondLine extends Answering {
         private static int lines;
 
