@@ -203,6 +203,20 @@ class IsolationTest {
         assertThat(rig.process().children()).hasSizeLessThanOrEqualTo(3);
     }
 
+    @Test
+    void aJobCannotFillTheLogAndWhatIsLeftOutIsStillReadForAFullDisk() throws Exception {
+        Path log = rig.folder.resolve("engine.log");
+        long before = Files.size(log);
+        TestJob job = open("chatters", Neighbours.Chatters.class, "a", "b", "Disk quota exceeded");
+
+        assertThat(job.run(0, false).hasResult()).isTrue();
+        assertThat(job.run(1, false).hasResult()).isTrue();
+        assertThat(job.run(2, false).hasResult()).isFalse();
+
+        assertThat(Files.size(log) - before).isBetween(4L << 20, 5L << 20);
+        assertThat(Files.readString(log)).containsOnlyOnce("Job chatters has printed 4 MiB");
+    }
+
     /** A write to /dev/full fails as one to a full disk does, and no later look at the disk can tell. */
     @ParameterizedTest
     @ValueSource(strings = {"throws", "prints"})

@@ -130,7 +130,7 @@ final class ChildTaskExecutor implements TaskExecutor, Closeable {
         ScratchDisk disk = new ScratchDisk(Files.createDirectories(scratch));
         AttemptOutcome outcome;
         trials = Optional.empty();
-        try (ScratchWatch started = ScratchWatch.start(() -> isFull(disk))) {
+        try (ScratchWatch started = ScratchWatch.start(() -> isFull(disk), jobs.of(spec.job()).log)) {
             watch = started;
             onFirstTask = child == null;
             if (onFirstTask) {

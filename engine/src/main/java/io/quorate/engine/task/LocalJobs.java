@@ -154,6 +154,8 @@ final class LocalJobs {
         /** The digests of the job's failures that have happened in a fresh JVM. */
         final Set<ByteString> confirmedFailures = ConcurrentHashMap.newKeySet();
 
+        final JobLog log;
+
         private final JobHandle job;
         private final Specification specification;
         private final Path folder;
@@ -174,6 +176,7 @@ final class LocalJobs {
 
         private LocalJob(JobHandle job) {
             this.job = job;
+            this.log = new JobLog(job.id());
             this.specification = job.specification();
             this.folder = scratch.resolve("job-" + job.serial());
             this.downloadFolder = downloads.resolve("job-" + job.serial());

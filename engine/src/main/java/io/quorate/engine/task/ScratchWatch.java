@@ -23,18 +23,20 @@ final class ScratchWatch implements AutoCloseable {
     private static final int CHUNK_BYTES = 64 * 1024;
 
     private final BooleanSupplier isFull;
+    private final JobLog log;
     private final DiskErrors printed = new DiskErrors();
     private final Thread thread = new Thread(this::watch, "scratch-watch");
     private volatile InputStream errorOutput = InputStream.nullInputStream();
     private volatile Optional<String> trouble = Optional.empty();
     private volatile boolean closed;
 
-    private ScratchWatch(BooleanSupplier isFull) {
+    private ScratchWatch(BooleanSupplier isFull, JobLog log) {
+        this.log = log;
         this.isFull = isFull;
     }
 
-    static ScratchWatch start(BooleanSupplier isFull) {
-        ScratchWatch watch = new ScratchWatch(isFull);
+    static ScratchWatch start(BooleanSupplier isFull, JobLog log) {
+        ScratchWatch watch = new ScratchWatch(isFull, log);
         watch.thread.setDaemon(true);
         watch.thread.start();
         return watch;
@@ -68,7 +70,7 @@ final class ScratchWatch implements AutoCloseable {
             int available = stream.available();
             for (int left = available; left > 0; left -= CHUNK_BYTES) {
                 byte[] chunk = stream.readNBytes(Math.min(left, CHUNK_BYTES));
-                System.err.write(chunk, 0, chunk.length);
+                log.print(chunk);
                 printed.inNext(Bytes.of(chunk)).ifPresent(error -> trouble = Optional.of(DiskErrors.describe(error)));
             }
             return available > 0;

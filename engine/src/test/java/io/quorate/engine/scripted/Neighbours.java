@@ -247,6 +247,15 @@ public final class Neighbours {
         }
     }
 
+    /** Prints 8 MB, and then its line. */
+    public static final class Chatters extends Answering {
+        @Override
+        String answer(String line) {
+            System.err.println("chatter ".repeat(1_000_000) + line);
+            return line;
+        }
+    }
+
     public static final class FailsOnItsSecondLine extends Answering {
         private static int lines;
 

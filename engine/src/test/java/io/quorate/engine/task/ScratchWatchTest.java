@@ -13,10 +13,12 @@ class ScratchWatchTest {
     @Test
     void aDiskThatWasFullOnlyInTheMiddleOfATaskIsTrouble() throws Exception {
         CountDownLatch looks = new CountDownLatch(5);
-        ScratchWatch watch = ScratchWatch.start(() -> {
-            looks.countDown();
-            return looks.getCount() == 2;
-        });
+        ScratchWatch watch = ScratchWatch.start(
+                () -> {
+                    looks.countDown();
+                    return looks.getCount() == 2;
+                },
+                new JobLog("job"));
         looks.await();
         watch.close();
 
@@ -41,7 +43,7 @@ class ScratchWatchTest {
     }
 
     private static ScratchWatch after(String printed) {
-        try (ScratchWatch watch = ScratchWatch.start(() -> false)) {
+        try (ScratchWatch watch = ScratchWatch.start(() -> false, new JobLog("job"))) {
             watch.follow(new ByteArrayInputStream(printed.getBytes(UTF_8)));
             return watch;
         }
