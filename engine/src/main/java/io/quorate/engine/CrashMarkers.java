@@ -1,9 +1,12 @@
 package io.quorate.engine;
 
 import com.google.common.base.Splitter;
+import com.google.common.collect.Maps;
 import com.google.common.primitives.Ints;
 import io.quorate.engine.model.Assignment;
 import io.quorate.engine.model.TaskBatch;
+import io.quorate.protocol.model.Stripes;
+import io.quorate.protocol.wire.OpenJob;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -16,6 +19,7 @@ import java.util.Objects;
 import java.util.UUID;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -27,6 +31,9 @@ import org.slf4j.LoggerFactory;
  */
 final class CrashMarkers {
     private static final Logger LOG = LoggerFactory.getLogger(CrashMarkers.class);
+
+    /** One may be an operator's doing. A job's other tasks would each end an engine before the suspects had failed. */
+    private static final int DEATHS_TO_SUSPECT_A_JOB = 2;
 
     private record Marker(String jobId, List<Integer> tasks) {}
 
@@ -50,11 +57,22 @@ final class CrashMarkers {
         }
     }
 
-    List<Integer> tasksOf(String jobId) {
-        return markers.values().stream()
-                .filter(marker -> marker.jobId().equals(jobId))
-                .flatMap(marker -> marker.tasks().stream())
-                .toList();
+    /** Those that were running when an engine died, or all of the job's if that has happened too often. */
+    List<Integer> suspectsIn(OpenJob job) {
+        Map<Path, Marker> left =
+                Maps.filterValues(markers, marker -> marker.jobId().equals(job.getJobId()));
+        long deadEngines = left.keySet().stream()
+                .map(file -> file.getFileName().toString().replaceFirst("-\\d+$", ""))
+                .filter(engine -> !engine.equals(thisEngine))
+                .distinct()
+                .count();
+        return deadEngines >= DEATHS_TO_SUSPECT_A_JOB
+                ? IntStream.range(0, new Stripes(job.getSpecification()).tasks())
+                        .boxed()
+                        .toList()
+                : left.values().stream()
+                        .flatMap(marker -> marker.tasks().stream())
+                        .toList();
     }
 
     void mark(Assignment assignment) {

@@ -81,6 +81,7 @@ final class Engine implements ControlServer.Listener, SparkDriver.Owner {
         planner.setHashing(spark.isHashing());
         planner.tick();
         spark.keepOnly(planner.keptShuffles());
+        planner.takeStaleShuffles().forEach(spark::delete);
         if (planner.awaitsExecutor()) {
             spark.requestExecutor(planner.cores());
         }
@@ -233,10 +234,7 @@ final class Engine implements ControlServer.Listener, SparkDriver.Owner {
 
     private void handle(EngineCommand command) {
         switch (command.getKindCase()) {
-            case OPEN_JOB ->
-                planner.open(
-                        command.getOpenJob(),
-                        markers.tasksOf(command.getOpenJob().getJobId()));
+            case OPEN_JOB -> planner.open(command.getOpenJob(), markers.suspectsIn(command.getOpenJob()));
             case RUN_TASKS -> run(command.getRunTasks());
             case CLOSE_JOB -> closeJobs(command.getCloseJob()::equals);
             case KEEP_JOBS ->

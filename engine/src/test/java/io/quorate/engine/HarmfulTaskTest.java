@@ -52,6 +52,21 @@ class HarmfulTaskTest {
     }
 
     @Test
+    void aJobWhoseTasksAllKillTheirJvmEndsOnlyTwoEngines() throws Exception {
+        try (Rig rig = start("cores=1")) {
+            TestJob killer = new TestJob(rig, "killer", 1, List.of("!halt\n", "!halt\n", "!halt\n"));
+            for (int task = 0; task < 2; task++) {
+                killer.ask(List.of(task), false);
+                rig.process().waitFor();
+                rig.start();
+                killer.open();
+            }
+
+            assertThat(failureOf(killer.run(2, false))).isEqualTo(FailureKind.FAILURE_KIND_DEAD_JVM);
+        }
+    }
+
+    @Test
     void takesNeitherAKilledEngineNorAKilledChildForAFailure() throws Exception {
         try (Rig rig = start("cores=2")) {
             TestJob job = new TestJob(rig, "interrupted", 2, TestJob.ordinaryFiles(4));

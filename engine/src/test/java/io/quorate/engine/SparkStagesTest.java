@@ -60,6 +60,28 @@ class SparkStagesTest {
         awaitEvent("SparkListenerStageCompleted", "night-1: 1 of 1 reduces of round 2", "shuffle.read");
     }
 
+    /** A nondeterministic job has one task retried until it is cancelled. */
+    @Test
+    void theShuffleOfAnOutputThatWasReplacedIsDeletedWhileItsJobIsOpen() throws Exception {
+        List<Path> others = rig.files(".data");
+        TestJob job = new TestJob(rig, "retried", 1, TestJob.ordinaryFiles(1));
+        job.run(job.all());
+
+        for (int task : List.of(0, 1, 1, 0, 0, 1, 1)) {
+            job.run(task, true);
+        }
+
+        Rig.eventually(() -> rig.files(".data").stream()
+                        .filter(file -> !others.contains(file))
+                        .count()
+                == 2);
+        job.run(2, true);
+        job.run(1, true);
+        job.run(2, true);
+        job.assertRightAndNeverFailed();
+        assertThat(job.computed()).as("no output that was wanted was lost").hasSize(13);
+    }
+
     @Test
     void aClosedJobGivesItsCoreBackThoughItsTaskGoesOn() throws Exception {
         TestJob next = new TestJob(rig, "next", 2, TestJob.ordinaryFiles(2));

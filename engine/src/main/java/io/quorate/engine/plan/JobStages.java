@@ -8,6 +8,7 @@ import io.quorate.engine.model.AttemptOutcome;
 import io.quorate.engine.model.JobHandle;
 import io.quorate.engine.model.MachineInfo;
 import io.quorate.engine.model.OutputSnapshot;
+import io.quorate.engine.model.ShuffleId;
 import io.quorate.engine.model.TaskBatch;
 import io.quorate.engine.plan.RunState.BatchId;
 import io.quorate.protocol.model.Stripes;
@@ -203,6 +204,11 @@ public final class JobStages {
                 .filter(run -> run.stopped)
                 .map(run -> run.id)
                 .toList();
+    }
+
+    /** A preparation's shuffles are left to the {@link KeptMaps}. */
+    List<ShuffleId> takeStaleShuffles() {
+        return ticks % RETRY_TICKS != 0 || job.preparing() ? List.of() : stages.takeStaleShuffles(runs.values());
     }
 
     boolean hasUnfinishedStage() {

@@ -134,6 +134,13 @@ public final class Planner {
         return keptShuffles;
     }
 
+    /** To be called after {@link #tick}. The shuffles of open jobs whose outputs have all been replaced. */
+    public List<ShuffleId> takeStaleShuffles() {
+        return jobs.values().stream()
+                .flatMap(job -> job.takeStaleShuffles().stream())
+                .toList();
+    }
+
     private void announceKept(boolean mayHaveFreedShuffles) {
         if (kept.takeChange() || mayHaveFreedShuffles) {
             keptShuffles = kept.shuffles();

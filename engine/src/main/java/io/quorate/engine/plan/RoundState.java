@@ -183,6 +183,14 @@ final class RoundState {
         return List.copyOf(tasksByRun.keySet());
     }
 
+    /** Those that hold a wanted output. */
+    List<ShuffleId> shuffles() {
+        return tasksByRun.asMap().values().stream()
+                .map(tasks -> outputs.get(tasks.iterator().next()).place().shuffle())
+                .distinct()
+                .toList();
+    }
+
     /** Empty if nothing that this run wrote is wanted. */
     Optional<MachineInfo> holderOf(long run) {
         return tasksOf(run).stream().findFirst().map(task -> outputs.get(task).holder());

@@ -1,7 +1,9 @@
 package io.quorate.engine.plan;
 
+import com.google.common.collect.Lists;
 import io.quorate.engine.model.JobHandle;
 import io.quorate.engine.model.MachineInfo;
+import io.quorate.engine.model.ShuffleId;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
@@ -43,6 +45,8 @@ final class StageTable {
     private final List<RoundState> roundsOfStages = new ArrayList<>();
 
     private final Set<Integer> unfinishedStages = new HashSet<>();
+
+    private final Set<Integer> staleStages = new HashSet<>();
 
     /** The unfinished stages that name their machines, until they are withdrawn. */
     private final Set<Integer> restrictedStages = new TreeSet<>();
@@ -92,6 +96,29 @@ final class StageTable {
         leaveFront(stage.number());
         unfinishedStages.remove(stage.number());
         restrictedStages.remove(stage.number());
+    }
+
+    /**
+     * The job's shuffles that nothing will read again, each only once. A shuffle is needed while its stage runs or it holds a
+     * wanted output. So are those that it was made from, since Spark may have to make it again.
+     */
+    List<ShuffleId> takeStaleShuffles(Collection<RunState> runs) {
+        Set<ShuffleId> needed = new HashSet<>();
+        rounds.all().stream()
+                .filter(round -> round.round() < job.layout().lastRound())
+                .forEach(round -> needed.addAll(round.shuffles()));
+        unfinishedStages.forEach(number -> needed.add(new ShuffleId(job.serial(), number)));
+        runs.forEach(run -> needed.add(new ShuffleId(job.serial(), run.stage.number())));
+        List<ShuffleId> stale = new ArrayList<>();
+        for (Stage stage : Lists.reverse(stages)) {
+            ShuffleId shuffle = new ShuffleId(job.serial(), stage.number());
+            if (needed.contains(shuffle)) {
+                needed.addAll(stage.input().shuffles());
+            } else if (stage.writesShuffle() && staleStages.add(stage.number())) {
+                stale.add(shuffle);
+            }
+        }
+        return stale;
     }
 
     void step() {

@@ -6,11 +6,12 @@ import io.quorate.engine.model.OutputSnapshot;
 import io.quorate.engine.model.ShuffleId;
 import io.quorate.engine.plan.Stage;
 import java.io.Serializable;
-import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.IntFunction;
@@ -40,7 +41,7 @@ final class JobShuffles {
     private final Map<ShuffleId, JavaRDD<SlicedShuffle.Slices>> shuffles = new ConcurrentHashMap<>();
 
     /** The RDDs that read one shuffle and write another. */
-    private final List<RDD<?>> middleRounds = new ArrayList<>();
+    private final Map<ShuffleId, RDD<?>> middleRounds = new HashMap<>();
 
     /** The engine's shuffles that have outlived their jobs. */
     private final Map<ShuffleId, JavaRDD<SlicedShuffle.Slices>> kept;
@@ -71,7 +72,7 @@ final class JobShuffles {
             return tasks::count;
         }
         if (stage.round() > 0) {
-            middleRounds.add(tasks);
+            middleRounds.put(new ShuffleId(job, number), tasks);
         }
         // Spark runs a shuffle's stage only for a job that reads the shuffle. So one more partition, which stays
         // empty, gives a job something to read.
@@ -121,9 +122,16 @@ final class JobShuffles {
 
     /** Has every executor delete the job's shuffle files. */
     synchronized void delete() {
-        // Spark also deletes the shuffles that a shuffle was made from, which may be kept. It stops at a persisted RDD.
-        middleRounds.forEach(tasks -> tasks.persist(StorageLevel.DISK_ONLY()));
-        shuffles.values().forEach(shuffle -> shuffle.rdd().cleanShuffleDependencies(false));
-        middleRounds.forEach(tasks -> tasks.unpersist(false));
+        List.copyOf(shuffles.keySet()).forEach(this::delete);
+    }
+
+    synchronized void delete(ShuffleId id) {
+        // Spark also deletes the shuffles that a shuffle was made from, which may be needed. It stops at a persisted
+        // RDD.
+        Optional<RDD<?>> reader = Optional.ofNullable(middleRounds.remove(id));
+        reader.ifPresent(tasks -> tasks.persist(StorageLevel.DISK_ONLY()));
+        Optional.ofNullable(shuffles.remove(id))
+                .ifPresent(shuffle -> shuffle.rdd().cleanShuffleDependencies(false));
+        reader.ifPresent(tasks -> tasks.unpersist(false));
     }
 }

@@ -287,6 +287,11 @@ public final class SparkDriver {
         }
     }
 
+    /** Deletes a shuffle of an open job. Returns at once. */
+    public void delete(ShuffleId stale) {
+        Optional.ofNullable(jobs.get(stale.job())).ifPresent(shuffles -> threads.execute(() -> shuffles.delete(stale)));
+    }
+
     /** Stops the job's tasks, and deletes those of its shuffles that are not to be kept. */
     public void close(JobHandle job, Set<ShuffleId> kept) {
         JobShuffles shuffles = jobs.remove(job.serial());
