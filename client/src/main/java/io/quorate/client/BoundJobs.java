@@ -60,7 +60,8 @@ final class BoundJobs {
                     new CompletableFuture<>()
                             .completeOnTimeout(id, BETWEEN_PROGRESS_REPORTS.toMillis(), TimeUnit.MILLISECONDS));
             if (!outcome.isDone()) {
-                CompletableFuture<Replies<JobView>> views = sites.meanwhile(() -> views(id, false));
+                CompletableFuture<Replies<JobView>> views =
+                        sites.meanwhile(() -> views(id, false, sites.patience().report()));
                 awaitAny(outcome, views);
                 if (!outcome.isDone()) {
                     progress.accept(
@@ -74,7 +75,8 @@ final class BoundJobs {
 
     JobStatus status(String id) {
         Register.Proof binding = find(id, Patience.after(sites.patience().answer()));
-        Future<Replies<JobView>> views = sites.meanwhile(() -> views(id, false));
+        Future<Replies<JobView>> views =
+                sites.meanwhile(() -> views(id, false, sites.patience().report()));
         Optional<Register.Proof> outcome = Optional.empty();
         Optional<String> doubt = Optional.empty();
         try {
@@ -155,7 +157,12 @@ final class BoundJobs {
 
     List<Incident> incidents(String id) {
         find(id, Patience.after(sites.patience().answer()));
-        return Incident.merge(views(id, true).answers());
+        Replies<JobView> views = views(id, true, sites.patience().answer());
+        if (views.answers().isEmpty()) {
+            throw QuorateException.noAnswer("no site sent its log of job " + id + " ("
+                    + Claims.attributed(views.missing()) + "). Repeat this once a site answers");
+        }
+        return Incident.merge(views.answers());
     }
 
     List<JobSummary> list(Deadline deadline) {
@@ -254,12 +261,12 @@ final class BoundJobs {
                 .orElseThrow(() -> QuorateException.refused("there is no job " + id + "; `quorate jobs` lists them"));
     }
 
-    private Replies<JobView> views(String id, boolean withIncidents) {
+    private Replies<JobView> views(String id, boolean withIncidents, Duration patience) {
         DescribeJobRequest request = DescribeJobRequest.newBuilder()
                 .setJobId(id)
                 .setWithIncidents(withIncidents)
                 .build();
-        Deadline deadline = Patience.after(sites.patience().report());
+        Deadline deadline = Patience.after(patience);
         try (Canvass<JobView> canvass = sites.canvass(site -> site.ask().describeJob(request))) {
             canvass.await(
                     so -> so.allHeard() || so.answers().size() + so.refusals().size() >= sites.allButFaulty(),

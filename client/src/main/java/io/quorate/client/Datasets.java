@@ -178,7 +178,8 @@ final class Datasets {
         }
         Surveys surveys =
                 new Surveys(sites, root, bound.isPresent() ? Surveys.Reading.EVERY_FILE : Surveys.Reading.NEW_FILES);
-        Surveys.Agreement agreement = surveys.collectDelivered("dataset " + name, deadline);
+        boolean repeat = bound.filter(dataset -> dataset.getRoot().equals(root)).isPresent();
+        Surveys.Agreement agreement = surveys.collectDelivered("dataset " + name, repeat, deadline);
         BindDataset.Builder request = BindDataset.newBuilder().setName(name).setRoot(root);
         expected.ifPresent(files -> files.requireAmong(
                 manifestOf(withFiles(request, agreement), deadline), "dataset " + name + " is refused: " + root));
@@ -284,7 +285,8 @@ final class Datasets {
                 : sites.federation().witnesses();
         try {
             Path file = Files.createTempFile("quorate-manifest", "");
-            try (Download download = new Download(sites, wanted, file, passedOver -> {}, Download.lastTurn(sites))) {
+            try (Download download =
+                    new Download(sites, new SiteSpeeds(), wanted, file, passedOver -> {}, Download.lastTurn(sites))) {
                 download.run(order, atOnce, "the manifest of dataset " + dataset.getName(), deadline);
                 return Manifest.parseFrom(Files.readAllBytes(file));
             } finally {

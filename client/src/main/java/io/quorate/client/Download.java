@@ -10,6 +10,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalDouble;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -21,6 +22,7 @@ import java.util.function.Consumer;
 /**
  * Fetches one file from whichever site serves the right bytes. When the sites at work all fail, stall
  * or trickle, the next one is started beside them: a slow link is never mistaken for a fault and cut off.
+ * A long download also tries the other sites briefly, and keeps one that is far faster, so a liar cannot set its pace.
  */
 final class Download implements AutoCloseable {
     private static final long LOOK_MILLIS = 50;
@@ -29,11 +31,21 @@ final class Download implements AutoCloseable {
     /** Ten minutes. A turn comes only when another download ends, but a liar may claim to be busy for ever. */
     private static final int PATIENCES_FOR_A_TURN = 40;
 
+    /** How long a transfer runs before its speed is judged: 25 round trips of 80 ms. */
+    private static final Duration TRIAL = Duration.ofSeconds(2);
+
+    /** The speed of a smaller file shows only the round trip. */
+    private static final long MEASURABLE_BYTES = 1 << 20;
+
     private final Sites sites;
+    private final SiteSpeeds speeds;
     private final Transfer.Wanted wanted;
     private final Path target;
     private final Consumer<String> passedOver;
     private final SortedMap<String, Transfer> running = new TreeMap<>();
+    /** Running, but only to see how fast they are. That uses up no try, and a failure is not held against them. */
+    private final Set<String> onTrial = new TreeSet<>();
+
     private final SortedMap<String, String> complaints = new TreeMap<>();
     private final Set<String> wrong = new TreeSet<>();
     private final Map<String, Deadline> retries = new HashMap<>();
@@ -46,8 +58,15 @@ final class Download implements AutoCloseable {
      * @param passedOver hears of each site that was asked and did not deliver
      * @param lastTurn until when a site that says it is busy is asked again
      */
-    Download(Sites sites, Transfer.Wanted wanted, Path target, Consumer<String> passedOver, Deadline lastTurn) {
+    Download(
+            Sites sites,
+            SiteSpeeds speeds,
+            Transfer.Wanted wanted,
+            Path target,
+            Consumer<String> passedOver,
+            Deadline lastTurn) {
         this.sites = sites;
+        this.speeds = speeds;
         this.wanted = wanted;
         this.target = target;
         this.passedOver = passedOver;
@@ -81,9 +100,10 @@ final class Download implements AutoCloseable {
                 running.keySet().forEach(site -> complaints.putIfAbsent(site, "had not sent all of it at the timeout"));
                 throw failure(subject, order.size());
             }
+            judgeTrials();
             // Every site gets one try however long the others took. Second tries end with our patience.
             Optional<String> next = order.stream()
-                    .filter(site -> !retries.containsKey(site))
+                    .filter(site -> !retries.containsKey(site) && isFree(site))
                     .findFirst()
                     .or(() -> order.stream()
                             .filter(site -> !lastStart.isExpired() && mayRetry(site))
@@ -101,10 +121,49 @@ final class Download implements AutoCloseable {
             } else if (running.isEmpty() && (lastStart.isExpired() || wrong.size() == order.size())) {
                 throw failure(subject, order.size());
             } else {
+                maybeStartTrial(order);
                 pause();
             }
         }
-        running.keySet().forEach(passedOver);
+        running.keySet().stream().filter(site -> !onTrial.contains(site)).forEach(passedOver);
+    }
+
+    private void maybeStartTrial(List<String> order) throws IOException {
+        if (running.isEmpty() || !running.values().stream().allMatch(each -> each.hasRunFor(TRIAL))) {
+            return;
+        }
+        for (String site : order) {
+            if (isFree(site) && speeds.claimTrial(site, bestBytesPerSecond().orElseThrow())) {
+                onTrial.add(site);
+                open(site);
+                return;
+            }
+        }
+    }
+
+    private void judgeTrials() throws IOException {
+        OptionalDouble best = bestBytesPerSecond();
+        for (String site : List.copyOf(onTrial)) {
+            Transfer trial = running.get(site);
+            if (best.isPresent() && !trial.hasRunFor(TRIAL)) {
+                continue;
+            }
+            onTrial.remove(site);
+            speeds.record(site, trial.bytesPerSecond());
+            if (best.isEmpty() || SiteSpeeds.isFarFaster(trial.bytesPerSecond(), best.getAsDouble())) {
+                retries.put(site, Patience.after(RETRY));
+            } else {
+                running.remove(site).close();
+            }
+        }
+    }
+
+    /** Of the transfers that are not on trial. Each is an average since its start, so a burst deceives nobody. */
+    private OptionalDouble bestBytesPerSecond() {
+        return running.entrySet().stream()
+                .filter(each -> !onTrial.contains(each.getKey()))
+                .mapToDouble(each -> each.getValue().bytesPerSecond())
+                .max();
     }
 
     @Override
@@ -114,17 +173,23 @@ final class Download implements AutoCloseable {
         }
     }
 
+    private boolean isFree(String site) {
+        return !running.containsKey(site) && !wrong.contains(site);
+    }
+
     private boolean mayRetry(String site) {
-        return !running.containsKey(site)
-                && !wrong.contains(site)
-                && retries.get(site).isExpired();
+        return isFree(site) && retries.get(site).isExpired();
     }
 
     private void start(String site) throws IOException {
+        retries.put(site, Patience.after(RETRY));
+        open(site);
+    }
+
+    private void open(String site) throws IOException {
         Path temporary = target.resolveSibling(ResultFolder.TEMPORARY + site + "-" + target.getFileName());
         Transfer transfer = new Transfer(temporary);
         running.put(site, transfer);
-        retries.put(site, Patience.after(RETRY));
         transfer.start(sites.get(site), wanted, sites.threads(), ended::release);
     }
 
@@ -147,11 +212,17 @@ final class Download implements AutoCloseable {
                     complaints.put(site, busy.words());
                     lastStart = Patience.after(sites.patience().answer()).minimum(lastTurn);
                 } else {
+                    if (Files.size(over.file()) >= MEASURABLE_BYTES) {
+                        speeds.record(site, over.bytesPerSecond());
+                    }
                     Files.move(over.file(), target, StandardCopyOption.ATOMIC_MOVE);
                     return true;
                 }
             }
-            passedOver.accept(site);
+            speeds.record(site, 0);
+            if (!onTrial.remove(site)) {
+                passedOver.accept(site);
+            }
         }
         return false;
     }

@@ -29,6 +29,7 @@ final class PartFetcher {
     private final Path folder;
     private final IntFunction<DownloadRequest> source;
     private final Set<String> passedOver = ConcurrentHashMap.newKeySet();
+    private final SiteSpeeds speeds = new SiteSpeeds();
     private final AtomicInteger nextPart = new AtomicInteger();
 
     PartFetcher(Sites sites, Outcome outcome, Path folder) {
@@ -85,7 +86,8 @@ final class PartFetcher {
         }
         Files.deleteIfExists(target);
         Transfer.Wanted wanted = new Transfer.Wanted(source.apply(index), content.sha256(), content.lengthBytes());
-        try (Download download = new Download(sites, wanted, target, passedOver::add, Download.lastTurn(sites))) {
+        try (Download download =
+                new Download(sites, speeds, wanted, target, passedOver::add, Download.lastTurn(sites))) {
             download.run(order(index, stored), 1, target.getFileName().toString());
         }
     }

@@ -49,6 +49,7 @@ record Relay(Sites sites, String dataset, Manifest manifest, LongConsumer progre
     }
 
     private void carry(Site target, BitSet files, Path copy, Upload upload) throws IOException {
+        SiteSpeeds speeds = new SiteSpeeds();
         Set<String> passedOver = new HashSet<>(Set.of(target.name()));
         for (int index : files.stream().toArray()) {
             ManifestFile file = manifest.getFiles(index);
@@ -62,7 +63,8 @@ record Relay(Sites sites, String dataset, Manifest manifest, LongConsumer progre
             List<String> order = sites.federation().sites().stream()
                     .sorted(Comparator.comparing(passedOver::contains))
                     .toList();
-            try (Download download = new Download(sites, wanted, copy, passedOver::add, Download.lastTurn(sites))) {
+            try (Download download =
+                    new Download(sites, speeds, wanted, copy, passedOver::add, Download.lastTurn(sites))) {
                 download.run(order, 1, "file " + Untrusted.line(file.getPath()) + " of dataset " + dataset);
             }
             upload.send(UploadPiece.newBuilder().setBoundFile(name), copy);

@@ -173,10 +173,14 @@ final class Surveys {
         }
     }
 
-    /** While it waits for a site, it asks the others again, so that a file which reaches one of them late counts. */
-    Agreement collectDelivered(String subject, Deadline deadline) {
+    /**
+     * While it waits for a site, it asks the others again, so that a file which reaches one of them late counts.
+     *
+     * @param bound the name is bound to this root, so sites that lack its files do not make this a bad request
+     */
+    Agreement collectDelivered(String subject, boolean bound, Deadline deadline) {
         try (Canvass<Survey> canvass = sites.poll(site -> noteFailures(site, this::askAgain))) {
-            return collect(canvass, HASHING, () -> 0, subject, false, deadline);
+            return collect(canvass, HASHING, () -> 0, subject, bound, deadline);
         }
     }
 

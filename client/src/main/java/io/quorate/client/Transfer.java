@@ -86,6 +86,14 @@ final class Transfer implements AutoCloseable {
         return file;
     }
 
+    boolean hasRunFor(Duration time) {
+        return System.nanoTime() - startNanos >= time.toNanos();
+    }
+
+    double bytesPerSecond() {
+        return receivedBytes * 1e9 / Math.max(1, System.nanoTime() - startNanos);
+    }
+
     boolean isBrisk(Duration slack) {
         return keepsUp(BRISK_BYTES_PER_SECOND, slack);
     }

@@ -110,6 +110,18 @@ class DatasetsTest extends WithFakeSites {
     }
 
     @Test
+    void aRepeatedAdoptThatTooFewSitesCanSignForIsNoBadRequest() {
+        String root = federation.client().dataset("night").root();
+        federation.sites.values().forEach(site -> site.roots.put("inbox", site.roots.get(root)));
+        federation.client().adopt("second", "inbox", AMPLE);
+        Status lacking = Status.NOT_FOUND.withDescription("has no folder inbox");
+        List.of("c", "d").forEach(site -> federation.site(site).surveyFailure = Optional.of(lacking));
+        assertFails(
+                NO_ANSWER, "dataset second is bound", () -> federation.client().adopt("second", "inbox", AMPLE));
+        assertFails(REFUSED, "is refused", () -> federation.client().adopt("third", "inbox", AMPLE));
+    }
+
+    @Test
     void aPutThatHasBoundItsNameIsNeverCalledRefused() throws IOException {
         Files.writeString(input.resolve("more"), "three\n");
         for (FakeSite site : federation.sites.values()) {

@@ -15,7 +15,6 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What one site sends cannot keep a client busy. Each of these lies once took minutes or hours. */
 @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -91,9 +90,6 @@ class LiarsCostTest extends WithFakeSites {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "a holder that sends just over 256 KiB/s is heard out, however fast the other holder is",
-            withExceptions = AssertionError.class)
     void aHolderThatSendsSlowlyDoesNotHoldUpGet() {
         String part = "x".repeat(4 << 20);
         federation.commit("job", part, part);
@@ -108,6 +104,25 @@ class LiarsCostTest extends WithFakeSites {
             out.onCompleted();
         };
         // Its slack is 30 s, so that a busy machine does not make the liar look stalled.
+        federation
+                .client(new Patience(AMPLE, AMPLE, Duration.ofSeconds(10), AMPLE))
+                .get("job", folder.resolve("result"));
+        assertThat(heardOut).isFalse();
+    }
+
+    @Test
+    void aHolderThatSlowsDownDoesNotHoldUpTheOnlyLargePart() {
+        federation.commit("job", "x".repeat(16 << 20), "");
+        AtomicBoolean heardOut = new AtomicBoolean();
+        liar.download = (bytes, out) -> {
+            ServerCallStreamObserver<?> call = (ServerCallStreamObserver<?>) out;
+            for (int offset = 0; offset < bytes.size() && !call.isCancelled(); offset += 64 << 10) {
+                out.onNext(FakeSite.piece(bytes.substring(offset, offset + (64 << 10))));
+                Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(offset < 1 << 20 ? 0 : 150));
+            }
+            heardOut.set(!call.isCancelled());
+            out.onCompleted();
+        };
         federation
                 .client(new Patience(AMPLE, AMPLE, Duration.ofSeconds(10), AMPLE))
                 .get("job", folder.resolve("result"));

@@ -124,6 +124,15 @@ class SilenceTest extends WithFakeSites {
     }
 
     @Test
+    void aLogThatNoSiteSendsIsNotAnEmptyLog() {
+        federation.sites.values().forEach(site -> site.viewFailure = Optional.of(Status.UNAVAILABLE));
+        assertFails(NO_ANSWER, "no site sent its log", () -> federation.client().incidents("job"));
+
+        federation.site("d").viewFailure = Optional.empty();
+        assertThat(federation.client().incidents("job")).isEmpty();
+    }
+
+    @Test
     void anOutcomeThatComesSlowlyIsNotTakenForARunningJob() {
         federation.commit("job", "x", "y");
         delayOutcomes(Duration.ofSeconds(3));
