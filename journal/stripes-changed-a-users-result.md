@@ -2,8 +2,8 @@
 
 ## How it showed
 
-Three small jobs had one certified result in one stripe and another in six. A stripe key that narrowed its view of the line lost lines. A `ValidatingMapper` that overrode `map` was
-never asked through it. A mapper that remembered a header line saw it in one stripe only, and 502 of 600 totals were wrong.
+A job had one certified result in one stripe and another in six. Its mapper remembered a header line, and saw it in one stripe only, so 502 of 600 totals were wrong.
+[A stripe key that narrowed the line](stripe-key-narrowed-the-line.md) and [an overridden `map`](stripes-bypassed-map.md) had the same cause.
 
 ## The cause
 

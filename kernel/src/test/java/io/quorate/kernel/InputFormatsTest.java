@@ -413,6 +413,15 @@ class InputFormatsTest {
 
     @Test
     @ExpectedToFail(
+            value = "a file of text whose first line starts with a binary format's signature fails the job",
+            withExceptions = AssertionError.class)
+    void aFirstLineThatImitatesASignatureIsOnlyALine() {
+        String text = "PK\3\4 is no zip file\n" + RECORD.repeat(9);
+        assertThatCode(() -> assertReads("bank.csv", text, text)).doesNotThrowAnyException();
+    }
+
+    @Test
+    @ExpectedToFail(
             value = "a line that is repeated for gigabytes and compressed twice passes the bound on a file's content",
             withExceptions = AssertionError.class)
     void aStormOfValidLinesIsReadEvenIfItWasCompressedTwice() throws Exception {
