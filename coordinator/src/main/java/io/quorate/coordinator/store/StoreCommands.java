@@ -105,9 +105,15 @@ final class StoreCommands {
                         () -> store.inputs().deleteUpload(digest))) {
             return false;
         }
-        Set<ByteString> unused = new HashSet<>(fileDigests(digest));
-        for (ByteString kept : purge.getKeptManifestsList()) {
-            fileDigests(kept).forEach(unused::remove);
+        Set<ByteString> unused = new HashSet<>();
+        try {
+            unused.addAll(fileDigests(digest));
+            for (ByteString kept : purge.getKeptManifestsList()) {
+                fileDigests(kept).forEach(unused::remove);
+            }
+        } catch (WrongBytesException unreadable) {
+            // Any index or repair may belong to a dataset that stays. Those that do not will become leftovers.
+            return true;
         }
         for (ByteString file : unused) {
             if (!uploads.stands(order)) {
@@ -125,7 +131,7 @@ final class StoreCommands {
             return store.blobs().readManifest(manifestDigest).getFilesList().stream()
                     .map(ManifestFile::getDigest)
                     .toList();
-        } catch (FileNotFoundException | WrongBytesException lost) {
+        } catch (FileNotFoundException lost) {
             return List.of();
         }
     }

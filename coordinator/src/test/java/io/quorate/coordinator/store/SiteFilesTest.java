@@ -270,6 +270,31 @@ class SiteFilesTest implements SiteFiles.Host {
     }
 
     @Test
+    void aPurgeKeepsTheRepairsOfADatasetWhoseManifestIsDamaged() throws Exception {
+        ManifestFile shared = fileOf("f");
+        ByteString removed = store.blobs().put(Manifests.of(List.of(shared)).toByteString());
+        ByteString kept =
+                store.blobs().put(Manifests.of(List.of(shared, fileOf("g"))).toByteString());
+        Path repair = folder.resolve("repairs/" + Digests.hex(shared.getDigest()) + "/0");
+        Files.createDirectories(repair.getParent());
+        Files.createFile(repair);
+        StoreCommand purge = StoreCommand.newBuilder()
+                .setPurge(Purge.newBuilder().setManifestDigest(removed).addKeptManifests(kept))
+                .build();
+
+        Files.writeString(folder.resolve(StorePaths.blob(kept)), "rot");
+        worker.perform(purge);
+        assertThat(events.take().getIntact()).isTrue();
+        assertThat(repair).exists();
+
+        // A site that never had the other dataset has no use for the repair.
+        Files.delete(folder.resolve(StorePaths.blob(kept)));
+        worker.perform(purge);
+        assertThat(events.take().getIntact()).isTrue();
+        assertThat(repair).doesNotExist();
+    }
+
+    @Test
     void aSurveySignsWhatTheEngineFoundAndKeepsTheFilesFromDeletionMeanwhile() throws Exception {
         String root = StorePaths.uploadRoot(KEY);
         Files.createFile(Files.createDirectories(folder.resolve(root)).resolve("f"));
