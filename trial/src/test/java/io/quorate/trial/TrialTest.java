@@ -102,11 +102,33 @@ class TrialTest {
         }
     }
 
+    /** Declares stripes, and numbers its reducers in a static field. Every empty stripe has a reducer too. */
+    public static final class NumbersItsReducers implements Job {
+        private static final AtomicInteger REDUCERS = new AtomicInteger();
+
+        @Override
+        public Plan plan(Parameters parameters) {
+            return Plan.map(() -> (line, context) -> context.emit(line, line))
+                    .stripedBy(StripeKey.ITSELF)
+                    .reduce(Round.of(() -> {
+                        String number = "" + REDUCERS.incrementAndGet();
+                        return (key, values, context) -> context.emit(key, STRING.encode(number));
+                    }));
+        }
+    }
+
     @Test
     void comparesOneStripeWithSeveral() throws Exception {
-        Trial trial = Trial.of(Striped.class).input(Files.writeString(folder.resolve("lines"), "a\nb\nc\nd\n"));
+        Path lines = Files.writeString(folder.resolve("lines"), "a\nb\nc\nd\n");
+        Trial trial = Trial.of(Striped.class).input(lines);
         trial.assertRepeats();
         trial.parameter("step", "1").assertRepeats();
+        assertThat(Trial.of(NumbersItsReducers.class)
+                        .input(lines)
+                        .partitions(1)
+                        .run()
+                        .describe())
+                .contains("it ran in several stripes", "a\\t1");
     }
 
     @Test

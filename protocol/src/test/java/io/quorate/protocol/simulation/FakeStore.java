@@ -114,8 +114,8 @@ final class FakeStore {
         return everLost.contains(part);
     }
 
-    boolean hasEverLostAnything() {
-        return !everLost.isEmpty();
+    boolean hasEverLost(String jobId, int index) {
+        return everLost.stream().anyMatch(part -> part.getJobId().equals(jobId) && part.getIndex() == index);
     }
 
     /** Those that have no good copy beside them. */

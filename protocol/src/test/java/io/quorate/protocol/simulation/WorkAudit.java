@@ -205,12 +205,14 @@ final class WorkAudit {
         return job.wavers() ? Set.of() : signedFor.get(node);
     }
 
+    /** Only a part that the site has signed for counts. Those of a job that wavers are known by their number alone. */
     private boolean hasLostPartOf(Node node, int stripe) {
+        FakeStore store = node.store();
         return forgotten.containsEntry(node, stripe)
-                || (job.wavers() && node.store().hasEverLostAnything())
-                || parts().stream()
-                        .anyMatch(
-                                part -> stripeOf(part) == stripe && node.store().hasEverLost(part));
+                || signedFor.get(node).stream()
+                        .filter(part -> stripeOf(part) == stripe)
+                        .anyMatch(part ->
+                                job.wavers() ? store.hasEverLost(job.id(), part.getIndex()) : store.hasEverLost(part));
     }
 
     private int stripeOf(StoredPart part) {
@@ -289,6 +291,7 @@ final class WorkAudit {
 
     /** Byzantine sites count as if they had computed and stored everything, since they may say so. */
     void committed(List<JobResult> results) {
+        require(!job.countsTooMuch(), NO_WRONG_RESULT, "%s committed with more counters than are allowed", job.id());
         if (job.wavers()) {
             truths = results;
             require(isOneRunsResult(), NO_WRONG_RESULT, "%s committed a mixture of two runs", job.id());
