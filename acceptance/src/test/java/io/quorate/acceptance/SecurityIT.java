@@ -229,9 +229,6 @@ class SecurityIT {
 
     /** The doctor's warning that a site has no sandbox does not count: a sandbox would not hold the executors. */
     @Test
-    @ExpectedToFail(
-            value = "nothing checks whether an executor can read the site's signing key",
-            withExceptions = AssertionError.class)
     void theDoctorNamesAMachineWhoseExecutorCanReadTheSigningKey() throws IOException {
         UserPrincipal owner = Files.getOwner(folder.resolve("identity").resolve(Identity.FILE));
         List<ProcessHandle> executors = processes().stream()
@@ -247,6 +244,7 @@ class SecurityIT {
         assertThat((doctor.out() + doctor.err()).lines().filter(line -> line.matches(".*\\ba1\\b.*")))
                 .as("what the doctor says of machine a1")
                 .anyMatch(line -> line.matches(".*\\bkeys?\\b.*"));
+        assertThat(lab.run("sites").out()).contains("the executors on a1, a2 can read the site's private keys");
     }
 
     @Test

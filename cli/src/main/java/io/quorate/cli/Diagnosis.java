@@ -56,12 +56,22 @@ final class Diagnosis {
                 .filter(site -> !site.getValue().examination().getEngineSandboxed())
                 .map(Map.Entry::getKey)
                 .toList();
-        return open.isEmpty()
-                ? List.of()
-                : List.of(new Problem(
-                        "keys",
-                        "a job can read the private keys at " + String.join(", ", open) + ": the engine has no sandbox",
-                        "there, set engine.sandbox to \"bubblewrap\" and restart the site"));
+        List<Problem> warnings = new ArrayList<>();
+        if (!open.isEmpty()) {
+            warnings.add(new Problem(
+                    "keys",
+                    "a job can read the private keys at " + String.join(", ", open) + ": the engine has no sandbox",
+                    "there, set engine.sandbox to \"bubblewrap\" and restart the site"));
+        }
+        // Where there is a sandbox, such a machine has a problem instead.
+        for (String site : open) {
+            KeyReaders.finding(checkups.bySite().get(site).view())
+                    .ifPresent(finding -> warnings.add(new Problem(
+                            "keys",
+                            "at site " + site + ", " + finding,
+                            "run Spark's workers as another user than the coordinator's, and not as root")));
+        }
+        return warnings;
     }
 
     private void unreachable(String site, String words) {

@@ -105,6 +105,17 @@ class DiagnosisTest {
                 .containsExactly("a job can read the private keys at b: the engine has no sandbox");
     }
 
+    @Test
+    void anExecutorThatCanReadTheKeysIsOnlyWarnedOfWhereThereIsNoSandbox() {
+        view.addMachines(MachineView.newBuilder().setName("two").setAlive(true).setReadsKeys(true));
+        Upkeep.Checkup a = new Upkeep.Checkup(view.build(), examination.build(), 0);
+
+        assertThat(diagnose()).isEmpty();
+        assertThat(Diagnosis.warnings(new Upkeep.Checkups(new TreeMap<>(Map.of("a", a)), new TreeMap<>())))
+                .map(Diagnosis.Problem::finding)
+                .contains("at site a, the executors on two can read the site's private keys");
+    }
+
     private List<Diagnosis.Problem> diagnose() {
         Upkeep.Checkup a = new Upkeep.Checkup(view.build(), examination.build(), aheadMillis);
         return Diagnosis.of(

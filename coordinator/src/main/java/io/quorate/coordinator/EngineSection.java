@@ -56,17 +56,18 @@ final class EngineSection {
         hadoop.forEach((key, value) -> properties.put("hadoop." + key, value));
         SortedMap<String, String> environment =
                 new TreeMap<>(engine.table("environment").passThrough());
-        if (!properties.containsKey("master")) {
+        Optional<Sandbox> sandbox = sandbox(engine, folder, scratch, store, List.of(state, keys));
+        if (properties.containsKey("master")) {
+            // A cluster's executors are outside the sandbox. One that can read this file can read the keys too.
+            properties.put(
+                    "private.file",
+                    EngineSettings.propertiesIn(folder).toAbsolutePath().toString());
+            properties.put("sandboxed", String.valueOf(sandbox.isPresent()));
+        } else {
             // Spark would look this host's name up, and not start if it has no address.
             environment.putIfAbsent("SPARK_LOCAL_IP", "127.0.0.1");
         }
-        return new EngineSettings(
-                folder,
-                scratch,
-                javaArguments(engine),
-                properties,
-                environment,
-                sandbox(engine, folder, scratch, store, List.of(state, keys)));
+        return new EngineSettings(folder, scratch, javaArguments(engine), properties, environment, sandbox);
     }
 
     private static Optional<Sandbox> sandbox(Settings engine, Path folder, Path scratch, URI store, List<Path> hidden) {

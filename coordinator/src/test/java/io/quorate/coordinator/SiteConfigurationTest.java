@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.net.HostAndPort;
+import io.quorate.coordinator.engine.EngineSettings;
 import io.quorate.transport.ConfigurationException;
 import io.quorate.transport.FederationFile;
 import io.quorate.transport.Identity;
@@ -120,6 +121,22 @@ class SiteConfigurationTest {
 
         assertThat(site.engine().properties()).containsEntry("master", master);
         assertThat(SparkHome.at(folder.resolve("spark")).missingJarFor(master)).contains("spark-kubernetes");
+    }
+
+    @Test
+    void aClustersExecutorsAreProbedWithAFileThatOnlyTheCoordinatorsUserCanRead() throws IOException {
+        String cluster = "master = 'yarn'\n";
+        EngineSettings engine = read(SITE.replace("cores = 4", cluster + "sandbox = 'bubblewrap'"))
+                .engine();
+
+        assertThat(engine.properties())
+                .containsEntry(
+                        "private.file",
+                        EngineSettings.propertiesIn(engine.folder()).toString())
+                .containsEntry("sandboxed", "true");
+        assertThat(read(SITE.replace("cores = 4", cluster)).engine().properties())
+                .containsEntry("sandboxed", "false");
+        assertThat(read(SITE).engine().properties()).doesNotContainKey("private.file");
     }
 
     private SiteConfiguration readWithSpark(String jar, String line) throws IOException {

@@ -5,6 +5,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 import com.google.common.primitives.Ints;
 import io.quorate.engine.plan.KeptMaps;
 import io.quorate.engine.plan.Planner;
+import io.quorate.engine.task.KeyProbe;
 import io.quorate.engine.task.MachineSettings;
 import java.io.IOException;
 import java.io.Reader;
@@ -39,6 +40,7 @@ public record EngineProperties(
         int warmUpJobs,
         Map<String, String> spark,
         KeptMaps.Settings keeping,
+        KeyProbe keyProbe,
         MachineSettings machineSettings) {
 
     private static final String SPARK = "spark.";
@@ -50,6 +52,8 @@ public record EngineProperties(
             "store",
             "store.key",
             "work",
+            "private.file",
+            "sandboxed",
             "master",
             "cores",
             "memory",
@@ -95,6 +99,9 @@ public record EngineProperties(
                 atLeast(0, properties, "rehearsal.scenes", DEFAULT_WARM_UP_JOBS),
                 spark,
                 keeping(properties),
+                new KeyProbe(
+                        optional(properties, "private.file").orElse(""),
+                        Boolean.parseBoolean(properties.getProperty("sandboxed"))),
                 new MachineSettings(
                         absolute(required(properties, "store")),
                         hadoop,

@@ -6,14 +6,21 @@ import java.io.Serializable;
  * What a machine found when it tested whether it can run a task.
  *
  * @param description what is wrong with the machine; empty if nothing is
+ * @param readsKeys whether its executor can read the site's private keys
  */
-public record ProbeResult(Finding finding, String description) implements Serializable {
+public record ProbeResult(Finding finding, String description, boolean readsKeys) implements Serializable {
+    public ProbeResult(Finding finding, String description) {
+        this(finding, description, false);
+    }
+
     public enum Finding {
         PASSED,
         FAILED,
         /** A new executor would not even start. */
         SCRATCH_UNWRITABLE,
         /** The executor relies on files that are gone, such as jobs' jars, so only a new one is safe. */
-        SCRATCH_DELETED
+        SCRATCH_DELETED,
+        /** No job's code may run in this executor, even if the site has no other. A new one would be no better. */
+        BARRED
     }
 }

@@ -19,6 +19,7 @@ final class ExecutorRegistry {
     private final SortedSet<String> released = new TreeSet<>();
 
     private Set<String> quarantined = Set.of();
+    private Set<String> barred = Set.of();
     private int mostCores = 1;
 
     void add(MachineInfo machine) {
@@ -60,6 +61,10 @@ final class ExecutorRegistry {
         quarantined = Set.copyOf(names);
     }
 
+    void bar(Set<String> executors) {
+        barred = executors;
+    }
+
     /** Of the machines that have an executor, and of the released ones. */
     List<String> names() {
         SortedSet<String> names = new TreeSet<>(released);
@@ -69,13 +74,14 @@ final class ExecutorRegistry {
 
     /**
      * The executors that are not in quarantine, failing or avoided. Each rule in turn is dropped if it would leave no
-     * machine. The list is empty if only released machines are left.
+     * machine, but a barred executor is never among them. The list is empty if only barred executors and released
+     * machines are left.
      */
     List<MachineInfo> acceptable(Set<String> failing, Set<String> avoided) {
         List<String> free = without(names(), quarantined::contains);
         Set<String> names = Set.copyOf(without(without(free, failing::contains), avoided::contains));
         return alive.values().stream()
-                .filter(machine -> names.contains(machine.name()))
+                .filter(machine -> names.contains(machine.name()) && !barred.contains(machine.executor()))
                 .toList();
     }
 
@@ -84,7 +90,7 @@ final class ExecutorRegistry {
         return acceptable.size() == alive.size() ? List.of() : acceptable;
     }
 
-    /** Whether a stage would only land on executors that it must avoid, while a released machine would do. */
+    /** Whether a stage would only land on executors that it must avoid, and so has to wait for another machine. */
     boolean needsReleasedMachine(Set<String> failing, Set<String> avoided) {
         return !alive.isEmpty() && acceptable(failing, avoided).isEmpty();
     }

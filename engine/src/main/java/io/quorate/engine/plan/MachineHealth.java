@@ -8,8 +8,10 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 
 /**
  * Decides which machines can run a task, by having each run a probe. A heartbeat shows only that a process lives.
@@ -44,6 +46,7 @@ public final class MachineHealth {
         boolean hasPassed;
         boolean probing;
         boolean restarting;
+        boolean readsKeys;
         /** Another probe is wanted without the wait of an idle machine. */
         boolean doubted = true;
 
@@ -129,6 +132,7 @@ public final class MachineHealth {
         state.probing = false;
         state.heartbeatsSinceProbe = 0;
         state.finding = report.finding();
+        state.readsKeys = report.readsKeys();
         state.doubted = report.finding() != Finding.PASSED;
         if (report.finding() == Finding.PASSED) {
             state.hasPassed = true;
@@ -138,6 +142,9 @@ public final class MachineHealth {
         } else if (report.finding() == Finding.SCRATCH_DELETED) {
             setProblem(state, report.description());
             restart(state);
+        } else if (report.finding() == Finding.BARRED) {
+            state.failures = 0;
+            setProblem(state, report.description());
         } else if (++state.failures >= FAILURES_FOR_A_PROBLEM) {
             if (problems.isEmpty()) {
                 // The others may share the cause, and the site should learn that now.
@@ -182,6 +189,24 @@ public final class MachineHealth {
     /** By machine name, why it cannot run a task. The map is replaced, and never changed. */
     public SortedMap<String, String> problems() {
         return problems;
+    }
+
+    /** The executors that must get no task, even if there is no other. */
+    Set<String> barred() {
+        return executors.values().stream()
+                .filter(each -> each.finding == Finding.BARRED)
+                .map(each -> each.machine.executor())
+                .collect(Collectors.toUnmodifiableSet());
+    }
+
+    /** The machines that have an executor which can read the site's keys. */
+    List<String> readingKeys() {
+        return executors.values().stream()
+                .filter(each -> each.readsKeys)
+                .map(each -> each.machine.name())
+                .distinct()
+                .sorted()
+                .toList();
     }
 
     /** The machines that are to get no new task. A quarantined machine that works is better than one that does not. */

@@ -267,6 +267,7 @@ public final class Planner {
 
     private void announceChanges() {
         executors.quarantine(health.toAvoid(quarantined));
+        executors.bar(health.barred());
         announceProblems();
         if (!machines().equals(announcedMachines)) {
             announceMachines();
@@ -297,6 +298,7 @@ public final class Planner {
         return Machines.newBuilder()
                 .addAllNames(names)
                 .addAllReleased(executors.released())
+                .addAllReadingKeys(health.readingKeys())
                 .setShortage(
                         names.isEmpty() ? demand.map(ExecutorDemand::shortage).orElse("") : "")
                 .build();

@@ -139,7 +139,7 @@ final class ExecutorAgent implements ExecutorPlugin {
                 services.stoppedRuns().set(reply.stoppedRuns());
                 served.deleteIfUnused(reply.driverStatus(), threads);
                 if (reply.probe()) {
-                    threads.execute(() -> probes.add(probe(services)));
+                    threads.execute(() -> probes.add(welcome.keyProbe().before(() -> probe(services))));
                 }
                 if (reply.admitted() && SERVICES.complete(services)) {
                     threads.execute(() -> warmUp(taskRunner, machine, welcome.warmUpJobs()));

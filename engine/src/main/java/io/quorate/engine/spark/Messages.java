@@ -3,6 +3,7 @@ package io.quorate.engine.spark;
 import io.quorate.engine.model.Assignment;
 import io.quorate.engine.plan.JobStages;
 import io.quorate.engine.plan.TaskReport;
+import io.quorate.engine.task.KeyProbe;
 import io.quorate.engine.task.MachineSettings;
 import java.io.Serializable;
 import java.util.List;
@@ -14,7 +15,8 @@ final class Messages {
     /** Answered with {@link Welcome}, or with {@link Refused} until Spark has told the driver of the executor. */
     record Hello(String executor) implements Serializable {}
 
-    record Welcome(String host, int cores, int warmUpJobs, MachineSettings settings) implements Serializable {}
+    record Welcome(String host, int cores, int warmUpJobs, KeyProbe keyProbe, MachineSettings settings)
+            implements Serializable {}
 
     /**
      * Spark is making a lost part of a kept shuffle again, whose job is closed. It is left empty. The reduces then miss

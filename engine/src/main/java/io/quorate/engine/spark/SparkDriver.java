@@ -370,7 +370,8 @@ public final class SparkDriver {
             int warmUpJobs = allocation.keepsExecutors() ? settings.warmUpJobs() : 0;
             warmUp.executorJoined(warmUpJobs);
             executors.put(
-                    added.executorId(), new Messages.Welcome(host, cores, warmUpJobs, settings.machineSettings()));
+                    added.executorId(),
+                    new Messages.Welcome(host, cores, warmUpJobs, settings.keyProbe(), settings.machineSettings()));
         }
 
         @Override

@@ -81,6 +81,20 @@ class ChangingExecutorsTest {
     }
 
     @Test
+    void aBarredExecutorGetsNoTaskEvenFromAStageThatIsOlderAndThoughThereIsNoOther() {
+        JobStages job = askForMaps(1, 1);
+        probe("a1", Finding.BARRED);
+
+        assertThat(job.start(0, 0, 1, "a1").orElseThrow().taskBatch().tasks()).isEmpty();
+        tick(3);
+        assertThat(stages).hasSize(1);
+
+        join("a2");
+        tick(1);
+        assertThat(stages.get(1).machines()).map(MachineInfo::name).containsExactly("a2");
+    }
+
+    @Test
     void releasedMachinesDoNotKeepASiteReadyWhoseOnlyExecutorFailsItsProbes() {
         join("a1", "a2");
         planner.executorReleased("a2");

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.quorate.engine.EngineProperties;
 import io.quorate.engine.plan.KeptMaps;
+import io.quorate.engine.task.KeyProbe;
 import io.quorate.engine.task.MachineSettings;
 import java.nio.file.Path;
 import java.util.Map;
@@ -27,6 +28,7 @@ class SparkSettingsTest {
                 0,
                 Map.of("spark.executor.cores", cores),
                 KeptMaps.Settings.DEFAULT,
+                KeyProbe.NONE,
                 new MachineSettings("/store", Map.of(), "", 1, MachineSettings.Compression.NONE));
 
         assertThat(SparkSettings.of(settings, Path.of("scratch")).getSizeAsMb("spark.executor.memoryOverhead", "384m"))

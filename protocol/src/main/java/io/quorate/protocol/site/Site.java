@@ -127,6 +127,7 @@ public final class Site implements SiteCore {
             jobs.onMended(event.getMended());
         } else if (event.hasMachines()) {
             trust.machinesAlive(event.getMachines().getNamesList());
+            trust.machinesReadingKeys(event.getMachines().getReadingKeysList());
             trust.allocation(
                     event.getMachines().getReleasedList(), event.getMachines().getShortage());
         } else if (event.hasMachineProblems()) {

@@ -35,6 +35,7 @@ public final class Trust {
     private final Set<String> forgivenJobs = new HashSet<>();
     private SortedSet<String> aliveMachines = new TreeSet<>();
     private Set<String> releasedMachines = Set.of();
+    private Set<String> machinesReadingKeys = Set.of();
     private String shortage = "";
     private Map<String, String> machineProblems = Map.of();
 
@@ -148,6 +149,11 @@ public final class Trust {
         this.shortage = shortage;
     }
 
+    /** For people only. The engine decides whether such a machine gets tasks. */
+    public void machinesReadingKeys(List<String> machines) {
+        machinesReadingKeys = Set.copyOf(machines);
+    }
+
     public void machineProblems(Map<String, String> byName) {
         machineProblems = byName;
     }
@@ -178,6 +184,7 @@ public final class Trust {
                         .setName(name)
                         .setAlive(aliveMachines.contains(name))
                         .setReleased(releasedMachines.contains(name))
+                        .setReadsKeys(aliveMachines.contains(name) && machinesReadingKeys.contains(name))
                         .setProblem(aliveMachines.contains(name) ? machineProblems.getOrDefault(name, "") : "")
                         .setQuarantineReason(
                                 quarantineOf(name).map(Blame::getReason).orElse(""))
