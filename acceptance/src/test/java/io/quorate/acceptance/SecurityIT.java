@@ -21,6 +21,7 @@ import io.quorate.acceptance.harness.JobJar;
 import io.quorate.acceptance.harness.Lab;
 import io.quorate.acceptance.harness.Ports;
 import io.quorate.acceptance.harness.SparkRequest;
+import io.quorate.acceptance.harness.SparkStranger;
 import io.quorate.protocol.model.ClientRole;
 import io.quorate.protocol.model.Names;
 import io.quorate.protocol.wire.Proposal;
@@ -63,7 +64,6 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Attacks site a of a running lab. docs/security.md says what each test stands for. */
 @Order(32)
@@ -153,7 +153,7 @@ class SecurityIT {
 
     /**
      * Spark asks for its secret only before calls, so every other kind of request is tried too, while a job's shuffle
-     * files exist. A stranger gets a refusal with a stack trace, and a line in the log.
+     * files exist. A call is refused, since it may be a handshake. At any other request the port hangs up.
      */
     @Test
     void theEnginesSparkPortsGiveAStrangerNothingButRefusals() throws IOException {
@@ -179,17 +179,14 @@ class SecurityIT {
                     SparkRequest.openBlock(application, "driver", "broadcast_0_piece0"))) {
                 assertThat(refusal(port, call, SparkRequest.CALL_FAILURE)).contains("Expected SaslMessage");
             }
-            for (SparkRequest call : List.of(SparkRequest.upload(), SparkRequest.mergedBlock(application))) {
-                assertThat(refusal(port, call, SparkRequest.CALL_FAILURE)).contains("Unauthenticated call");
-            }
-            refusal(port, SparkRequest.chunk(0), SparkRequest.CHUNK_FAILURE);
-            for (String name : names) {
-                refusal(port, SparkRequest.stream(name), SparkRequest.STREAM_FAILURE);
-            }
-            long logged = loggedOneWayRefusals();
-            try (Socket socket = connect(port)) {
-                SparkRequest.oneWay(SERIALISED_STRING).send(socket);
-                Lab.awaitUntil(port + " has refused a one-way call", () -> loggedOneWayRefusals() > logged);
+            List<SparkRequest> others = new ArrayList<>(List.of(
+                    SparkRequest.upload(),
+                    SparkRequest.mergedBlock(application),
+                    SparkRequest.chunk(0),
+                    SparkRequest.oneWay(SERIALISED_STRING)));
+            names.forEach(name -> others.add(SparkRequest.stream(name)));
+            for (SparkRequest request : others) {
+                new SparkStranger(port).expectHangUp(request.frame().toByteArray());
             }
         }
 
@@ -198,7 +195,15 @@ class SecurityIT {
     }
 
     @Test
-    @ExpectedToFail(value = "Spark logs every refusal with a stack trace", withExceptions = AssertionError.class)
+    void theEnginesSparkPortsHangUpOnAnythingButAHandshake() throws IOException {
+        List<InetSocketAddress> ports = enginesSparkPorts();
+        assertThat(ports).hasSize(4);
+        for (InetSocketAddress port : ports) {
+            new SparkStranger(port).expectHangUpOnAnythingButAHandshake();
+        }
+    }
+
+    @Test
     void refusalsAtSparksPortsDoNotFillTheLogs() throws IOException {
         long before = bytesInSparksLogs();
         for (InetSocketAddress port : enginesSparkPorts()) {
@@ -213,9 +218,6 @@ class SecurityIT {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "Spark buffers a stranger's request of up to 2 GB before it asks for the secret",
-            withExceptions = AssertionError.class)
     void theEnginesSparkPortsHangUpOnAStrangersHugeRequest() throws IOException {
         List<InetSocketAddress> buffering = new ArrayList<>();
         for (InetSocketAddress port : enginesSparkPorts()) {
@@ -569,13 +571,6 @@ class SecurityIT {
         return filesNamed("engine\\.log.*|stderr").stream()
                 .mapToLong(log -> log.toFile().length())
                 .sum();
-    }
-
-    private static long loggedOneWayRefusals() {
-        return filesNamed("engine\\.log|stderr").stream()
-                .flatMap(log -> Lab.read(log).lines())
-                .filter(line -> line.contains("Unauthenticated call to receive()"))
-                .count();
     }
 
     /** The driver's two, and one of each executor. */

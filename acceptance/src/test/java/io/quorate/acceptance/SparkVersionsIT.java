@@ -2,17 +2,23 @@ package io.quorate.acceptance;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Streams;
 import com.google.gson.JsonElement;
 import com.google.gson.JsonObject;
 import io.quorate.acceptance.harness.Browser;
 import io.quorate.acceptance.harness.Finished;
 import io.quorate.acceptance.harness.Lab;
+import io.quorate.acceptance.harness.Ports;
 import io.quorate.acceptance.harness.SparkPages;
+import io.quorate.acceptance.harness.SparkStranger;
 import io.quorate.acceptance.harness.Tools;
+import java.io.File;
 import java.io.IOException;
 import java.io.StringReader;
+import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Properties;
@@ -174,6 +180,43 @@ class SparkVersionsIT {
         assertThat(status.disputes()).isEqualTo(1);
         assertThat(status.activeSites()).containsExactlyInAnyOrder(site, "d");
         assertThat(lab.result(id)).isEqualTo(expected);
+    }
+
+    /** The filter reads Spark's private fields. Site d has the embedded engine. */
+    @Order(4)
+    @ParameterizedTest
+    @ValueSource(strings = {"a", "b", "c", "d"})
+    void aStrangerAtSparksPortsFillsNeitherBuffersNorLogs(String site) throws IOException {
+        String control = Lab.read(folderOf(site).resolve("machines/driver/control"));
+        List<InetSocketAddress> ports = new ArrayList<>();
+        for (JsonObject process : objects(describe(site), "processes")) {
+            if (List.of("engine", "executor").contains(text(process, "role"))) {
+                ports.addAll(Ports.of(
+                        ProcessHandle.of(process.get("pid").getAsLong()).orElseThrow()));
+            }
+        }
+        // Spark's UI takes the first free port from 4040.
+        ports.removeIf(port -> control.contains("port=" + port.getPort() + "\n") || port.getPort() / 100 == 40);
+        assertThat(ports).hasSize(site.equals("d") ? 2 : 4);
+        long before = loggedBytes(site);
+
+        for (InetSocketAddress port : ports) {
+            SparkStranger stranger = new SparkStranger(port);
+            for (int count = 0; count < 25; count++) {
+                stranger.provoke();
+            }
+            stranger.expectHangUpOnAnythingButAHandshake();
+        }
+
+        assertThat(loggedBytes(site) - before).isBetween(1L, 5_000L);
+    }
+
+    private static long loggedBytes(String site) {
+        return Streams.stream(com.google.common.io.Files.fileTraverser()
+                        .breadthFirst(folderOf(site).toFile()))
+                .filter(file -> file.getName().matches("engine\\.log.*|stderr"))
+                .mapToLong(File::length)
+                .sum();
     }
 
     private static Path sparkHome(String site) {

@@ -18,11 +18,8 @@ import java.util.function.Consumer;
  * <pre>| length of all (8) | type (1) | fields |</pre>
  */
 public record SparkRequest(ByteString frame) {
-    /** The types of Spark's refusals. Its successes are 1, 4, 7 and 12. */
-    public static final int CHUNK_FAILURE = 2;
-
+    /** The type of the answer that refuses a call. */
     public static final int CALL_FAILURE = 5;
-    public static final int STREAM_FAILURE = 8;
 
     /** The text has one character for each byte. */
     public record Answer(int type, String text) {}

@@ -94,6 +94,10 @@ final class ExecutorAgent implements ExecutorPlugin {
 
     @Override
     public void init(PluginContext driver, Map<String, String> unused) {
+        // The embedded executor has the driver's block manager.
+        if (!driver.executorID().equals("driver")) {
+            SparkPorts.guardBlocks();
+        }
         threads.execute(() -> {
             try {
                 live(driver);

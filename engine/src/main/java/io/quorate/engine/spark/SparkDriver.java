@@ -105,6 +105,7 @@ public final class SparkDriver {
         this.allocation = new DynamicAllocation(settings);
         EnginePlugin.setDriver(new Endpoint());
         this.spark = new JavaSparkContext(SparkSettings.of(settings, scratch));
+        SparkPorts.guardBlocks();
         if (!settings.isEmbedded()) {
             folders.claimUnclaimed(List.of(scratch));
         }
@@ -358,6 +359,7 @@ public final class SparkDriver {
         public Map<String, String> init(SparkContext starting, PluginContext unused) {
             executorHeapBytes = starting.getConf().getSizeAsMb("spark.executor.memory") << 20;
             starting.addSparkListener(this);
+            SparkPorts.guardCalls();
             return Map.of();
         }
 
