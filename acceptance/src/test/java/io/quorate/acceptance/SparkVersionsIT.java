@@ -187,7 +187,8 @@ class SparkVersionsIT {
     @ParameterizedTest
     @ValueSource(strings = {"a", "b", "c", "d"})
     void aStrangerAtSparksPortsFillsNeitherBuffersNorLogs(String site) throws IOException {
-        String control = Lab.read(folderOf(site).resolve("machines/driver/control"));
+        boolean embedded = site.equals("d");
+        String control = Lab.read(folderOf(site).resolve("machines/" + (embedded ? "d1" : "driver") + "/control"));
         List<InetSocketAddress> ports = new ArrayList<>();
         for (JsonObject process : objects(describe(site), "processes")) {
             if (List.of("engine", "executor").contains(text(process, "role"))) {
@@ -197,7 +198,7 @@ class SparkVersionsIT {
         }
         // Spark's UI takes the first free port from 4040.
         ports.removeIf(port -> control.contains("port=" + port.getPort() + "\n") || port.getPort() / 100 == 40);
-        assertThat(ports).hasSize(site.equals("d") ? 2 : 4);
+        assertThat(ports).hasSize(embedded ? 2 : 4);
         long before = loggedBytes(site);
 
         for (InetSocketAddress port : ports) {
