@@ -62,9 +62,13 @@ record Fence(Path base) {
         });
     }
 
-    long lengthBytes(Path file) throws IOException {
-        return inFolderOf(
-                check(file), false, (folder, name) -> folder.attributes(name).size());
+    BasicFileAttributes attributes(Path file) throws IOException {
+        return inFolderOf(check(file), false, OpenFolder::attributes);
+    }
+
+    OpenFolder openFolder(Path folder) throws IOException {
+        Path real = check(folder);
+        return real.equals(withoutLinks(base)) ? OpenFolder.at(real) : inFolderOf(real, false, OpenFolder::folder);
     }
 
     FileChannel create(Path file) throws IOException {
@@ -151,7 +155,7 @@ record Fence(Path base) {
     }
 
     /** An open folder's errors give only the last name. */
-    private static FileSystemException withWholePath(FileSystemException e, Path file) {
+    static FileSystemException withWholePath(FileSystemException e, Path file) {
         FileSystemException whole;
         if (e instanceof NoSuchFileException) {
             whole = new NoSuchFileException(file.toString());

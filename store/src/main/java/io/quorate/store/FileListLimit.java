@@ -1,7 +1,7 @@
 package io.quorate.store;
 
 /** Stops a listing, or the reading of a manifest, once its files take more than so many bytes of heap. For one use. */
-final class FileListLimit {
+class FileListLimit {
     /** About what one file's objects take, without the characters of its path. */
     private static final int FILE_BYTES = 320;
 

@@ -7,20 +7,10 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.ClosedChannelException;
 import java.nio.channels.FileChannel;
-import java.nio.file.FileSystemLoopException;
-import java.nio.file.FileVisitOption;
-import java.nio.file.FileVisitResult;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import java.nio.file.SimpleFileVisitor;
-import java.nio.file.attribute.BasicFileAttributes;
-import java.util.ArrayList;
-import java.util.EnumSet;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Objects;
-import java.util.Set;
 import java.util.function.BiConsumer;
 
 /**
@@ -30,11 +20,6 @@ import java.util.function.BiConsumer;
 final class LocalVolume implements Volume {
     // The JDK copies through a native buffer as large as the call; this much stays in the L2 cache.
     private static final int STEP_BYTES = 256 * 1024;
-
-    private static final String NOT_A_FILE =
-            "is neither a file nor a folder, nor a link to one inside the store; mend it or remove it";
-    private static final String REACHED_TWICE =
-            "is a folder that links lead to more than once, so its files would count twice; remove the links";
 
     private final Path base;
     private final Fence fence;
@@ -77,7 +62,7 @@ final class LocalVolume implements Volume {
 
     @Override
     public long lengthBytes(String path) throws IOException {
-        return fence.lengthBytes(base.resolve(path));
+        return fence.attributes(base.resolve(path)).size();
     }
 
     @Override
@@ -136,66 +121,7 @@ final class LocalVolume implements Volume {
 
     private List<StoredFile> list(String folder, FileListLimit limit, BiConsumer<Path, String> skipped)
             throws IOException {
-        Path top = base.resolve(folder);
-        List<StoredFile> found = new ArrayList<>();
-        if (!Files.isDirectory(top)) {
-            return found;
-        }
-        // Whoever delivers files can make links, and must not get the site's own files read that way.
-        Path boundary = base.toRealPath();
-        // A hundred links among a dozen folders make a million million paths, so no folder is entered twice.
-        Set<Object> folders = new HashSet<>();
-        Files.walkFileTree(top, EnumSet.of(FileVisitOption.FOLLOW_LINKS), Integer.MAX_VALUE, new SimpleFileVisitor<>() {
-            @Override
-            public FileVisitResult preVisitDirectory(Path each, BasicFileAttributes attributes) throws IOException {
-                limit.addFolder();
-                if (!staysIn(boundary, each)) {
-                    skipped.accept(each, NOT_A_FILE);
-                } else if (folders.add(Objects.requireNonNullElse(attributes.fileKey(), each))) {
-                    return FileVisitResult.CONTINUE;
-                } else {
-                    skipped.accept(each, REACHED_TWICE);
-                }
-                return FileVisitResult.SKIP_SUBTREE;
-            }
-
-            @Override
-            public FileVisitResult visitFile(Path file, BasicFileAttributes attributes) throws IOException {
-                if (attributes.isRegularFile() && (!Files.isSymbolicLink(file) || staysIn(boundary, file))) {
-                    String path = top.relativize(file).toString();
-                    limit.addFile(path.length());
-                    found.add(new StoredFile(
-                            path,
-                            attributes.size(),
-                            attributes.lastModifiedTime().toMillis(),
-                            stamps.of(file).text()));
-                } else {
-                    skipped.accept(file, NOT_A_FILE);
-                }
-                return FileVisitResult.CONTINUE;
-            }
-
-            @Override
-            public FileVisitResult visitFileFailed(Path file, IOException failure) throws IOException {
-                if (failure instanceof NoSuchFileException) {
-                    return FileVisitResult.CONTINUE;
-                }
-                if (failure instanceof FileSystemLoopException) {
-                    skipped.accept(file, REACHED_TWICE);
-                    return FileVisitResult.CONTINUE;
-                }
-                throw failure;
-            }
-        });
-        return found;
-    }
-
-    private static boolean staysIn(Path boundary, Path path) throws IOException {
-        try {
-            return path.toRealPath().startsWith(boundary);
-        } catch (NoSuchFileException justDeleted) {
-            return false;
-        }
+        return new LocalListing(fence, stamps, base.resolve(folder), limit, skipped).files();
     }
 
     @Override

@@ -2,6 +2,8 @@ package io.quorate.store;
 
 import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 
+import com.google.common.annotations.VisibleForTesting;
+import com.google.common.collect.Iterables;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
@@ -22,7 +24,8 @@ import java.util.Set;
 final class OpenFolder implements Closeable {
     private final SecureDirectoryStream<Path> stream;
 
-    private OpenFolder(SecureDirectoryStream<Path> stream) {
+    @VisibleForTesting
+    OpenFolder(SecureDirectoryStream<Path> stream) {
         this.stream = stream;
     }
 
@@ -39,6 +42,18 @@ final class OpenFolder implements Closeable {
     BasicFileAttributes attributes(Path name) throws IOException {
         return stream.getFileAttributeView(name, BasicFileAttributeView.class, NOFOLLOW_LINKS)
                 .readAttributes();
+    }
+
+    /** Null on a file system that has none. */
+    Object key() throws IOException {
+        return stream.getFileAttributeView(BasicFileAttributeView.class)
+                .readAttributes()
+                .fileKey();
+    }
+
+    /** Can be read once. */
+    Iterable<Path> names() {
+        return Iterables.transform(stream, Path::getFileName);
     }
 
     OpenFolder folder(Path name) throws IOException {

@@ -5,12 +5,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.reflect.Reflection;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Method;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Collections;
+import java.util.List;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CyclicBarrier;
 import java.util.concurrent.ExecutorService;
@@ -56,6 +59,60 @@ class LinkRaceTest {
     @Test
     void aRenameTakesNoFileFromOutside() throws IOException {
         raceAtEveryStep(volume -> volume.move("outputs/job/part", "stolen"));
+    }
+
+    @Test
+    void aListingShowsNoNameFromOutside() throws IOException {
+        Path outside = Files.createDirectory(folder.resolve("outside"));
+        Files.createFile(outside.resolve("merger"));
+        Files.createFile(outside.resolve("takeover"));
+        List<String> names = List.of(outside.toFile().list());
+        // The bank knows the first name. Its link is there when the folder is opened, but not when that is checked.
+        Path base = folder.resolve("store");
+        Path bank = Files.createSymbolicLink(
+                Files.createDirectories(base.resolve("night")).resolve("bank"), outside);
+        Path aside = Files.createDirectory(base.resolve("aside"));
+        Files.createFile(aside.resolve(names.get(0)));
+
+        List<StoredFile> listed = new LocalVolume(base).list("night", swapping(bank, aside, Set.of(2, 3)));
+
+        assertThat(listed).map(StoredFile::path).doesNotContain("bank/" + names.get(1));
+    }
+
+    @Test
+    void norASize() throws IOException {
+        Path outside = Files.createDirectory(folder.resolve("outside"));
+        Path base = folder.resolve("store");
+        Path bank = Files.createDirectories(base.resolve("night/bank"));
+        for (String name : List.of("one", "two")) {
+            Files.writeString(outside.resolve(name), "ledger");
+            Files.createFile(bank.resolve(name));
+        }
+        Path link = Files.createSymbolicLink(base.resolve("link"), outside);
+
+        List<StoredFile> listed = new LocalVolume(base).list("night", swapping(bank, link, Set.of(3)));
+
+        assertThat(listed).map(StoredFile::lengthBytes).containsExactly(0L, 0L);
+    }
+
+    /** A listing counts each folder and file as it goes, which gives the race its moments. */
+    private static FileListLimit swapping(Path one, Path other, Set<Integer> moments) {
+        return new FileListLimit("night", Long.MAX_VALUE) {
+            private int moment;
+
+            @Override
+            void requireRoomFor(long bytes) {
+                try {
+                    if (moments.contains(++moment)) {
+                        Path aside = Files.move(one, other.resolveSibling("swapping"));
+                        Files.move(other, one);
+                        Files.move(aside, other);
+                    }
+                } catch (IOException e) {
+                    throw new UncheckedIOException(e);
+                }
+            }
+        };
     }
 
     @Test
