@@ -52,14 +52,30 @@ record Fence(Path base) {
 
     @VisibleForTesting
     Opened open(Path file, Set<OpenOption> options) throws IOException {
-        return inFolderOf(check(file), false, (folder, name) -> {
-            BasicFileAttributes found = folder.attributes(name);
-            // Opening a named pipe waits for its writer.
-            if (!found.isRegularFile()) {
-                throw new FileNotFoundException(file + " is not a file");
-            }
-            return new Opened(folder.file(name, options), found.fileKey());
-        });
+        Path real = check(file);
+        return Opener.USUAL.open(
+                file,
+                () -> inFolderOf(real, false, (folder, name) -> {
+                    BasicFileAttributes found = folder.attributes(name);
+                    if (!found.isRegularFile()) {
+                        throw new FileNotFoundException(file + " is not a file");
+                    }
+                    return new Opened(folder.file(name, options), found.fileKey());
+                }),
+                () -> refusePipe(real));
+    }
+
+    private void refusePipe(Path file) throws IOException {
+        boolean isPipe;
+        try {
+            isPipe = inFolderOf(file, false, OpenFolder::releaseReadersIfPipe);
+        } catch (IOException movedOrSlow) {
+            // The open itself may still succeed.
+            return;
+        }
+        if (isPipe) {
+            throw new FileNotFoundException(file + " is not a file");
+        }
     }
 
     BasicFileAttributes attributes(Path file) throws IOException {

@@ -102,7 +102,8 @@ final class LocalVolume implements Volume {
     }
 
     private static void syncFolder(Path folder) throws IOException {
-        try (FileChannel channel = FileChannel.open(folder, READ)) {
+        // With the dot, a named pipe in the folder's place is an error. Without it, the open would wait for a writer.
+        try (FileChannel channel = FileChannel.open(folder.resolve("."), READ)) {
             channel.force(true);
         }
     }

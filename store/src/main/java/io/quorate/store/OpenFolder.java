@@ -1,6 +1,8 @@
 package io.quorate.store;
 
 import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
+import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.WRITE;
 
 import com.google.common.annotations.VisibleForTesting;
 import com.google.common.collect.Iterables;
@@ -18,10 +20,14 @@ import java.nio.file.SecureDirectoryStream;
 import java.nio.file.attribute.BasicFileAttributeView;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.util.HashSet;
+import java.util.Objects;
 import java.util.Set;
 
 /** A folder that is held open, and so stays the same whatever is renamed. Its methods take one name, and follow no link. */
 final class OpenFolder implements Closeable {
+    /** Each further attempt takes another writer that replaces the folder at that very moment. */
+    private static final int MOST_ATTEMPTS = 32;
+
     private final SecureDirectoryStream<Path> stream;
 
     @VisibleForTesting
@@ -56,12 +62,41 @@ final class OpenFolder implements Closeable {
         return Iterables.transform(stream, Path::getFileName);
     }
 
+    /**
+     * Opening a named pipe would wait for its writer, but a path that ends in a dot opens only a folder. Such a path does
+     * follow a link, so what was opened is then compared with what has the name.
+     */
     OpenFolder folder(Path name) throws IOException {
-        // Opening a named pipe would wait for its writer.
-        if (!attributes(name).isDirectory()) {
-            throw new FileSystemException(name.toString(), null, "Not a directory");
+        for (int attempt = 0; attempt < MOST_ATTEMPTS && attributes(name).isDirectory(); attempt++) {
+            OpenFolder inner = new OpenFolder(stream.newDirectoryStream(name.resolve(".")));
+            boolean isRight = false;
+            try {
+                BasicFileAttributes named = attributes(name);
+                isRight = named.isDirectory() && Objects.equals(named.fileKey(), inner.key());
+            } finally {
+                if (!isRight) {
+                    inner.close();
+                }
+            }
+            if (isRight) {
+                return inner;
+            }
         }
-        return new OpenFolder(stream.newDirectoryStream(name, NOFOLLOW_LINKS));
+        throw new FileSystemException(name.toString(), null, "Not a directory");
+    }
+
+    /** Returns whether it is a pipe, or the like. A writer lets go of the threads that wait to open it. */
+    boolean releaseReadersIfPipe(Path name) throws IOException {
+        if (!attributes(name).isOther()) {
+            return false;
+        }
+        try {
+            // With both options, the open does not wait.
+            file(name, Set.of(READ, WRITE)).close();
+        } catch (IOException notWritable) {
+            // Then they go on waiting.
+        }
+        return true;
     }
 
     FileChannel file(Path name, Set<OpenOption> options) throws IOException {

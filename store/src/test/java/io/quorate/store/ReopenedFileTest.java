@@ -5,6 +5,8 @@ import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.google.common.collect.ForwardingSet;
 import java.io.IOException;
@@ -18,7 +20,9 @@ import java.nio.file.attribute.BasicFileAttributes;
 import java.time.Duration;
 import java.util.Set;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -60,9 +64,6 @@ class ReopenedFileTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "a pipe that takes a file's name between the last check and the open holds the thread for ever",
-            withExceptions = AssertionError.class)
     void aPipeThatIsSwappedInAtTheLastMomentHoldsNoThread() throws Exception {
         Path pipe = newPipe();
         // The JDK reads the options just before it opens the file, so the race needs no luck.
@@ -89,6 +90,46 @@ class ReopenedFileTest {
                     }
                 },
                 Duration.ofSeconds(2));
+    }
+
+    @Test
+    void anOpenThatWaitsForNoVisibleReasonIsGivenUp() throws Exception {
+        Path pipe = newPipe();
+        try {
+            assertThatThrownBy(() -> openHidden(pipe, new CountDownLatch(1))).hasMessageContaining("did not open");
+        } finally {
+            FileChannel.open(pipe, READ, WRITE).close();
+        }
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "the thread that opened a pipe which has lost its name again waits until the process ends",
+            withExceptions = AssertionError.class)
+    void aPipeThatIsSwappedOutAgainLeavesNoThreadBehind() throws Exception {
+        Path pipe = newPipe();
+        CountDownLatch ended = new CountDownLatch(1);
+        try {
+            checkState(catchThrowable(() -> openHidden(pipe, ended)) instanceof IOException, "it was not given up");
+            assertThat(ended.await(1, TimeUnit.SECONDS)).isTrue();
+        } finally {
+            FileChannel.open(pipe, READ, WRITE).close();
+        }
+    }
+
+    /** As if the pipe had had the file's name for just the moment of the open. */
+    private void openHidden(Path pipe, CountDownLatch ended) throws IOException {
+        Callable<Fence.Opened> opening = () -> {
+            try {
+                return new Fence.Opened(FileChannel.open(pipe), fileKey);
+            } finally {
+                ended.countDown();
+            }
+        };
+        new Opener(Duration.ofMillis(300))
+                .open(file, opening, () -> {})
+                .channel()
+                .close();
     }
 
     private Path newPipe() throws Exception {
