@@ -94,6 +94,10 @@ final class ExecutorAgent implements ExecutorPlugin {
 
     @Override
     public void init(PluginContext driver, Map<String, String> unused) {
+        // The embedded executor has the driver's block manager.
+        if (!driver.executorID().equals("driver")) {
+            SparkPorts.guardBlocks();
+        }
         threads.execute(() -> {
             try {
                 live(driver);
@@ -139,7 +143,7 @@ final class ExecutorAgent implements ExecutorPlugin {
                 services.stoppedRuns().set(reply.stoppedRuns());
                 served.deleteIfUnused(reply.driverStatus(), threads);
                 if (reply.probe()) {
-                    threads.execute(() -> probes.add(probe(services)));
+                    threads.execute(() -> probes.add(welcome.keyProbe().before(() -> probe(services))));
                 }
                 if (reply.admitted() && SERVICES.complete(services)) {
                     threads.execute(() -> warmUp(taskRunner, machine, welcome.warmUpJobs()));
