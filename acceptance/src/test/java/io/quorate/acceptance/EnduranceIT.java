@@ -23,6 +23,8 @@ import org.junit.jupiter.api.Test;
 /**
  * Jobs in a row leave nothing behind but their records. A few show that for scratch space;
  * {@code -Dquorate.thorough=true} runs 1,000, and judges heap, threads, open files and class loaders too.
+ * That once showed a leak of 11.5 KB a job (journal/ended-jobs-on-disk.md). The property lengthens other tests as well, with
+ * no measured gain. It is off to keep the build under an hour. Turn it on before a release.
  */
 @Order(31)
 class EnduranceIT {

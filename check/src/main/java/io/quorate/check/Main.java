@@ -66,6 +66,8 @@ public final class Main implements Callable<Integer> {
             description = "Large jobs that run alone first, to have their traffic counted (1).")
     private int largeJobs;
 
+    // Without it, five short runs told one lie between them. Off so that earlier seeds keep their meaning. Turn it on
+    // for a run after any change to the protocol. See journal/outside-check.md.
     @Option(names = "--lies", description = "The faulty site lies in most episodes, beside its other faults.")
     private boolean manyLies;
 

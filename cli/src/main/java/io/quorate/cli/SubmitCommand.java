@@ -61,6 +61,8 @@ final class SubmitCommand extends Subcommand {
     @Option(names = "--via", paramLabel = "SITE", description = "Sends the signed request through this site only.")
     Optional<String> via = Optional.empty();
 
+    // Gives a result that owes nothing to kept outputs. Off since it costs every map: 210 at each site, where a
+    // correction ran 3. Turn it on for an audit. See journal/derived-datasets.md.
     @Option(names = "--no-reuse", description = "Computes every map, also those that were prepared or kept.")
     boolean noReuse;
 

@@ -82,6 +82,10 @@ final class EngineSection {
         if (store.getScheme().equals("file")) {
             writable.add(Path.of(store.getPath()).normalize());
         }
+        // The sandbox keeps a job from reading the site's keys and the coordinator's memory. Its cost was not measured.
+        // It is off if the key is absent, since it needs bubblewrap and user namespaces, and the lab's faults reach the
+        // engine through files. Turn it on at every real site, as the release's site.toml does. See
+        // journal/keys-and-the-engine.md.
         return engine.optional("sandbox", EngineSection::isSandboxed).orElse(false)
                 ? Optional.of(new Sandbox(readable, writable, hidden, folder.resolve("tmp")))
                 : Optional.empty();

@@ -83,6 +83,8 @@ public final class Setting {
             description = "For a sweep: of a, b, c, d and busiest, which used most CPU without a fault (busiest).")
     private List<String> victims = List.of("busiest");
 
+    // Shows where a run's time went. Off since it watches the sites while they are timed; what that costs was not
+    // measured. Turn it on to explain a figure, not to take one. See journal/stripes.md.
     @Option(names = "--trace", description = "Note with each run when its phases ended, and how busy each site was.")
     private boolean trace;
 

@@ -39,6 +39,9 @@ public record ConsoleSettings(
         Optional<Access> access = access(table);
         List<String> hostNames = new ArrayList<>(table.texts("host_names"));
         Optional<URI> sparkUi = site.optional("spark_ui", ConsoleSettings::webAddress);
+        // The console tells an operator whether tonight's job will make it, and serves the metrics. That gain was not
+        // measured. It is off unless the site's file gives an address, since it opens a port. Turn it on wherever
+        // somebody watches the site. See journal/console.md.
         return site.optional("console", text -> address(text, access.isPresent()))
                 .map(address -> {
                     hostNames.add(address.getHostString());
@@ -61,6 +64,9 @@ public record ConsoleSettings(
 
     private static Optional<Access> access(Settings table) {
         List<String> keys = List.of("certificate", "key", "password_file");
+        // TLS and a password let the console listen beyond loopback; there is no figure for that gain. They are off
+        // since only the operator has a certificate. Turn them on to reach the console from another machine, or if
+        // others use this one. See journal/console.md.
         if (keys.stream().allMatch(key -> table.optional(key, text -> text).isEmpty())) {
             return Optional.empty();
         }

@@ -26,7 +26,11 @@ import java.util.stream.Collectors;
 
 /** The open jobs and the executors. Tell it what happened, then call {@link #step}. Not thread-safe. */
 public final class Planner {
-    /** By default. A smaller site so starts no speculative attempt. */
+    /**
+     * By default. Speculation is so off at a smaller site, where a second attempt would take a large share of the cores.
+     * With one of two machines very slow, it took a job from 18.2 s to 9.7 s. Lower {@code
+     * spark.quorate.machinesPerSpeculation} at a small site whose machines differ much. See journal/speculation.md.
+     */
     public static final int MACHINES_PER_SPECULATION = 10;
 
     /** Half a minute for a dead executor to be replaced, and five for a cluster to provide the first. */

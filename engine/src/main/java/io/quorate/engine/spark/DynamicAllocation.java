@@ -24,6 +24,10 @@ public final class DynamicAllocation {
     }
 
     private boolean isEnabled() {
+        // An idle site gives its machines back; what that saves was not measured. It is off since a job must then start
+        // its executors: 12.0 s in place of 3.4 s on 2 GB, which is near the time after which a standby takes over.
+        // Turn it on in a cluster that has other work by day, and raise timing.allowance with it. See
+        // journal/dynamic-allocation.md.
         return !settings.isEmbedded() && conf.getBoolean(PREFIX + "enabled", false);
     }
 

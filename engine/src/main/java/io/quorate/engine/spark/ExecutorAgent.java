@@ -230,6 +230,9 @@ final class ExecutorAgent implements ExecutorPlugin {
                 Splitter.onPattern("[,:]").splitToStream(disks).map(Path::of).toList();
         List<Path> own = folders.claimUnclaimed(roots);
         List<Path> orphans = ExecutorFolders.orphansBeside(own);
+        // With the shuffle service, finished maps outlive their executor: none of four ran again after a kill. The time
+        // that this saves was not measured. It is off since the provider must run the service, and no probe tests it.
+        // Turn it on with dynamic allocation, or where executors are often killed. See journal/shuffle-service.md.
         if (driver.conf().getBoolean("spark.shuffle.service.enabled", false)) {
             served = new ServedFolders(orphans);
         } else {

@@ -100,7 +100,9 @@ final class SparkSettings {
     }
 
     private static void setShuffleDefaults(SparkConf conf) {
-        // Pieces have checksums, and the kernel compresses them if the site wants that.
+        // Pieces have checksums, and the kernel compresses them if the site wants that. So these two are off: they
+        // would do that work again, and no gain from them was measured. On a slow disk set engine.compression instead,
+        // which took a job from 6.3 s to 5.2 s. See journal/layout-and-slow-disks.md.
         conf.set("spark.shuffle.compress", "false");
         conf.set("spark.shuffle.checksum.enabled", "false");
         // The writer for few partitions would write a file for each, and then copy them all.
@@ -119,6 +121,10 @@ final class SparkSettings {
     }
 
     private static void setUiDefaults(SparkConf conf) {
+        // Spark's pages, and its event log (spark.eventLog.enabled), show each stage's time and size. Neither their
+        // gain nor their cost was measured. The pages are off since they ask for no password, and the log since it
+        // needs a folder and pruning. Turn them on to see where a job's time goes, the pages only behind a firewall.
+        // The progress bar is for a terminal, which an engine lacks. See journal/providers-spark.md.
         conf.set("spark.ui.enabled", "false");
         conf.set("spark.ui.showConsoleProgress", "false");
         // The engine lives for months, and the driver keeps these even when it shows no pages.
@@ -126,6 +132,8 @@ final class SparkSettings {
         conf.set("spark.ui.retainedStages", "100");
         conf.set("spark.ui.retainedTasks", "1000");
         // Spark's pages ask for no password, so a visitor must not be able to stop a stage or pause a JVM.
+        // These three help to examine a stuck executor, which was not measured. Turn them on only for that, and
+        // behind spark.ui.filters. See journal/providers-spark.md.
         conf.set("spark.ui.killEnabled", "false");
         conf.set("spark.ui.threadDumpsEnabled", "false");
         conf.set("spark.ui.heapHistogramEnabled", "false");

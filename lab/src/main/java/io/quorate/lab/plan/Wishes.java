@@ -35,9 +35,14 @@ public final class Wishes {
     @Option(names = "--store", description = "file or hdfs (file).")
     private Optional<String> store = Optional.empty();
 
+    // Keeps one site's work from slowing another's; by how much was not measured. Off since it needs a core for each of
+    // the sites' cores. Turn it on to time a job. See journal/baseline.md.
     @Option(names = "--pin", negatable = true, description = "Give each site cores of its own.")
     private Optional<Boolean> pin = Optional.empty();
 
+    // Shows a leak that is too small for the bound on traffic: one that raised it from 0.08% to 0.38%. Off since its
+    // file only grows, by 25 MB a second under a flood. Turn it on to check what crosses between sites. See
+    // journal/outside-check.md.
     @Option(names = "--tap", negatable = true, description = "Record every message that a site receives from a peer.")
     private Optional<Boolean> tap = Optional.empty();
 
