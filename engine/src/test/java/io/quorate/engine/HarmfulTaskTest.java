@@ -2,13 +2,17 @@ package io.quorate.engine;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.quorate.engine.scripted.Neighbours;
 import io.quorate.protocol.wire.Attempt;
 import io.quorate.protocol.wire.FailureKind;
+import io.quorate.protocol.wire.Specification;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Tasks that endanger the embedded engine's own JVM, and operators who kill it. */
 class HarmfulTaskTest {
@@ -63,6 +67,36 @@ class HarmfulTaskTest {
             }
 
             assertThat(failureOf(killer.run(2, false))).isEqualTo(FailureKind.FAILURE_KIND_DEAD_JVM);
+        }
+    }
+
+    @Test
+    void theLongestLinesThatAreAllowedByDefaultFitTheSmallestHeap() throws Exception {
+        assertSorts(List.of("5", "4", "3", "2", "1", "0"), 16 << 20);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "a line is held several times over, so the task runs out of memory or ends its engine",
+            withExceptions = {AssertionError.class, UncheckedIOException.class})
+    void aLineOfHalfACoresHeapIsSorted() throws Exception {
+        assertSorts(List.of("1"), 128 << 20);
+    }
+
+    private void assertSorts(List<String> digits, int lineBytes) throws Exception {
+        try (Rig rig = new Rig(folder, List.of("-Xmx512m"), "cores=2").start()) {
+            StringBuilder lines = new StringBuilder();
+            for (String digit : digits) {
+                lines.append(digit.repeat(lineBytes)).append('\n');
+            }
+            Specification.Builder sorting =
+                    Specification.newBuilder().setClassName(Neighbours.SortsLongLines.class.getName());
+            TestJob job = new TestJob(rig, "long", 1, List.of(lines.toString()), sorting);
+            for (int task : job.all()) {
+                Attempt attempt = job.run(task, false);
+                assertThat(attempt.hasTrouble()).isFalse();
+                assertThat(failureOf(attempt)).isEqualTo(FailureKind.FAILURE_KIND_NONE);
+            }
         }
     }
 

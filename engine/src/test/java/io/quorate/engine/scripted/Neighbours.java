@@ -247,6 +247,18 @@ public final class Neighbours {
         }
     }
 
+    /** Sorts whole lines. */
+    public static final class SortsLongLines implements Job {
+        @Override
+        public Plan plan(Parameters parameters) {
+            Reducer first = (key, values, context) -> context.emit(Bytes.of("" + (char) key.byteAt(0)), Bytes.of("1"));
+            return Plan.map(() -> (line, context) -> context.emit(line, Bytes.of("1")))
+                    .reduce(Round.of(() -> first))
+                    .reduce(Round.of(() -> first).inPartitions(1))
+                    .longestLine(Plan.MAX_LINE_BYTES);
+        }
+    }
+
     /** Prints 8 MB, and then its line. */
     public static final class Chatters extends Answering {
         @Override
