@@ -1,5 +1,6 @@
 package io.quorate.engine.task;
 
+import com.google.common.primitives.Longs;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.quorate.api.DiskErrors;
 import java.io.FileOutputStream;
@@ -26,8 +27,14 @@ import java.util.regex.Pattern;
 final class TrialWrites implements AutoCloseable {
     private static final long PAUSE_MILLIS = 100;
 
-    /** The least that a trial writes. A refused write may leave some blocks unused. They are random, since a disk may compress. */
+    /** What a trial adds, since a refused write may leave some blocks unused. They are random, since a disk may compress. */
     private static final byte[] BLOCK = new byte[1 << 20];
+
+    /** For a task that has written nothing lately, and so can only have met a quota that others keep full. */
+    private static final int IDLE_TRIAL_BYTES = 4 << 10;
+
+    /** The same at its end. A file system may refuse a whole buffer of which a part would fit. */
+    private static final int LEAST_LAST_TRIAL_BYTES = 256 << 10;
 
     /** Large trials take turns, and the free space is not looked at meanwhile, or each would make the next one larger. */
     private static final ReentrantLock LARGE_TRIAL = new ReentrantLock();
@@ -90,8 +97,9 @@ final class TrialWrites implements AutoCloseable {
     private void repeat() {
         while (!Uninterruptibles.awaitUninterruptibly(closed, PAUSE_MILLIS, TimeUnit.MILLISECONDS)) {
             // A child that dies takes its counter with it.
-            bytesWritten = Math.max(bytesWritten, readCounter() - bytesBefore);
-            write(0);
+            long formerBytes = bytesWritten;
+            bytesWritten = Math.max(formerBytes, readCounter() - bytesBefore);
+            write(Math.min(BLOCK.length, IDLE_TRIAL_BYTES + bytesWritten - formerBytes));
         }
     }
 
@@ -100,7 +108,7 @@ final class TrialWrites implements AutoCloseable {
         close();
         long ownBytes = Math.max(bytesWritten, readCounter() - bytesBefore);
         if (ownBytes < BLOCK.length) {
-            write(ownBytes);
+            write(ownBytes + LEAST_LAST_TRIAL_BYTES);
             return;
         }
         LARGE_TRIAL.lock();
@@ -111,19 +119,18 @@ final class TrialWrites implements AutoCloseable {
             // write.
             long tasksBytes = ownBytes * Runtime.getRuntime().availableProcessors();
             long bytes = Math.min(deletedBytes + ScratchDisk.LEAST_FREE_BYTES, tasksBytes);
-            write(Math.min(bytes, freeBytes - 2 * ScratchDisk.LEAST_FREE_BYTES));
+            write(BLOCK.length + Longs.constrainToRange(freeBytes - 2 * ScratchDisk.LEAST_FREE_BYTES, 0, bytes));
         } finally {
             LARGE_TRIAL.unlock();
         }
     }
 
-    /** Writes up to a block more than so many bytes. */
     private void write(long bytes) {
         Path file = folder.resolve("trial");
         try {
             try (OutputStream stream = new FileOutputStream(file.toFile())) {
-                for (long written = 0; written <= Math.max(0, bytes); written += BLOCK.length) {
-                    stream.write(BLOCK);
+                for (long left = bytes; left > 0; left -= BLOCK.length) {
+                    stream.write(BLOCK, 0, (int) Math.min(left, BLOCK.length));
                 }
             } finally {
                 Files.deleteIfExists(file);
