@@ -22,7 +22,7 @@ final class OutputCommand {
 
         @Override
         int run(Client client, Terminal terminal) {
-            ids.forEach(client::removeOutput);
+            client.removeOutput(ids.toArray(String[]::new));
             terminal.result(
                     Json.object("removed", Json.of(ids)),
                     ids.stream()

@@ -195,8 +195,7 @@ final class BoundJobs {
         return Outcome.of(sites.notary(), binding, request.send(sites, register, signer, deadline));
     }
 
-    /** The ID stays bound, and the receipt stays. */
-    void removeOutput(String id, Signer signer, Deadline deadline) {
+    void requireOutput(String id, Deadline deadline) {
         find(id, deadline);
         Register.Proof outcome = register.lookup(Names.OUTCOME + id, deadline)
                 .orElseThrow(() -> QuorateException.refused(
@@ -204,6 +203,10 @@ final class BoundJobs {
         if (!outcome.value().hasCommitted()) {
             throw QuorateException.refused("job " + id + " failed or was cancelled, so it has no output");
         }
+    }
+
+    /** The ID stays bound, and the receipt stays. */
+    void removeOutput(String id, Signer signer, Deadline deadline) {
         Request request = Request.newBuilder()
                 .setRemoveOutput(RemoveOutput.newBuilder().setJobId(id))
                 .build();
@@ -217,12 +220,15 @@ final class BoundJobs {
     }
 
     /** A site's word that the output was removed counts for nothing: it takes the register's proof. */
-    private void requireNotRemoved(String id, Duration patience) {
-        register.peek(Names.OUTPUT_REMOVAL + id, Patience.after(patience)).ifPresent(proof -> {
-            throw QuorateException.refused("the output of job " + id + " was removed by "
-                    + proof.value().getOutputRemoval().getSigner()
-                    + "; submit the job under another ID to compute it again");
-        });
+    private void requireNotRemoved(String id) {
+        register.lookupAtThoseUp(
+                        Names.OUTPUT_REMOVAL + id,
+                        Patience.after(sites.patience().answer()))
+                .ifPresent(proof -> {
+                    throw QuorateException.refused("the output of job " + id + " was removed by "
+                            + proof.value().getOutputRemoval().getSigner()
+                            + "; submit the job under another ID to compute it again");
+                });
     }
 
     Outcome get(String id, Path folder) {
@@ -239,7 +245,7 @@ final class BoundJobs {
                     "job " + id + " has no result: " + outcome.reason().orElseThrow());
         }
         // Only now, so that a slow connection does not use up the time for this look.
-        requireNotRemoved(id, sites.patience().grace().multipliedBy(3));
+        requireNotRemoved(id);
         Future<Decision> stableBinding = sites.meanwhile(() -> register.stableCopy(binding));
         Future<Decision> stableOutcome = sites.meanwhile(() -> register.stableCopy(proof));
         try (FolderLock unused = FolderLock.take(folder)) {
@@ -249,7 +255,7 @@ final class BoundJobs {
         } catch (IOException e) {
             throw QuorateException.refused("write to " + folder, e);
         } catch (QuorateException e) {
-            requireNotRemoved(id, sites.patience().report());
+            requireNotRemoved(id);
             throw e;
         }
         return outcome;

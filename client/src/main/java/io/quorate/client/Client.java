@@ -276,9 +276,24 @@ public final class Client implements AutoCloseable {
         return jobs.get(jobId(id), folder);
     }
 
-    /** Has every site delete a committed job's parts. The ID stays bound to its result, and the receipt stays valid. */
-    public void removeOutput(String id) {
-        jobs.removeOutput(jobId(id), signer, soon());
+    /**
+     * Has every site delete these committed jobs' parts. Each ID stays bound to its result, and the receipt stays valid. If
+     * any ID is refused, nothing is deleted.
+     */
+    public void removeOutput(String... ids) {
+        for (String id : ids) {
+            jobs.requireOutput(jobId(id), soon());
+        }
+        for (int done = 0; done < ids.length; done++) {
+            try {
+                jobs.removeOutput(ids[done], signer, soon());
+            } catch (QuorateException failure) {
+                throw done == 0
+                        ? failure
+                        : QuorateException.noAnswer("the outputs before that of job " + ids[done]
+                                + " are removed, but then " + failure.getMessage());
+            }
+        }
     }
 
     public SitesReport sites() {

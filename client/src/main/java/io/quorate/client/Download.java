@@ -1,5 +1,7 @@
 package io.quorate.client;
 
+import com.google.common.collect.Multiset;
+import com.google.common.collect.TreeMultiset;
 import io.grpc.Deadline;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -31,6 +33,12 @@ final class Download implements AutoCloseable {
     /** Ten minutes. A turn comes only when another download ends, but a liar may claim to be busy for ever. */
     private static final int PATIENCES_FOR_A_TURN = 40;
 
+    /**
+     * When a site breaks off, those that failed long ago may be back, so second tries begin again. That is allowed only so
+     * often, since a liar can break off for ever.
+     */
+    private static final int BREAKS_FOR_A_SITE = 3;
+
     /** How long a transfer runs before its speed is judged: 25 round trips of 80 ms. */
     private static final Duration TRIAL = Duration.ofSeconds(2);
 
@@ -47,6 +55,7 @@ final class Download implements AutoCloseable {
     private final Set<String> onTrial = new TreeSet<>();
 
     private final SortedMap<String, String> complaints = new TreeMap<>();
+    private final Multiset<String> breaks = TreeMultiset.create();
     private final Set<String> wrong = new TreeSet<>();
     private final Map<String, Deadline> retries = new HashMap<>();
     private final Semaphore ended = new Semaphore(0);
@@ -188,7 +197,7 @@ final class Download implements AutoCloseable {
 
     private void open(String site) throws IOException {
         Path temporary = target.resolveSibling(ResultFolder.TEMPORARY + site + "-" + target.getFileName());
-        Transfer transfer = new Transfer(temporary);
+        Transfer transfer = new Transfer(temporary, speeds);
         running.put(site, transfer);
         transfer.start(sites.get(site), wanted, sites.threads(), ended::release);
     }
@@ -208,6 +217,9 @@ final class Download implements AutoCloseable {
                     complaints.put(site, lie.words());
                 } else if (how instanceof Transfer.Broken broken) {
                     complaints.put(site, broken.words());
+                    if (end.isPresent() && over.hasReceivedData() && breaks.add(site, 1) < BREAKS_FOR_A_SITE) {
+                        lastStart = Patience.after(sites.patience().answer());
+                    }
                 } else if (how instanceof Transfer.TurnedAway busy) {
                     complaints.put(site, busy.words());
                     lastStart = Patience.after(sites.patience().answer()).minimum(lastTurn);

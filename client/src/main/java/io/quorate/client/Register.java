@@ -60,11 +60,20 @@ final class Register {
 
     /** A quick look, for a caller that is put right later. Empty proves nothing. */
     Optional<Proof> peek(String name, Deadline deadline) {
+        return look(name, any -> false, deadline);
+    }
+
+    /** As {@link #lookupOnce} while a quorum is up. Otherwise it goes by the sites that are, and does not fail. */
+    Optional<Proof> lookupAtThoseUp(String name, Deadline deadline) {
+        return look(name, Replies::allHeard, deadline);
+    }
+
+    private Optional<Proof> look(String name, Predicate<Replies<Optional<Proof>>> isEnough, Deadline deadline) {
         return recall(name).or(() -> {
             try (Canvass<Optional<Proof>> canvass = sites.canvass(site -> ask(site, name, Duration.ZERO))) {
                 int quorum = sites.federation().quorum();
                 return proofIn(canvass.await(
-                        so -> proofIn(so).isPresent() || so.answers().size() >= quorum, deadline));
+                        so -> proofIn(so).isPresent() || so.answers().size() >= quorum || isEnough.test(so), deadline));
             }
         });
     }

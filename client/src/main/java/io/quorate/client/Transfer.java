@@ -1,5 +1,6 @@
 package io.quorate.client;
 
+import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import io.grpc.Context;
 import io.grpc.StatusRuntimeException;
@@ -28,8 +29,8 @@ final class Transfer implements AutoCloseable {
     /** A tenth of what each of eight parallel downloads gets from one link of 200 Mbit/s. */
     private static final long BRISK_BYTES_PER_SECOND = 256 << 10;
 
-    /** Below this a site is trickling, and no longer a reason to keep waiting. */
-    private static final long HOPELESS_BYTES_PER_SECOND = 16 << 10;
+    /** A site's piece. Bytes on the wire count only this far ahead of the data, or a liar could send padding for ever. */
+    private static final long PIECE_BYTES = 256 << 10;
 
     /** The bytes that are wanted. A manifest's length is not known in advance, so this is only a bound. */
     record Wanted(DownloadRequest request, ByteString digest, long maxBytes, Supplier<MessageDigest> algorithm) {
@@ -53,12 +54,16 @@ final class Transfer implements AutoCloseable {
     private final Context.CancellableContext call = Context.ROOT.withCancellation();
     private final CompletableFuture<End> end = new CompletableFuture<>();
     private final long startNanos = System.nanoTime();
+    private final SiteSpeeds speeds;
     private final Path file;
     private final FileChannel out;
     private volatile long lastBytesNanos = startNanos;
     private volatile long receivedBytes;
+    private long wireBytes;
+    private long countedBytes;
 
-    Transfer(Path file) throws IOException {
+    Transfer(Path file, SiteSpeeds speeds) throws IOException {
+        this.speeds = speeds;
         this.file = file;
         this.out = FileChannel.open(file, StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE);
     }
@@ -90,6 +95,10 @@ final class Transfer implements AutoCloseable {
         return System.nanoTime() - startNanos >= time.toNanos();
     }
 
+    boolean hasReceivedData() {
+        return receivedBytes > 0;
+    }
+
     double bytesPerSecond() {
         return receivedBytes * 1e9 / Math.max(1, System.nanoTime() - startNanos);
     }
@@ -99,7 +108,7 @@ final class Transfer implements AutoCloseable {
     }
 
     boolean isHopeless(Duration slack) {
-        return !keepsUp(HOPELESS_BYTES_PER_SECOND, slack);
+        return speeds.isHopeless(slack) && !keepsUp(SiteSpeeds.HOPELESS_BYTES_PER_SECOND, slack);
     }
 
     @Override
@@ -115,11 +124,20 @@ final class Transfer implements AutoCloseable {
         return nowNanos - lastBytesNanos < slack.toNanos() && receivedBytes >= dueBytes;
     }
 
+    /** On a slow link that many transfers share, a whole piece can take minutes. */
+    private synchronized void count(long moreWireBytes) {
+        wireBytes += moreWireBytes;
+        long bytes = Longs.constrainToRange(wireBytes, receivedBytes, receivedBytes + PIECE_BYTES);
+        speeds.received(Math.max(0, bytes - countedBytes));
+        countedBytes = Math.max(countedBytes, bytes);
+    }
+
     private End receive(Site site, Wanted wanted) throws IOException {
         MessageDigest digest = wanted.algorithm().get();
         OutputStream sink = new DigestOutputStream(Channels.newOutputStream(out), digest);
         long length = 0;
-        Iterator<DownloadPiece> pieces = site.files().download(wanted.request());
+        Iterator<DownloadPiece> pieces =
+                site.files().withInterceptors(new WireMeter(this::count)).download(wanted.request());
         while (pieces.hasNext()) {
             ByteString data = pieces.next().getData();
             length += data.size();
@@ -130,6 +148,7 @@ final class Transfer implements AutoCloseable {
                 data.writeTo(sink);
                 receivedBytes = length;
                 lastBytesNanos = System.nanoTime();
+                count(0);
             }
         }
         if (!ByteString.copyFrom(digest.digest()).equals(wanted.digest())) {

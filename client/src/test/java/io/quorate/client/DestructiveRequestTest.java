@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.grpc.Status;
 import io.quorate.protocol.model.ClientRole;
+import io.quorate.protocol.model.Names;
 import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
@@ -29,6 +30,13 @@ class DestructiveRequestTest extends WithFakeSites {
 
         giveRole(ClientRole.SUBMIT);
         assertThat(federation.client().cancel("job").state()).isEqualTo(JobState.CANCELLED);
+    }
+
+    @Test
+    void noOutputIsRemovedIfOneOfSeveralIdsIsRefused() {
+        federation.commit("job", "x", "y");
+        assertFails(REFUSED, "there is no job typo", () -> federation.client().removeOutput("job", "typo"));
+        assertThat(federation.register).doesNotContainKey(Names.OUTPUT_REMOVAL + "job");
     }
 
     @Test

@@ -79,6 +79,15 @@ class SilenceTest extends WithFakeSites {
     }
 
     @Test
+    void distantSitesDoNotMakeGetMissARemoval() {
+        federation.commit("job", "x", "y");
+        federation.client().get("job", folder.resolve("result"));
+        federation.client().removeOutput("job");
+        slowDownLookups();
+        assertFails(REFUSED, "was removed", () -> federation.client(QUICK_LOOKS).get("job", folder.resolve("result")));
+    }
+
+    @Test
     void tooFewSitesCannotCallAResultCurrent() {
         commitWithCorrections(1);
         List.of("a", "b", "c").forEach(site -> federation.site(site).dark = true);

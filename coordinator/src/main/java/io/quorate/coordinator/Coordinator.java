@@ -36,6 +36,7 @@ import java.security.SecureRandom;
 import java.time.Duration;
 import java.time.InstantSource;
 import java.util.List;
+import java.util.Optional;
 import java.util.ServiceLoader;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
@@ -47,6 +48,7 @@ import org.slf4j.LoggerFactory;
 /** Joins a site's core to its journal, peers, clients, engine and store. It decides nothing. */
 final class Coordinator implements Shell {
     private static final Logger LOG = LoggerFactory.getLogger(Coordinator.class);
+    private static final Upgrade UPGRADE = new Upgrade(Versions.PROTOCOL);
 
     private final PrometheusMeterRegistry metrics = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
     private final Executor handlers = Executors.newCachedThreadPool(daemons("handler-%d"));
@@ -144,7 +146,7 @@ final class Coordinator implements Shell {
         for (CoordinatorHook hook : hooks) {
             hook.beforeJournalWrite();
         }
-        List<Effects.JournalChange> dated = chronicle.withDates(changes);
+        List<Effects.JournalChange> dated = chronicle.withDates(UPGRADE.withVersions(changes));
         journal.commit(dated);
         chronicle.saved(dated);
     }
@@ -184,6 +186,10 @@ final class Coordinator implements Shell {
         if (recovered.entries().isEmpty()) {
             LOG.warn("the journal is empty, so this site catches up as one that lost its disk."
                     + " (The sites of a new federation are prepared with `quorate site init`.)");
+        }
+        Optional<String> objection = UPGRADE.objectionTo(journal.reader());
+        if (objection.isPresent()) {
+            throw new ConfigurationException(objection.get());
         }
         recovered = carryOverKeys(context, recovered);
         SiteCore core = new Site(context, site.queue(), Custody.RECENT_JOBS, recovered, CoreLoop.nowMillis());

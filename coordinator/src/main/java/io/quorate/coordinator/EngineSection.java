@@ -121,7 +121,7 @@ final class EngineSection {
         // A job's failure is voted on, so its stack trace must not depend on what the JIT has compiled.
         List<String> arguments = new ArrayList<>(List.of("-Dfile.encoding=UTF-8", "-XX:-OmitStackTraceInFastThrow"));
         // Differing arguments keep a coordinator from adopting another release's engine.
-        arguments.add("-Dquorate.release=" + Versions.release());
+        arguments.add("-Dquorate.release=" + Versions.release() + "/" + Versions.PROTOCOL);
         // The JVM refuses to start with two collectors.
         if (options.stream().noneMatch(option -> option.matches("-XX:\\+Use\\w+GC"))) {
             arguments.add("-XX:+UseParallelGC");

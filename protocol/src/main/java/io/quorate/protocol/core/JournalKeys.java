@@ -13,13 +13,16 @@ public final class JournalKeys {
     /** Followed by one of the register's names. The shell writes these, since the core knows no date. */
     public static final String DATES = "shell/date/";
 
+    /** Followed by a job's ID. The shell writes the protocol's version under which this site learned of the job. */
+    public static final String PROTOCOLS = "shell/protocol/";
+
     /** All that people are told of a job that has ended. */
     public static final String HISTORY = "history/";
 
     /** Followed by a job's ID. The value is a Ledger. */
     public static final String LEDGERS = "custody/ledger/";
 
-    private static final List<String> ARCHIVED = List.of(DECISIONS, DATES, HISTORY, LEDGERS);
+    private static final List<String> ARCHIVED = List.of(DECISIONS, DATES, PROTOCOLS, HISTORY, LEDGERS);
 
     private JournalKeys() {}
 

@@ -9,6 +9,7 @@ import io.quorate.protocol.core.Effects;
 import io.quorate.protocol.core.JournalKeys;
 import io.quorate.protocol.core.Recovered;
 import io.quorate.protocol.evidence.Decisions;
+import io.quorate.protocol.model.Digests;
 import io.quorate.protocol.model.Federation;
 import io.quorate.protocol.model.Hasher;
 import io.quorate.protocol.model.Names;
@@ -70,7 +71,9 @@ public final class KeyChange {
         for (String name : archive.synced().keysUnder(JournalKeys.DECISIONS)) {
             Decision decision = archive.read(JournalKeys.DECISIONS + name, Decision.parser())
                     .orElseThrow();
-            if (Decisions.open(notary, decision).isEmpty()) {
+            // Even if its proof needs no former key, the value may: an outcome holds the sites' statements.
+            if (!notary.federation().retired().decided().contains(Digests.sha256(decision.getProposal()))
+                    || Decisions.open(notary, decision).isEmpty()) {
                 return Optional.of("the federation's file does not list the decision on " + name);
             }
             if (name.startsWith(Names.JOB)

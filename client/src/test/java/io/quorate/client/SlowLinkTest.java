@@ -1,0 +1,72 @@
+package io.quorate.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.util.concurrent.RateLimiter;
+import com.google.common.util.concurrent.Uninterruptibles;
+import io.grpc.Status;
+import io.grpc.stub.ServerCallStreamObserver;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+/** A download may take far longer than a client waits for an answer. */
+@Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class SlowLinkTest extends WithFakeSites {
+    private static final int PIECE_BYTES = 1024;
+
+    private static final Patience PATIENCE =
+            new Patience(Duration.ofSeconds(4), AMPLE, Duration.ofMillis(100), Duration.ofSeconds(1));
+
+    @Test
+    void partsThatShareASlowLinkAreNotTakenForStalled() {
+        federation.client().submit(request("wide").partitions(8), AMPLE);
+        federation.commit(
+                "wide",
+                IntStream.range(0, 8)
+                        .mapToObj(part -> Integer.toString(part).repeat(64 * PIECE_BYTES))
+                        .toArray(String[]::new));
+        RateLimiter link = RateLimiter.create(80);
+        for (FakeSite site : federation.sites.values()) {
+            site.download = (bytes, out) -> {
+                ServerCallStreamObserver<?> call = (ServerCallStreamObserver<?>) out;
+                for (int offset = 0; offset < bytes.size() && !call.isCancelled(); offset += PIECE_BYTES) {
+                    link.acquire();
+                    out.onNext(FakeSite.piece(bytes.substring(offset, offset + PIECE_BYTES)));
+                }
+                out.onCompleted();
+            };
+        }
+        federation.client(PATIENCE).get("wide", folder.resolve("result"));
+        assertThat(folder.resolve("result").resolve(ResultFolder.partName(7))).hasSize(64 * PIECE_BYTES);
+    }
+
+    @Test
+    void aHolderThatHasRestartedIsAskedAgainWhenTheOtherGoesDown() {
+        federation.commit("job", "x".repeat(8 << 20), "");
+        List.of("c", "d").forEach(site -> federation.site(site).parts.clear());
+        AtomicBoolean restarted = new AtomicBoolean();
+        federation.site("a").download = (bytes, out) -> {
+            if (restarted.get()) {
+                IntStream.range(0, 128)
+                        .forEach(piece -> out.onNext(FakeSite.piece(bytes.substring(piece << 16, (piece + 1) << 16))));
+                out.onCompleted();
+            } else {
+                out.onError(Status.UNAVAILABLE.asException());
+            }
+        };
+        federation.site("b").download = (bytes, out) -> {
+            for (int piece = 0; piece < 60 && !restarted.get(); piece++) {
+                out.onNext(FakeSite.piece(bytes.substring(piece << 16, (piece + 1) << 16)));
+                Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(100));
+            }
+            restarted.set(true);
+            out.onError(Status.UNAVAILABLE.asException());
+        };
+        federation.client(PATIENCE).get("job", folder.resolve("result"));
+        assertThat(folder.resolve("result").resolve(ResultFolder.partName(0))).hasSize(8 << 20);
+    }
+}
