@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.Collectors;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.BlockLocation;
 import org.apache.hadoop.fs.ChecksumException;
@@ -45,6 +46,10 @@ final class HadoopVolume implements Volume {
         // By default it sleeps 400 ms first. Twelve doublings of 5 ms are as patient in all as five of that.
         configuration.setInt("dfs.client.block.write.locateFollowingBlock.initial.delay.ms", 5);
         configuration.setInt("dfs.client.block.write.locateFollowingBlock.retries", 12);
+        // Deleting many objects in one request saves requests, by how much was not measured. It is off since some
+        // servers
+        // refuse it, and nothing is then deleted. Turn it on for Amazon's. See journal/s3-deleted-nothing.md.
+        configuration.setBoolean("fs.s3a.multiobjectdelete.enable", false);
         settings.forEach(configuration::set);
         // An instance of its own: Hadoop's shared ones are closed by whoever closes first.
         this.fileSystem = FileSystem.newInstance(base, configuration);
@@ -150,6 +155,10 @@ final class HadoopVolume implements Volume {
         try {
             if (fileSystem.getFileStatus(resolve(folder)).isDirectory()) {
                 list(resolve(folder), "", isEscaped(folder + "/"), isDelivery, limit, found);
+                if (isDelivery && !isEscaped(folder + "/") && !(fileSystem instanceof DistributedFileSystem)) {
+                    new UnreachableObjects(fileSystem, resolve(folder))
+                            .refuse(found.stream().map(StoredFile::path).collect(Collectors.toSet()));
+                }
             }
         } catch (FileNotFoundException vanished) {
             // A delivery that changed halfway through the listing must not pass for the files before that point.

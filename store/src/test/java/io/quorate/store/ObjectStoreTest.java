@@ -1,0 +1,82 @@
+package io.quorate.store;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Files;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.apache.hadoop.fs.FileStatus;
+import org.apache.hadoop.fs.LocatedFileStatus;
+import org.apache.hadoop.fs.Path;
+import org.apache.hadoop.fs.RawLocalFileSystem;
+import org.apache.hadoop.fs.RemoteIterator;
+import org.apache.hadoop.util.functional.RemoteIterators;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class ObjectStoreTest {
+    /** As S3A on a server without bulk deletion. It has one real object, and one whose key only the flat listing shows. */
+    public static final class Bucket extends RawLocalFileSystem {
+        @Override
+        public URI getUri() {
+            return URI.create("bucket:///");
+        }
+
+        @Override
+        public RemoteIterator<LocatedFileStatus> listFiles(Path folder, boolean recursive) throws IOException {
+            List<LocatedFileStatus> objects = new ArrayList<>();
+            for (String key : List.of("bank/a.csv", getConf().get("odd.key"))) {
+                objects.add(
+                        new LocatedFileStatus(new FileStatus(1, false, 1, 1, 0, new Path(folder + "/" + key)), null));
+            }
+            return RemoteIterators.remoteIteratorFromIterable(objects);
+        }
+
+        @Override
+        public boolean delete(Path path, boolean recursive) throws IOException {
+            if (getConf().getBoolean("fs.s3a.multiobjectdelete.enable", true)) {
+                throw new IOException("501 Not Implemented");
+            }
+            return super.delete(path, recursive);
+        }
+    }
+
+    @TempDir
+    java.nio.file.Path folder;
+
+    @BeforeEach
+    void deliver() throws IOException {
+        Files.writeString(Files.createDirectories(folder.resolve("night/bank")).resolve("a.csv"), "a");
+        Files.writeString(folder.resolve("beside.csv"), "b");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"other//b.csv", "./other/b.csv", "bank//a.csv", "../beside.csv"})
+    void aDeliveredObjectWhoseKeyIsNoPathIsRefused(String key) throws IOException {
+        try (HadoopVolume volume = open(key)) {
+            assertThatThrownBy(() -> volume.listWithoutGaps("night", new FileListLimit("night", Long.MAX_VALUE)))
+                    .isInstanceOf(IllegalArgumentException.class)
+                    .hasMessageContaining(".csv cannot be read");
+        }
+    }
+
+    @Test
+    void aFolderIsDeletedWithoutBulkDeletion() throws IOException {
+        try (HadoopVolume volume = open("unused")) {
+            volume.delete("night");
+        }
+        assertThat(folder.resolve("night")).doesNotExist();
+    }
+
+    private HadoopVolume open(String oddKey) throws IOException {
+        return new HadoopVolume(
+                URI.create("bucket://" + folder), Map.of("fs.bucket.impl", Bucket.class.getName(), "odd.key", oddKey));
+    }
+}
