@@ -104,7 +104,13 @@ final class Download implements AutoCloseable {
         for (String site : order.subList(0, atOnce)) {
             start(site);
         }
+        Duration answer = sites.patience().answer();
+        Deadline nextSignOfLife = Patience.after(answer);
         while (!collect()) {
+            if (nextSignOfLife.isExpired()) {
+                running.keySet().forEach(site -> sites.get(site).showLife(answer));
+                nextSignOfLife = Patience.after(answer);
+            }
             if (deadline.filter(Deadline::isExpired).isPresent()) {
                 running.keySet().forEach(site -> complaints.putIfAbsent(site, "had not sent all of it at the timeout"));
                 throw failure(subject, order.size());

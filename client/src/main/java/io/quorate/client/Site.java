@@ -4,6 +4,7 @@ import io.grpc.ManagedChannel;
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
 import io.quorate.protocol.evidence.Limits;
+import io.quorate.transport.wire.BlobDigests;
 import io.quorate.transport.wire.ClientServiceGrpc;
 import io.quorate.transport.wire.FileServiceGrpc;
 import java.time.Duration;
@@ -28,6 +29,16 @@ record Site(String name, ManagedChannel channel, Patience patience) {
     /** Transfers take as long as their size demands, so the caller must cancel one that stalls. */
     FileServiceGrpc.FileServiceBlockingStub files() {
         return FileServiceGrpc.newBlockingStub(channel);
+    }
+
+    /**
+     * Returns at once. A site hangs up on a client that it has not heard for a minute, unless a ping comes back. On a slow
+     * link that ping waits behind megabytes of a download.
+     */
+    void showLife(Duration patience) {
+        var unused = FileServiceGrpc.newFutureStub(channel)
+                .withDeadline(Patience.after(patience))
+                .missingBlobs(BlobDigests.getDefaultInstance());
     }
 
     /** Ends an errand with something that the site did wrong, or cannot do yet. It will be asked again. */

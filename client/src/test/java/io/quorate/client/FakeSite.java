@@ -66,6 +66,7 @@ final class FakeSite {
     final List<String> received = new CopyOnWriteArrayList<>();
     final AtomicInteger uploads = new AtomicInteger();
     final AtomicInteger hashings = new AtomicInteger();
+    final AtomicInteger blobQuestions = new AtomicInteger();
     final AtomicInteger offers = new AtomicInteger();
 
     /** It takes calls and never answers. */
@@ -209,6 +210,7 @@ final class FakeSite {
     private final class Transfers extends FileServiceGrpc.FileServiceImplBase {
         @Override
         public void missingBlobs(BlobDigests request, StreamObserver<BlobDigests> out) {
+            blobQuestions.incrementAndGet();
             List<ByteString> missing = request.getDigestsList().stream()
                     .filter(each -> !blobs.containsKey(each))
                     .toList();

@@ -45,6 +45,23 @@ class SlowLinkTest extends WithFakeSites {
     }
 
     @Test
+    void aSiteHearsFromItsClientDuringALongDownload() {
+        federation.commit("job", "x".repeat(200 << 16), "");
+        federation.site("b").parts.clear();
+        FakeSite holder = federation.site("a");
+        holder.blobQuestions.set(0);
+        holder.download = (bytes, out) -> {
+            for (int piece = 0; piece < 200; piece++) {
+                out.onNext(FakeSite.piece(bytes.substring(piece << 16, (piece + 1) << 16)));
+                Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(holder.blobQuestions.get() == 0 ? 100 : 0));
+            }
+            out.onCompleted();
+        };
+        federation.client(PATIENCE).get("job", folder.resolve("result"));
+        assertThat(holder.blobQuestions).hasPositiveValue();
+    }
+
+    @Test
     void aHolderThatHasRestartedIsAskedAgainWhenTheOtherGoesDown() {
         federation.commit("job", "x".repeat(8 << 20), "");
         List.of("c", "d").forEach(site -> federation.site(site).parts.clear());
