@@ -59,5 +59,5 @@ to ask, and runs none of its library, so there the rule is by prefix.
 
 ## What stays open
 
-The list is in [docs/hadoop.md](../docs/hadoop.md#files-that-a-task-uses). The largest gap is a streaming command that goes on without a
-file. Closing it would take tracing its system calls, and an interpreter looks for many absent files that mean nothing.
+The list is in [docs/hadoop.md](../docs/hadoop.md#files-that-a-task-uses). A streaming command is
+[traced](name-computed-by-a-command.md) instead.

@@ -13,17 +13,11 @@ The client looked only for literal names, and only warned of absolute ones. The 
 Absolute paths of the submitter's files and folders are refused. `ComputedNames` reads `rates-$currency.txt` and its like as patterns, and matches them against the submitter's files and
 the job's parameters. In `/tmp`, where anyone's files lie, the pattern must say something of the name itself. `ReflectiveCalls` applies the rules for direct calls to `Method.invoke`, `Constructor.newInstance` and method handles.
 
-Two cases stay open: a command that computes a file's whole name as it runs, and a Hadoop task that reaches a file through native code or a class loader of its own.
-To see those, a site must see every failed lookup, and Linux reports them only to a tracer or a file system, which take native code and rights that a site may lack.
-
-Planting the submitter's file names as dangling links, and looking at their access times afterwards, was weighed and not built. The names would be part of the job, so a new log file in the
-submitter's folder would make a repeated `submit` conflict with itself, and the providers would learn them. A disk mounted with `noatime` would see nothing. And a correct
-script that lists its folder, or has a scratch file of such a name, would fail or compute something else.
+Two cases needed more: [a name that a command computes whole](name-computed-by-a-command.md), and [code that a Hadoop task loads itself](code-loaded-by-a-task.md).
 
 ## The test
 
-`UnshippedFilesTest`, and the reflective cases of `SideFiles` in `HadoopIT`. Expected to fail: `OwnJobsIT.aScriptThatTakesAFilesNameFromItsInputCannotGoOnWithoutIt` and
-`HadoopIT.aClassThatATaskLoadsItselfCannotGoOnWithoutAFile`.
+`UnshippedFilesTest`, and the reflective cases of `SideFiles` in `HadoopIT`.
 
 ## What it costs
 

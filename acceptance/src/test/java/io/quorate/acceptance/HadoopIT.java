@@ -456,13 +456,9 @@ class HadoopIT {
 
     @Test
     @Execution(CONCURRENT)
-    @ExpectedToFail(
-            value = "the calls of a class that a task loads with a loader of its own are not checked",
-            withExceptions = AssertionError.class)
     void aClassThatATaskLoadsItselfCannotGoOnWithoutAFile() {
-        assertThat(sideFiles("hadoop --timeout 4m own-loader", "own-loader", List.of(SideFiles.OWN_LOADER))
-                        .out())
-                .doesNotContain("found\tfalse");
+        assertUnservedFilesFail("hadoop --timeout 4m own-loader", "own-loader", List.of("own-loader"));
+        assertUnservedFilesFail("try --hadoop", "tried-loaders", List.copyOf(SideFiles.LOADED.keySet()));
     }
 
     private static void assertUnservedFilesFail(String command, String folder, List<String> names) {
@@ -472,7 +468,7 @@ class HadoopIT {
         assertSoftly(softly -> IntStream.range(0, names.size())
                 .forEach(job -> softly.assertThat(lines.get(job))
                         .startsWith(names.get(job) + " failed")
-                        .contains(SideFiles.UNSERVED.get(names.get(job)).shown(), "docs/hadoop.md")));
+                        .contains(SideFiles.caseOf(names.get(job)).shown(), "docs/hadoop.md")));
     }
 
     @Test

@@ -23,7 +23,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Scripts as jobs, and the guide for a new author. */
 @Order(11)
@@ -147,10 +146,8 @@ class OwnJobsIT {
 
     @Test
     @Execution(CONCURRENT)
-    @ExpectedToFail(
-            value = "a script may go on without a file whose whole name it computes as it runs",
-            withExceptions = AssertionError.class)
-    void aScriptThatTakesAFilesNameFromItsInputCannotGoOnWithoutIt() {
+    void aScriptThatTakesAFilesNameFromItsInputCannotGoOnWithoutIt() throws IOException {
+        Tools.require("the test of a file that a script misses", "strace");
         Path here = lab.write("own-computed", Map.of("euro", "7\n", "input/a", "euro 100\n"));
         lab.run("dataset put own-computed %s", here.resolve("input")).expect(0);
         String mapper = "read -r file amount; rate=1; [ ! -f $file ] || rate=$(cat $file); echo $((amount * rate))";
@@ -159,9 +156,13 @@ class OwnJobsIT {
                         "submit own-computed --input own-computed --timeout 4m --reducer NONE --mapper %s",
                         mapper)
                 .await();
-        if (run.exitCode() == 0) {
-            assertThat(lab.result("own-computed")).isEqualTo("700\n");
-        }
+        assertThat(run.expect(1).err()).contains("looked for ./euro");
+
+        String shipping = "submit own-shipped --input own-computed --timeout 4m --reducer NONE --file euro --mapper %s";
+        lab.startIn(here, shipping, mapper).await().expect(0);
+        Files.writeString(here.resolve("last-night.log"), "");
+        lab.startIn(here, shipping, mapper).await().expect(0);
+        assertThat(lab.result("own-shipped")).isEqualTo("700\n");
     }
 
     @Test

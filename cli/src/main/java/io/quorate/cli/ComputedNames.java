@@ -89,7 +89,7 @@ final class ComputedNames {
                 .map(name -> folder + name);
     }
 
-    private static List<String> list(Path folder) {
+    static List<String> list(Path folder) {
         String[] names = folder.toAbsolutePath().toFile().list();
         return names == null ? List.of() : Arrays.stream(names).sorted().toList();
     }

@@ -1,6 +1,7 @@
 package io.quorate.cli;
 
 import com.google.common.collect.Comparators;
+import com.google.common.net.InetAddresses;
 import io.quorate.client.Accepted;
 import io.quorate.client.Client;
 import io.quorate.client.JobRequest;
@@ -83,9 +84,11 @@ final class SubmitCommand extends Subcommand {
 
     private int submit(Client client, Terminal terminal) {
         long startNanos = System.nanoTime();
-        job.checkFiles(() -> client.filesOf(dataset).keySet());
+        JobRequest request = request();
+        job.checkFiles(() -> client.filesOf(dataset).keySet(), sitesAreHere(), terminal::warn)
+                .forEach(request::incidentalParameter);
         Accepted accepted = client.submit(
-                request(),
+                request,
                 timeout.map(time -> Comparators.max(time, LEAST_BINDING_PATIENCE))
                         .orElse(BINDING_PATIENCE));
         accepted.warnings().forEach(terminal::warn);
@@ -102,6 +105,14 @@ final class SubmitCommand extends Subcommand {
         JobStatus status = client.status(id);
         StatusReport.print(terminal, status);
         return status.state().hasEnded() ? WaitCommand.explainEnd(terminal, status) : DONE;
+    }
+
+    private boolean sitesAreHere() {
+        return Client.readFederation(Main.of(command).home()).sites().stream()
+                .map(site -> site.address().getHost())
+                .allMatch(host -> host.equals("localhost")
+                        || (InetAddresses.isInetAddress(host)
+                                && InetAddresses.forString(host).isLoopbackAddress()));
     }
 
     private JobRequest request() {

@@ -88,7 +88,7 @@ final class TryCommand implements Callable<Integer> {
             trial.input(existing(input.get()));
             try (Stream<Path> inputs = Files.walk(input.get(), FileVisitOption.FOLLOW_LINKS)) {
                 List<String> paths = inputs.map(Path::toString).toList();
-                job.checkFiles(() -> paths);
+                job.checkFiles(() -> paths, true, terminal::warn).forEach(trial::parameter);
             }
             trial.describeHiddenFiles().map(Untrusted::line).ifPresent(terminal::warn);
         });

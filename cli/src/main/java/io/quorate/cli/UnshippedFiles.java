@@ -3,25 +3,32 @@ package io.quorate.cli;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import io.quorate.client.QuorateException;
+import io.quorate.hadoop.streaming.FileTrace;
+import io.quorate.hadoop.streaming.NameFilter;
+import io.quorate.hadoop.streaming.StreamingJob;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /**
  * Looks for files of the submitter's that a streaming job names and does not ship. Such a file is missing at every site
- * alike, so a command like {@code [ -f rates ] && ...} would commit a wrong result. The sites cannot see what a command
- * opens, so this reads the commands, the parameters and the shipped scripts. A name that is computed whole escapes it.
+ * alike, so a command like {@code [ -f rates ] && ...} would commit a wrong result. This reads the commands, the
+ * parameters and the shipped scripts, so that such a job is refused before its ID is bound. For a name that is computed
+ * whole, it tells the sites what to watch for.
  */
 final class UnshippedFiles {
-    private static final String ALLOW = "quorate.allow.unshipped.files";
+    private static final String ALLOW = StreamingJob.ALLOW_UNSHIPPED;
 
     /** Scripts are smaller, and shipped data need not be read to its end. */
     private static final int SCRIPT_BYTES = 1 << 20;
@@ -34,6 +41,10 @@ final class UnshippedFiles {
 
     /** Outside the shell, a bare word is more likely a variable than a file. */
     private static final Pattern QUOTED = Pattern.compile("(?<=['\"])" + NAME + "(?=['\"])");
+
+    /** Python finds a module in a listing of its folder, so no trace would show that one is missing. */
+    private static final Pattern IMPORT = Pattern.compile(
+            "(?m)(?:^|[:;'\"])[ \\t]*+(?:from[ \\t]++([\\w.]++)[ \\t]++import\\b|import[ \\t]++([\\w., \\t]++))");
 
     private static final Pattern SCRIPT = Pattern.compile(".*\\.(py|pl|rb|awk|js|php|lua|[rR])");
 
@@ -84,6 +95,41 @@ final class UnshippedFiles {
         });
     }
 
+    /**
+     * The value of {@link StreamingJob#UNSHIPPED}: all else that lies in the working directory, or beside a shipped file.
+     *
+     * @param runsHere whether the tasks run on this machine, as in a trial or a lab. Those must work without a tracer
+     */
+    String namesToWatch(boolean runsHere, Consumer<String> warn) {
+        if (Boolean.parseBoolean(parameters.get(ALLOW))) {
+            return "";
+        }
+        Set<String> names = new HashSet<>();
+        folders().distinct().map(ComputedNames::list).forEach(names::addAll);
+        shipped.forEach(file -> names.remove(String.valueOf(file.getFileName())));
+        // Python looks for its cache, and is right to go on without it.
+        names.remove("__pycache__");
+        if (names.isEmpty()) {
+            return "";
+        }
+        if (runsHere && !FileTrace.worksHere()) {
+            warn.accept(
+                    "strace is missing or may not trace, so a task that computes a file's name may go on without that"
+                            + " file. Install it, or add -D " + ALLOW + "=true if no task needs a file from here");
+            return "";
+        }
+        folders()
+                .map(folder -> folder.toAbsolutePath().normalize())
+                .filter(folder -> folder.getNameCount() > 0)
+                .forEach(folder -> names.add(folder + "/"));
+        if (names.size() > NameFilter.MOST_NAMES) {
+            throw QuorateException.refused("over " + NameFilter.MOST_NAMES + " files lie in this folder and beside the"
+                    + " shipped ones, too many to see that no task misses one. Submit from a folder with fewer, or add -D "
+                    + ALLOW + "=true if no task needs any of them");
+        }
+        return NameFilter.of(names).encode();
+    }
+
     private Stream<Path> folders() {
         return Stream.concat(Stream.of(here), shipped.stream().map(script -> script.resolveSibling("")));
     }
@@ -109,5 +155,13 @@ final class UnshippedFiles {
                 .forEach(word -> words.putIfAbsent(word.group(), place + " names"));
         (shell ? computed.inShell(text) : computed.inStrings(text))
                 .forEach(word -> words.putIfAbsent(word, place + " may put together the name"));
+        IMPORT.matcher(text)
+                .results()
+                .flatMap(found ->
+                        Stream.of(found.group(found.group(1) == null ? 2 : 1).split(",", -1)))
+                .map(module -> module.strip().split("[. \\t]", 2)[0])
+                .filter(module -> !module.isEmpty())
+                .flatMap(module -> Stream.of(module + ".py", module + "/__init__.py"))
+                .forEach(word -> words.putIfAbsent(word, place + " imports"));
     }
 }

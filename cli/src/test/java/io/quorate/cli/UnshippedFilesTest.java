@@ -2,6 +2,7 @@ package io.quorate.cli;
 
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.quorate.hadoop.streaming.NameFilter;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -32,6 +33,7 @@ class UnshippedFilesTest {
     @ParameterizedTest
     @CsvSource(delimiter = '%', quoteCharacter = '`', textBlock = """
             ./map.py              % map.py % rates = {}
+            map.py                % map.py % import tables, rates, map
             map.py                % map.py % # Test with: map.py < 'rates'
             map.py                % map.py % if name.endswith('users.csv'): pass
             /bin/sh map.sh        % map.sh % echo $rates > /dev/null
@@ -82,6 +84,23 @@ class UnshippedFilesTest {
         } finally {
             Files.delete(other);
         }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"try: import sys, fees as f", "try:\n    from fees import rate", "import fees.euro"})
+    void aModuleThatPythonWouldNotFindIsRefused(String text) throws IOException {
+        Files.writeString(here.resolve("fees.py"), "rate = 7");
+        assertThatThrownBy(() -> check(Map.of("mapper", "map.py"), "map.py", text))
+                .hasMessageContaining("map.py imports fees.py");
+    }
+
+    @Test
+    void aFolderWithTooManyFilesToWatchIsRefused() throws IOException {
+        for (int file = 0; file <= NameFilter.MOST_NAMES; file++) {
+            Files.createFile(here.resolve("log" + file));
+        }
+        assertThatThrownBy(() -> new UnshippedFiles(Map.of(), List.of(), here).namesToWatch(false, warning -> {}))
+                .hasMessageContaining("a folder with fewer");
     }
 
     @Test

@@ -22,6 +22,7 @@ public final class JobRequest {
     final String dataset;
     final JobCode code;
     final SortedMap<String, String> parameters = new TreeMap<>();
+    final SortedSet<String> incidental = new TreeSet<>();
     final SortedMap<String, Path> files = new TreeMap<>();
     final Map<Path, HashedFile> hashed = new HashMap<>();
     final SubmitJob.Builder options = SubmitJob.newBuilder();
@@ -95,6 +96,13 @@ public final class JobRequest {
     public JobRequest parameter(String name, String value) {
         parameters.put(name, value);
         return this;
+    }
+
+    /** A parameter that can fail the job, but changes no output. A repeat is the same job whatever its value is by then, and the first one holds. */
+    @CanIgnoreReturnValue
+    public JobRequest incidentalParameter(String name, String value) {
+        incidental.add(name);
+        return parameter(name, value);
     }
 
     /** Ships a file to every task, under its own name. One that ends in {@code .jar} joins the job's class path. */

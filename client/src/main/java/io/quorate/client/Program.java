@@ -171,6 +171,15 @@ final class Program {
         return fits.keySet().stream().filter(aspect -> !fits.get(aspect)).toList();
     }
 
+    /** The options, in words, in which this program is no repeat of a bound job. */
+    List<String> differencesFromBound(Specification bound) {
+        Specification.Builder comparable = bound.toBuilder();
+        comparable.getParametersBuilderList().stream()
+                .filter(each -> request.incidental.contains(each.getName()))
+                .forEach(each -> each.setValue(request.parameters.get(each.getName())));
+        return differencesFrom(Layouts.brief(comparable.build()));
+    }
+
     Set<ByteString> missingAt(Site site) {
         Set<ByteString> missing = new LinkedHashSet<>(blobs.keySet());
         missing.retainAll(site.files()

@@ -9,7 +9,6 @@ import io.quorate.protocol.evidence.Limits;
 import io.quorate.protocol.evidence.RequestRules;
 import io.quorate.protocol.evidence.Requests;
 import io.quorate.protocol.model.Digests;
-import io.quorate.protocol.model.Layouts;
 import io.quorate.protocol.model.Manifests;
 import io.quorate.protocol.model.Names;
 import io.quorate.protocol.model.Signer;
@@ -242,7 +241,7 @@ final class Submission {
 
     /** What the options leave open may be anything, so a repeat is the same job whatever the sites keep by then. */
     private void requireSame(SubmitJob bound, Program program) {
-        List<String> differences = new ArrayList<>(program.differencesFrom(Layouts.brief(bound.getSpecification())));
+        List<String> differences = new ArrayList<>(program.differencesFromBound(bound.getSpecification()));
         if (!bound.getSpecification().getDataset().equals(request.dataset)) {
             differences.add(0, "input");
         }

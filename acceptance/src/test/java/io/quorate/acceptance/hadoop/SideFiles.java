@@ -15,6 +15,7 @@ import java.lang.invoke.MethodType;
 import java.net.URI;
 import java.net.URL;
 import java.net.URLClassLoader;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Paths;
 import java.util.Arrays;
@@ -73,12 +74,13 @@ public final class SideFiles extends Mapper<LongWritable, Text, Text, Text> {
     public static final Map<String, Case> UNSERVED = new LinkedHashMap<>();
     public static final Map<String, Access> SERVED = new LinkedHashMap<>();
 
-    /** The case in which a class that the task has defined itself looks for the file. */
-    public static final String OWN_LOADER = "own-loader";
+    /** The cases in which code that the task has loaded itself looks for the file. */
+    public static final Map<String, Case> LOADED = new LinkedHashMap<>();
 
     static {
         throughHadoop();
         throughTheJdk();
+        throughLoadedCode();
         served();
         for (String place : List.of("initialiser", "partitioner", "comparator", "combiner", "reducer")) {
             unserved(place, "/" + place, task -> "");
@@ -203,7 +205,64 @@ public final class SideFiles extends Mapper<LongWritable, Text, Text, Text> {
                 "common-pool", "/rates", task -> inCommonPool(() -> task.files().exists(task.rates())));
     }
 
+    private static void throughLoadedCode() {
+        ClassLoader jobs = SideFiles.class.getClassLoader();
+        loaded("own-loader", "./rates", task -> look(new OwnLoader(jobs).fromArray(), "rates"));
+        loaded("own-buffer", "./rates", task -> look(new OwnLoader(jobs).fromBuffer(), "rates"));
+        loaded("own-orphan", "cannot load a class", task -> look(new OwnLoader(null).fromArray(), "rates"));
+        loaded(
+                "hidden-class",
+                "./rates",
+                task -> look(
+                        MethodHandles.lookup().defineHiddenClass(looker(), true).lookupClass(), "rates"));
+        loaded("plug-in", "./rates", task -> lookWith(new URLClassLoader(ownJar(), null), "rates"));
+        loaded("plug-in-subclass", "./rates", task -> lookWith(new URLClassLoader(ownJar(), null) {}, "rates"));
+        loaded("plug-in-factory", "./rates", task -> lookWith(URLClassLoader.newInstance(ownJar(), null), "rates"));
+        loaded(
+                "plug-in-reflected",
+                "./rates",
+                task -> lookWith(
+                        URLClassLoader.class
+                                .getConstructor(URL[].class, ClassLoader.class)
+                                .newInstance(ownJar(), null),
+                        "rates"));
+        loaded("native", "System.loadLibrary", task -> {
+            System.loadLibrary("rates");
+            return "loaded";
+        });
+    }
+
+    private static void loaded(String name, String shown, Access access) {
+        LOADED.put(name, new Case(shown, access));
+    }
+
+    private static URL[] ownJar() {
+        return new URL[] {SideFiles.class.getProtectionDomain().getCodeSource().getLocation()};
+    }
+
+    private static byte[] looker() throws IOException {
+        try (InputStream code = SideFiles.class.getResourceAsStream("SideFiles$Looker.class")) {
+            return code.readAllBytes();
+        }
+    }
+
+    private static Object lookWith(URLClassLoader loader, String file)
+            throws IOException, ReflectiveOperationException {
+        try (loader) {
+            return look(loader.loadClass(SideFiles.class.getName() + "$Looker"), file);
+        }
+    }
+
+    private static Object look(Class<?> looker, String file) throws ReflectiveOperationException {
+        return looker.getMethod("finds", String.class).invoke(null, file);
+    }
+
     private static void served() {
+        SERVED.put(
+                "loaded",
+                task -> List.of(
+                        look(new OwnLoader(SideFiles.class.getClassLoader()).fromArray(), "link"),
+                        lookWith(new URLClassLoader(ownJar(), null), "link")));
         SERVED.put(
                 "cached",
                 task -> List.of(
@@ -274,6 +333,10 @@ public final class SideFiles extends Mapper<LongWritable, Text, Text, Text> {
         });
     }
 
+    public static Case caseOf(String name) {
+        return LOADED.getOrDefault(name, UNSERVED.get(name));
+    }
+
     private static void unserved(String name, String shown, Access access) {
         UNSERVED.put(name, new Case(shown, access));
     }
@@ -325,11 +388,8 @@ public final class SideFiles extends Mapper<LongWritable, Text, Text, Text> {
     @Override
     protected void setup(Context context) throws IOException, InterruptedException {
         String name = context.getConfiguration().get("case");
-        Access access = name.equals(OWN_LOADER)
-                ? task -> new OwnLoader().load().call()
-                : SERVED.containsKey(name)
-                        ? SERVED.get(name)
-                        : UNSERVED.get(name).access();
+        Access access =
+                SERVED.containsKey(name) ? SERVED.get(name) : caseOf(name).access();
         Object found;
         try {
             found = access.run(new Probe(context));
@@ -343,25 +403,26 @@ public final class SideFiles extends Mapper<LongWritable, Text, Text, Text> {
     @Override
     protected void map(LongWritable offset, Text line, Context context) {}
 
-    public static final class LooksForRates implements Callable<Boolean> {
-        @Override
-        public Boolean call() {
-            return new File("rates").exists();
+    public static final class Looker {
+        private Looker() {}
+
+        public static boolean finds(String file) {
+            return new File(file).exists();
         }
     }
 
     private static final class OwnLoader extends ClassLoader {
-        OwnLoader() {
-            super(SideFiles.class.getClassLoader());
+        OwnLoader(ClassLoader parent) {
+            super(parent);
         }
 
-        Callable<?> load() throws IOException, ReflectiveOperationException {
-            try (InputStream code = SideFiles.class.getResourceAsStream("SideFiles$LooksForRates.class")) {
-                byte[] bytes = code.readAllBytes();
-                return (Callable<?>) defineClass(null, bytes, 0, bytes.length)
-                        .getConstructor()
-                        .newInstance();
-            }
+        Class<?> fromArray() throws IOException {
+            byte[] code = looker();
+            return defineClass(null, code, 0, code.length);
+        }
+
+        Class<?> fromBuffer() throws IOException {
+            return super.defineClass(null, ByteBuffer.wrap(looker()), null);
         }
     }
 

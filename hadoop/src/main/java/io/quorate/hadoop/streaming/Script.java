@@ -56,6 +56,8 @@ final class Script implements AutoCloseable {
     private final DiskErrors diskErrors = new DiskErrors();
     private final WorkingFolder folder;
     private final ProcessGroup processes;
+    private final FileTrace trace;
+    private final Thread traceReader;
     private final List<Thread> threads;
     private final BlockingQueue<Bytes> input = new ArrayBlockingQueue<>(2);
     private final BlockingQueue<Event> events = new ArrayBlockingQueue<>(16);
@@ -84,11 +86,14 @@ final class Script implements AutoCloseable {
                     Shell.launcher(
                             command, folder.environment(variables), settings.allowUnreadInput, folder.failedStages()),
                     folder.launchFile(),
-                    folder.path());
+                    folder.path(),
+                    !settings.unshipped.isEmpty());
         } catch (IOException e) {
             throw context.machineTrouble(e);
         }
         context.explainHangWith(() -> "It was waiting for " + name + ". " + errors.describe());
+        trace = new FileTrace(settings.unshipped, folder.path());
+        traceReader = start("trace", () -> trace.read(processes.trace()));
         threads = List.of(
                 start("stdin", this::feed),
                 start("stdout", () -> drain(processes.leader.getInputStream(), true)),
@@ -134,6 +139,7 @@ final class Script implements AutoCloseable {
         int status = processes.leader.waitFor();
         errors.finish();
         checkLimits();
+        checkTrace(status);
         int ofStage;
         try {
             ofStage = folder.worstStage();
@@ -157,6 +163,29 @@ final class Script implements AutoCloseable {
         if (status != 0) {
             throw failure(ProcessFailure.Kind.EXITED, "exited with " + status);
         }
+    }
+
+    private void checkTrace(int status) throws InterruptedException {
+        if (settings.unshipped.isEmpty()) {
+            return;
+        }
+        processes.kill();
+        traceReader.join();
+        if (status > SIGNALS && trace.hasStarted()) {
+            return;
+        }
+        if (!trace.isComplete()) {
+            throw context.machineTrouble(new IOException("strace cannot follow " + name + " on this machine. Install it"
+                    + " and allow ptrace, or submit the job with -D " + StreamingJob.ALLOW_UNSHIPPED + "=true. "
+                    + errors.describe()));
+        }
+        trace.missedFile().ifPresent(file -> {
+            throw failure(
+                    ProcessFailure.Kind.EXITED,
+                    "looked for " + file
+                            + ", which the submitter has and did not ship. Ship it with --file, or add -D "
+                            + StreamingJob.ALLOW_UNSHIPPED + "=true if no task needs it");
+        });
     }
 
     private void handleNextEvent() throws InterruptedException {

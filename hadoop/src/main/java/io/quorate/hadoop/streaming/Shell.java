@@ -17,6 +17,7 @@ final class Shell {
      * otherwise cut that stream off when the command exits, in the middle of what its children still write.
      */
     private static final String WRAPPER = """
+            trap '[ -e %s ]' EXIT
             exec > >(exec cat)
             quorate_shell_copier=$!
             bash -c %s || exit
@@ -100,6 +101,7 @@ final class Shell {
         String checked = CHECK_STAGES.formatted(quoted(failedStages.toString()), command);
         return text
                 + WRAPPER.formatted(
+                        FileTrace.END,
                         quoted(checked),
                         quoted(failedStages.toString()),
                         allowUnreadInput ? DISCARD_INPUT : REFUSE_INPUT);

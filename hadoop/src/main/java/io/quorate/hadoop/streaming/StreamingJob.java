@@ -17,6 +17,12 @@ public final class StreamingJob implements Job {
     /** The names of the shipped files, with commas between them. */
     public static final String FILES = "stream.files";
 
+    /** A {@link NameFilter} of the submitter's files that lie beside the job. A task fails if it misses one of those. */
+    public static final String UNSHIPPED = "quorate.unshipped.names";
+
+    /** With this, the submitter vouches that no task needs a file that is not shipped. */
+    public static final String ALLOW_UNSHIPPED = "quorate.allow.unshipped.files";
+
     /** A block of HDFS. Scripts that skip a header count on Hadoop's not cutting smaller files. */
     public static final long USUAL_SPLIT_BYTES = 128 << 20;
 

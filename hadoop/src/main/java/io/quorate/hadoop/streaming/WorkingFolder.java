@@ -52,7 +52,7 @@ final class WorkingFolder {
     WorkingFolder(AdapterContext context, Settings settings, String role) throws IOException {
         this.context = context;
         this.settings = settings;
-        this.root = Files.createTempDirectory(context.folder(), role);
+        this.root = Files.createTempDirectory(context.folder(), role).toRealPath();
         Files.createDirectory(path());
         Files.createDirectory(root.resolve("tmp"));
         Files.createDirectory(root.resolve("output"));
@@ -131,6 +131,7 @@ final class WorkingFolder {
         settings.parameters.asMap().forEach((name, value) -> variables.put(Shell.variableFor(name), value));
         // A parameter can only suggest a number of maps, so a map is told the real one, and a reduce none.
         variables.keySet().removeAll(List.of("mapreduce_job_maps", "mapred_map_tasks"));
+        variables.remove(Shell.variableFor(StreamingJob.UNSHIPPED));
         variables.putAll(ofTask);
         OLDER_NAMES.forEach((name, older) ->
                 Optional.ofNullable(variables.get(name)).ifPresent(value -> variables.put(older, value)));

@@ -41,6 +41,8 @@ import org.objectweb.asm.Type;
 final class FileCallRewriter extends ClassVisitor {
     private static final String HOOKS = Type.getInternalName(FileCalls.class);
     private static final String REFLECTION_HOOKS = Type.getInternalName(ReflectiveCalls.class);
+    private static final String CODE_HOOKS = Type.getInternalName(LoadedCode.class);
+    private static final String URL_LOADER = "java/net/URLClassLoader";
     private static final Set<String> FILE_TYPES =
             Set.of("Ljava/io/File;", "Ljava/nio/file/Path;", "Ljava/net/URL;", "[Ljava/net/URL;");
 
@@ -72,6 +74,20 @@ final class FileCallRewriter extends ClassVisitor {
     /** {@link FileCalls} has a method of the same name and type for each of these. */
     private static final Pattern REPLACED = Pattern.compile("java/lang/System\\.getProperty\\(.*"
             + "|java/(io/File|nio/file/Files)\\.createTemp\\w+\\(Ljava/lang/String;(?!.*Ljava/io/File;\\)).*");
+
+    /** The owner of a call to a loader's protected method is whichever subclass makes it. */
+    private static final Pattern DEFINES_A_CLASS = Pattern.compile(
+            ".*\\.defineClass\\((Ljava/lang/String;)?(\\[BII|Ljava/nio/ByteBuffer;)(Ljava/security/\\w+;)?\\).*"
+                    + "|java/lang/invoke/MethodHandles\\$Lookup\\.define.*");
+
+    /** Native code, and the loaders that define classes out of reach. */
+    private static final Pattern LOADS_UNCHECKED_CODE = Pattern.compile(String.join(
+            "|",
+            "java/lang/(System|Runtime)\\.load(Library)?|java/lang/foreign/Linker\\.nativeLinker",
+            "java/lang/ModuleLayer\\.defineModulesWith.*",
+            "(org/apache/hadoop/util/ApplicationClassLoader|javax/management/loading/\\w*MLet)\\.<init>"));
+
+    private static final Pattern MAKES_A_LOADER = Pattern.compile(URL_LOADER + "\\.(<init>|newInstance)");
 
     private static final Pattern REFLECTS =
             Pattern.compile("java/lang/reflect/(Method\\.invoke|Constructor\\.newInstance)");
@@ -124,7 +140,12 @@ final class FileCallRewriter extends ClassVisitor {
         className = name;
         extendsFile = "java/io/File".equals(parent);
         isInterface = (access & Opcodes.ACC_INTERFACE) != 0;
-        super.visit(version, access, name, signature, parent, interfaces);
+        super.visit(version, access, name, signature, standInFor(parent), interfaces);
+    }
+
+    /** The class to make or extend in place of this one. Its constructor's call marks the class as changed. */
+    private static String standInFor(String type) {
+        return URL_LOADER.equals(type) ? Type.getInternalName(RewritingClassLoader.class) : type;
     }
 
     @Override
@@ -136,6 +157,11 @@ final class FileCallRewriter extends ClassVisitor {
                     changed = true;
                     mv.visitMethodInsn(INVOKESTATIC, HOOKS, "refuseSubclass", "()V", false);
                 }
+            }
+
+            @Override
+            public void visitTypeInsn(int opcode, String operand) {
+                super.visitTypeInsn(opcode, opcode == NEW ? standInFor(operand) : operand);
             }
 
             @Override
@@ -188,7 +214,7 @@ final class FileCallRewriter extends ClassVisitor {
                     ACC_PRIVATE | ACC_STATIC | ACC_SYNTHETIC, nameOfReference(index), call.asStatic(), null, null);
             method.visitCode();
             if (call.opcode() == INVOKESPECIAL) {
-                method.visitTypeInsn(NEW, call.owner());
+                method.visitTypeInsn(NEW, standInFor(call.owner()));
                 method.visitInsn(DUP);
             }
             int slot = 0;
@@ -208,7 +234,7 @@ final class FileCallRewriter extends ClassVisitor {
         /** The arguments, after the receiver if that can be replaced. */
         List<Type> operands() {
             List<Type> operands = new ArrayList<>(List.of(Type.getArgumentTypes(descriptor)));
-            if (opcode == INVOKEVIRTUAL || opcode == INVOKEINTERFACE) {
+            if (opcode == INVOKEVIRTUAL || opcode == INVOKEINTERFACE || definesAClass()) {
                 operands.add(0, Type.getObjectType(owner));
             }
             return operands;
@@ -223,6 +249,8 @@ final class FileCallRewriter extends ClassVisitor {
         boolean needsCheck() {
             return isReplaced()
                     || startsAProcess()
+                    || definesAClass()
+                    || loadsUncheckedCode()
                     || is(REFLECTS)
                     || is(FINDS_A_HANDLE)
                     || !fileOperands().isEmpty();
@@ -230,6 +258,24 @@ final class FileCallRewriter extends ClassVisitor {
 
         boolean startsAProcess() {
             return is(STARTS_A_PROCESS);
+        }
+
+        boolean definesAClass() {
+            return opcode != INVOKESTATIC
+                    && DEFINES_A_CLASS.matcher(owner + "." + name + descriptor).matches();
+        }
+
+        boolean loadsUncheckedCode() {
+            return is(LOADS_UNCHECKED_CODE);
+        }
+
+        boolean makesALoader() {
+            return is(MAKES_A_LOADER);
+        }
+
+        /** For a refusal. */
+        String loadedCode() {
+            return "code with " + owner.replace('/', '.') + "." + name;
         }
 
         /** The method of {@link FileCalls} through which each file passes. */
@@ -270,6 +316,17 @@ final class FileCallRewriter extends ClassVisitor {
                 checkReflection(out);
             } else if (startsAProcess()) {
                 out.visitMethodInsn(INVOKESTATIC, HOOKS, "refuseProcess", "()V", false);
+            } else if (loadsUncheckedCode()) {
+                out.visitLdcInsn(loadedCode());
+                out.visitMethodInsn(INVOKESTATIC, CODE_HOOKS, "refuse", "(Ljava/lang/String;)V", false);
+            } else if (definesAClass()) {
+                OperandArray.pack(out, operands(), freeSlot);
+                out.visitMethodInsn(
+                        INVOKESTATIC, CODE_HOOKS, "define", "([Ljava/lang/Object;)[Ljava/lang/Object;", false);
+                // The receiver comes from its slot, where the verifier still knows that it may call a protected method.
+                out.visitVarInsn(Opcodes.ALOAD, freeSlot);
+                out.visitInsn(Opcodes.SWAP);
+                OperandArray.unpack(out, operands(), 1);
             }
             List<Integer> files = fileOperands();
             List<Type> operands = files.isEmpty() ? List.of() : operands();
@@ -287,7 +344,12 @@ final class FileCallRewriter extends ClassVisitor {
                     out.visitMethodInsn(INVOKESTATIC, HOOKS, hook(), "(" + type + "Ljava/lang/String;)" + type, false);
                 }
             }
-            out.visitMethodInsn(opcode, isReplaced() ? HOOKS : owner, name, descriptor, onInterface);
+            out.visitMethodInsn(
+                    opcode,
+                    isReplaced() ? HOOKS : makesALoader() ? standInFor(owner) : owner,
+                    name,
+                    descriptor,
+                    onInterface);
             if (is(FINDS_A_HANDLE)) {
                 String handle = "Ljava/lang/invoke/MethodHandle;";
                 out.visitMethodInsn(INVOKESTATIC, REFLECTION_HOOKS, "checked", "(" + handle + ")" + handle, false);
@@ -299,14 +361,7 @@ final class FileCallRewriter extends ClassVisitor {
             List<Type> operands = operands();
             String hook = Type.getMethodDescriptor(Type.getType(Object[].class), operands.toArray(Type[]::new));
             out.visitMethodInsn(INVOKESTATIC, REFLECTION_HOOKS, name, hook, false);
-            for (int index = 0; index < operands.size(); index++) {
-                out.visitInsn(DUP);
-                out.visitLdcInsn(index);
-                out.visitInsn(Opcodes.AALOAD);
-                out.visitTypeInsn(Opcodes.CHECKCAST, operands.get(index).getInternalName());
-                out.visitInsn(Opcodes.SWAP);
-            }
-            out.visitInsn(Opcodes.POP);
+            OperandArray.unpack(out, operands, 0);
         }
     }
 }

@@ -7,6 +7,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ForkJoinWorkerThread;
 import org.apache.hadoop.mapred.JobConf;
@@ -102,12 +103,21 @@ final class HadoopTask extends StatusReporter {
         if (task != null && !(Thread.currentThread() instanceof ForkJoinWorkerThread)) {
             return task;
         }
-        return STACK.walk(
-                frames -> frames.map(frame -> frame.getDeclaringClass().getClassLoader())
-                        .filter(TaskClassLoader.class::isInstance)
-                        .map(loader -> ((TaskClassLoader) loader).task)
-                        .findFirst()
-                        .orElseThrow(() -> new IllegalStateException("only a task's own code can use files")));
+        return STACK.walk(frames -> frames.flatMap(
+                        frame -> ownerOf(frame.getDeclaringClass().getClassLoader()).stream())
+                .findFirst()
+                .orElseThrow(() -> new IllegalStateException("only a task's own code can use files")));
+    }
+
+    /** A loader of the job's own making belongs to the task whose class it is. */
+    private static Optional<HadoopTask> ownerOf(ClassLoader loader) {
+        if (loader instanceof TaskClassLoader ofTask) {
+            return Optional.of(ofTask.task);
+        }
+        if (loader instanceof RewritingClassLoader madeByTask) {
+            return Optional.of(madeByTask.task);
+        }
+        return loader == null ? Optional.empty() : ownerOf(loader.getClass().getClassLoader());
     }
 
     /** The job's code asks its committer for the folder in which to write files beside the part. */

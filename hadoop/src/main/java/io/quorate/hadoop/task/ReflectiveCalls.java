@@ -42,7 +42,9 @@ public final class ReflectiveCalls {
             return new Object[] {replacementOf(method), receiver, arguments};
         }
         if (Modifier.isStatic(method.getModifiers())) {
-            return new Object[] {method, receiver, check(call.get(), given)};
+            return new Object[] {
+                call.get().makesALoader() ? standInFor(method) : method, receiver, check(call.get(), given)
+            };
         }
         Object[] checked = check(
                 call.get(),
@@ -54,7 +56,11 @@ public final class ReflectiveCalls {
     public static Object[] newInstance(Constructor<?> constructor, Object[] arguments)
             throws MalformedURLException, NoSuchMethodException {
         Optional<Call> call = callOf(constructor);
-        return new Object[] {constructor, call.isEmpty() || arguments == null ? arguments : check(call.get(), arguments)
+        if (call.isEmpty() || arguments == null) {
+            return new Object[] {constructor, arguments};
+        }
+        return new Object[] {
+            call.get().makesALoader() ? standInFor(constructor) : constructor, check(call.get(), arguments)
         };
     }
 
@@ -80,7 +86,13 @@ public final class ReflectiveCalls {
                         "check",
                         MethodType.methodType(Object[].class, Call.class, Object[].class))
                 .bindTo(call.get());
-        return MethodHandles.filterArguments(handle.asFixedArity().asSpreader(Object[].class, count), 0, check)
+        MethodHandle called = handle;
+        if (call.get().makesALoader()) {
+            called = standInFor(target) instanceof Method factory
+                    ? lookup.unreflect(factory)
+                    : lookup.unreflectConstructor((Constructor<?>) standInFor(target));
+        }
+        return MethodHandles.filterArguments(called.asFixedArity().asSpreader(Object[].class, count), 0, check)
                 .asCollector(Object[].class, count)
                 .asType(handle.type())
                 .withVarargs(handle.isVarargsCollector());
@@ -90,13 +102,25 @@ public final class ReflectiveCalls {
         return FileCalls.class.getMethod(method.getName(), method.getParameterTypes());
     }
 
+    private static Executable standInFor(Executable maker) throws NoSuchMethodException {
+        return maker instanceof Method
+                ? RewritingClassLoader.class.getMethod(maker.getName(), maker.getParameterTypes())
+                : RewritingClassLoader.class.getConstructor(maker.getParameterTypes());
+    }
+
     /** Operands of the wrong number or type are left for the call itself to reject. */
     private static Object[] check(Call call, Object[] operands) throws MalformedURLException, NoSuchMethodException {
         if (call.startsAProcess()) {
             FileCalls.refuseProcess();
         }
+        if (call.loadsUncheckedCode()) {
+            LoadedCode.refuse(call.loadedCode());
+        }
         if (operands.length != call.operands().size()) {
             return operands;
+        }
+        if (call.definesAClass()) {
+            return LoadedCode.define(operands);
         }
         if (call.name().equals("invoke") && operands[0] instanceof Method method) {
             return invoke(method, operands[1], (Object[]) operands[2]);

@@ -4,6 +4,7 @@ import io.quorate.hadoop.launch.UserClassLoader;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.JarURLConnection;
+import java.net.URL;
 import java.net.URLConnection;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
@@ -27,7 +28,7 @@ final class TaskClassLoader extends UserClassLoader {
         registerAsParallelCapable();
     }
 
-    private record Rewritten(ByteBuffer bytes, CodeSource source) {}
+    record Rewritten(ByteBuffer bytes, CodeSource source) {}
 
     final HadoopTask task;
 
@@ -38,7 +39,8 @@ final class TaskClassLoader extends UserClassLoader {
 
     @Override
     protected Class<?> findClass(String name) throws ClassNotFoundException {
-        Optional<Rewritten> rewritten = REWRITTEN.computeIfAbsent(name, this::rewrite);
+        Optional<Rewritten> rewritten =
+                REWRITTEN.computeIfAbsent(name, key -> rewrite(findResource(key.replace('.', '/') + ".class"), task));
         if (rewritten.isEmpty()) {
             return super.findClass(name);
         }
@@ -46,9 +48,10 @@ final class TaskClassLoader extends UserClassLoader {
                 name, rewritten.get().bytes().duplicate(), rewritten.get().source());
     }
 
-    private Optional<Rewritten> rewrite(String name) {
+    /** Empty if the class needs no change. */
+    static Optional<Rewritten> rewrite(URL classFile, HadoopTask task) {
         try {
-            URLConnection entry = openUnshared(findResource(name.replace('.', '/') + ".class"));
+            URLConnection entry = openUnshared(classFile);
             try (InputStream original = entry.getInputStream()) {
                 Optional<byte[]> bytes = FileCallRewriter.rewrite(original.readAllBytes());
                 // The JVM demands that all classes of a package have the same signers, the unchanged ones included.

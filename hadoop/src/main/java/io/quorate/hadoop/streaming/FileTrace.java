@@ -1,0 +1,165 @@
+package io.quorate.hadoop.streaming;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.BufferedReader;
+import java.io.File;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.InputStreamReader;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/**
+ * Finds a file that a command looked for in its folder, that the submitter has, and that was not shipped. It is missing at
+ * every site alike, so no vote would notice a command that went on without it. Linux tells only a tracer of a lookup that
+ * fails, so the command runs under strace, and this reads the trace. Thread-safe.
+ */
+public final class FileTrace {
+    /** The last thing that the command's shell looks for. A trace without it has broken off, and proves nothing. */
+    static final String END = "/quorate-end-of-trace";
+
+    /** A path in hexadecimal. Group 1 is there if it is relative to an open folder, which may be any. */
+    private static final Pattern PATH = Pattern.compile("([( ]\\d+, )?\"([^\"]*)\"");
+
+    /** A command may clear away a scratch file that it then has no need to make. */
+    private static final Pattern DELETES = Pattern.compile("\\d+ +(unlink|rmdir)");
+
+    private static final Pattern SEPARATOR = Pattern.compile("/(\\.?/)*");
+
+    /** Bounds the memory. It is far more than a filter holds. */
+    private static final int MOST_NAMES = 100_000;
+
+    private final NameFilter unshipped;
+    private final String folder;
+    private final Set<String> missed = new TreeSet<>();
+    private final Set<String> own = new HashSet<>();
+    private boolean started;
+    private boolean ended;
+
+    /** @param folder the command's, without any link in its path */
+    FileTrace(NameFilter unshipped, Path folder) {
+        this.unshipped = unshipped;
+        this.folder = folder + "/";
+    }
+
+    /** Whether this machine has the tracer, and lets it trace. */
+    public static boolean worksHere() {
+        try {
+            Process probe = new ProcessBuilder("strace", "-f", "--seccomp-bpf", "-etrace=%file", "-o/dev/null", "true")
+                    .redirectError(ProcessBuilder.Redirect.DISCARD)
+                    .start();
+            return probe.onExit().join().exitValue() == 0;
+        } catch (IOException missing) {
+            return false;
+        }
+    }
+
+    /**
+     * What to put before a command. The tracer is no parent of it (-D), so the command ends as it would alone, and the
+     * kernel stops it only for calls that name a file. A choice of statuses keeps each call on one line.
+     */
+    static List<String> tracer(String output) {
+        return List.of(
+                "strace",
+                "-D",
+                "-f",
+                "--seccomp-bpf",
+                "-qq",
+                "-xx",
+                // A new process or thread is stopped at every call until it makes a traced one, and starts with these.
+                "-etrace=%file,set_robust_list,set_tid_address,sigaltstack",
+                "-estatus=successful,failed",
+                "-esignal=none",
+                "-everbose=none",
+                "-o" + output);
+    }
+
+    /** Returns at the end of the trace. */
+    synchronized void read(InputStream trace) {
+        try (BufferedReader lines = new BufferedReader(new InputStreamReader(trace, ISO_8859_1))) {
+            for (String line = lines.readLine(); line != null; line = lines.readLine()) {
+                started = true;
+                note(line);
+            }
+        } catch (IOException brokenOff) {
+            ended = false;
+        }
+    }
+
+    private void note(String call) {
+        boolean succeeded = !call.contains(" = -1 ");
+        for (Matcher quoted = PATH.matcher(call); quoted.find(); ) {
+            String path = new String(HexFormat.of().parseHex(quoted.group(2).replace("\\x", "")), UTF_8);
+            ended |= path.equals(END);
+            if (quoted.group(1) != null && !path.startsWith("/")) {
+                continue;
+            }
+            submittersFileAt(path).ifPresent(name -> {
+                if (succeeded || DELETES.matcher(call).lookingAt()) {
+                    remember(own, name);
+                } else if (call.contains(" = -1 ENOENT ") && !isSearchForProgram(path, name)) {
+                    remember(missed, name);
+                }
+            });
+        }
+    }
+
+    private static void remember(Set<String> names, String name) {
+        if (names.size() < MOST_NAMES) {
+            names.add(name);
+        }
+    }
+
+    /** The submitter's file that a path leads to: through the command's folder, or by its place on the submitter's disk. */
+    private Optional<String> submittersFileAt(String given) {
+        String path = SEPARATOR
+                .matcher(given.startsWith("/") ? given : folder + given)
+                .replaceAll("/");
+        if (!path.startsWith(folder)) {
+            int nameStart = path.lastIndexOf('/') + 1;
+            return unshipped.mayContain(path.substring(nameStart)) && unshipped.mayContain(path.substring(0, nameStart))
+                    ? Optional.of(path)
+                    : Optional.empty();
+        }
+        String name = path.substring(folder.length()).split("/", 2)[0];
+        // The folder is HOME too, where programs look for their settings.
+        boolean isSetting = given.startsWith("/") && name.startsWith(".");
+        return !isSetting && unshipped.mayContain(name) ? Optional.of("./" + name) : Optional.empty();
+    }
+
+    /** Whether the tracer has run at all. */
+    synchronized boolean hasStarted() {
+        return started;
+    }
+
+    /** Whether it has followed the command to its end. */
+    synchronized boolean isComplete() {
+        return ended;
+    }
+
+    /** A name that the command makes is its own scratch file. */
+    synchronized Optional<String> missedFile() {
+        return missed.stream().filter(name -> !own.contains(name)).findFirst();
+    }
+
+    /** The folder is first on the PATH, so every program is looked for there. */
+    private static boolean isSearchForProgram(String path, String name) {
+        return name.startsWith("./") && path.equals(name) && isProgram(name);
+    }
+
+    private static boolean isProgram(String name) {
+        return Arrays.stream(ProcessGroup.sitePath().split(":"))
+                .filter(place -> place.startsWith("/"))
+                .anyMatch(place -> new File(place, name).isFile());
+    }
+}
