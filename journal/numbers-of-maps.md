@@ -2,7 +2,7 @@
 
 ## How it showed
 
-IDs made as `task + n * maps` collided, and the header that map 0 writes was missing. Both results had a valid receipt.
+IDs made as `task + n * maps` collided, and the header that map 0 writes was missing. Both results had a valid receipt. A tester found it, on running processes.
 
 ## The cause
 
@@ -11,7 +11,7 @@ A map's number was its split's place in the whole dataset. That counts hidden fi
 ## The fix
 
 A map can ask its `AdapterContext` for the dataset's files and the split size, and each adapter numbers only the maps that run. Java jobs get Hadoop's order, the longest first.
-Streaming jobs keep the order of the paths, so that `cat` still copies a sorted dataset in order. Whether a file can be cut is judged by its name, as in Hadoop, so no task reads another's file.
+Streaming jobs keep the order of the paths, so that `cat` still copies a sorted dataset in order. Whether a file can be cut is judged by its name, as in Hadoop, and [then by its first bytes](compressed-file-without-a-suffix.md).
 
 ## The test
 

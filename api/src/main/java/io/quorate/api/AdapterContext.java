@@ -16,6 +16,9 @@ public interface AdapterContext extends Context {
     /** In a map: all of the dataset's files in their order, {@link HiddenFiles} included. */
     List<InputFile> inputFiles();
 
+    /** In a map: whether {@link RawSplit#decoded} decodes the file at this place in {@link #inputFiles}. It reads the file's start. */
+    boolean isCompressed(int file);
+
     /** In a map: the length of every split but a file's last. */
     long splitBytes();
 

@@ -10,6 +10,7 @@ import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -75,6 +76,13 @@ final class AdapterRun implements AdapterContext {
         return IntStream.range(0, dataset.files())
                 .mapToObj(file -> new InputFile(dataset.path(file), dataset.lengthBytes(file)))
                 .toList();
+    }
+
+    @Override
+    public boolean isCompressed(int file) {
+        task.reusableWith = Optional.empty();
+        Objects.checkIndex(file, dataset().files());
+        return new InputFiles(dataset(), task).formatOf(file).isDecoded();
     }
 
     @Override

@@ -1,8 +1,14 @@
 package io.quorate.hadoop.pairs;
 
+import io.quorate.api.AdapterContext;
 import io.quorate.api.RawSplit;
+import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.function.Predicate;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /**
  * Cuts a file into maps as Hadoop does: at every multiple of the size, except that the last map may be a tenth longer.
@@ -12,11 +18,39 @@ public record FileCuts(long fileBytes, long mapBytes) {
     /** The names of the files that the kernel decodes. Hadoop, too, goes by the name when it makes its splits. */
     private static final Pattern COMPRESSED = Pattern.compile("(?i)\\.(gz|gzip|bz2|bzip2|zst|zstd|xz)\\z");
 
+    /** Every map reads 64 KiB of each file that it asks about, which must stay little beside its own split. */
+    private static final int MOST_FILES_ASKED = 16;
+
     /** What one map reads. The number counts within the file, from 0. */
     public record Stretch(int number, long offsetBytes, long lengthBytes) {}
 
     public static FileCuts of(String path, long fileBytes, long mapBytes) {
         return new FileCuts(fileBytes, COMPRESSED.matcher(path).find() ? Long.MAX_VALUE : mapBytes);
+    }
+
+    /**
+     * The paths of the files that would be cut, but are compressed though their names do not say so. If many files would be
+     * cut, it asks about none, and {@link #startingIn} fails the job on such a file.
+     *
+     * @param isRead says which of the dataset's files the job reads, by their paths
+     */
+    public static Set<String> compressedWithoutSuffix(AdapterContext context, Predicate<String> isRead, long mapBytes) {
+        List<AdapterContext.InputFile> files = context.inputFiles();
+        List<Integer> cut = IntStream.range(0, files.size())
+                .filter(file -> files.get(file).lengthBytes() > mapBytes
+                        && isRead.test(files.get(file).path()))
+                .filter(file -> of(files.get(file).path(), files.get(file).lengthBytes(), mapBytes)
+                                .maps()
+                        > 1)
+                .limit(MOST_FILES_ASKED + 1)
+                .boxed()
+                .toList();
+        return cut.size() > MOST_FILES_ASKED
+                ? Set.of()
+                : cut.stream()
+                        .filter(context::isCompressed)
+                        .map(file -> files.get(file).path())
+                        .collect(Collectors.toSet());
     }
 
     public int maps() {
@@ -31,11 +65,17 @@ public record FileCuts(long fileBytes, long mapBytes) {
 
     /** The map that starts in this split of the file, if any does. A decoded split spans all of the content. */
     public Optional<Stretch> startingIn(RawSplit split) {
+        if (split.offsetBytes() == 0 && split.lengthBytes() == split.fileLengthBytes()) {
+            if (maps() > 1) {
+                throw new UnsupportedOperationException(
+                        split.path() + " is compressed and its name does not say so, so the"
+                                + " job's maps would be numbered with gaps. Give it its suffix, or set"
+                                + " mapreduce.input.fileinputformat.split.minsize to at least " + fileBytes);
+            }
+            return Optional.of(new Stretch(0, 0, split.lengthBytes()));
+        }
         if (split.offsetBytes() == 0) {
-            return Optional.of(
-                    split.lengthBytes() == split.fileLengthBytes()
-                            ? new Stretch(0, 0, split.lengthBytes())
-                            : stretch(0));
+            return Optional.of(stretch(0));
         }
         long next = (split.offsetBytes() - 1) / mapBytes + 1;
         return next < maps() && next * mapBytes < split.offsetBytes() + split.lengthBytes()

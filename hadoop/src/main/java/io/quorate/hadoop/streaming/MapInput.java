@@ -7,6 +7,7 @@ import io.quorate.hadoop.pairs.FileCuts;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 
 /**
  * What one run of the mapper reads.
@@ -24,8 +25,11 @@ record MapInput(RawSplit split, FileCuts.Stretch stretch, int number, int maps) 
 
         Numbering(AdapterContext context, long leastBytes) {
             long mapBytes = Math.max(leastBytes, context.splitBytes());
+            Set<String> whole =
+                    FileCuts.compressedWithoutSuffix(context, path -> !HiddenFiles.isHidden(path), mapBytes);
             for (AdapterContext.InputFile file : context.inputFiles()) {
-                FileCuts cuts = FileCuts.of(file.path(), file.lengthBytes(), mapBytes);
+                FileCuts cuts = FileCuts.of(
+                        file.path(), file.lengthBytes(), whole.contains(file.path()) ? Long.MAX_VALUE : mapBytes);
                 files.put(file.path(), new File(cuts, maps));
                 maps += HiddenFiles.isHidden(file.path()) ? 0 : cuts.maps();
             }

@@ -2,11 +2,14 @@ package io.quorate.hadoop.task;
 
 import io.quorate.api.AdapterContext;
 import io.quorate.api.Context;
+import io.quorate.hadoop.pairs.FileCuts;
 import java.io.ByteArrayInputStream;
 import java.io.DataInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
 import org.apache.hadoop.io.MD5Hash;
 import org.apache.hadoop.mapred.JobConf;
 import org.apache.hadoop.mapreduce.MRJobConfig;
@@ -16,18 +19,23 @@ import org.apache.hadoop.security.UserGroupInformation;
 
 /** What a job's tasks in one JVM share, and never change. A job with shipped files has static fields of its own. */
 final class JobSetup {
-    private record Input(List<AdapterContext.InputFile> files, long splitBytes) {}
+    private record Input(List<AdapterContext.InputFile> files, Set<String> whole, long mapBytes) {}
 
     private static JobSetup instance;
 
     final Description description;
     private final MD5Hash fingerprint;
     private final JobConf configuration;
+    private final Set<String> splittable;
     private Input numbered;
     private MapNumbers maps;
 
     private JobSetup(byte[] bytes) throws IOException {
         description = Description.read(new DataInputStream(new ByteArrayInputStream(bytes)));
+        splittable = description.sources().stream()
+                .filter(Description.Source::splittable)
+                .map(Description.Source::path)
+                .collect(Collectors.toSet());
         fingerprint = MD5Hash.digest(bytes);
         ConfigUtil.loadResources();
         configuration = new JobConf();
@@ -52,15 +60,21 @@ final class JobSetup {
     }
 
     /** The description names the files, and the context knows their lengths. */
-    synchronized MapNumbers maps(AdapterContext context) {
+    MapNumbers maps(AdapterContext context) {
+        // The driver tells the number of maps only if no file is cut, and a trial must not cut one either.
+        long mapBytes = description.settings().containsKey(MRJobConfig.NUM_MAPS)
+                ? Long.MAX_VALUE
+                : Math.max(configuration.getLong(FileInputFormat.SPLIT_MINSIZE, 1), context.splitBytes());
+        Set<String> whole = configuration.getBoolean(SplitReading.RAW_INPUT, false)
+                ? Set.of()
+                : FileCuts.compressedWithoutSuffix(context, splittable::contains, mapBytes);
+        return maps(new Input(context.inputFiles(), whole, mapBytes));
+    }
+
+    private synchronized MapNumbers maps(Input input) {
         // This object may outlive its job, and serve the same code on another dataset.
-        Input input = new Input(context.inputFiles(), context.splitBytes());
         if (!input.equals(numbered)) {
-            // The driver tells the number of maps only if no file is cut, and a trial must not cut one either.
-            long leastBytes = description.settings().containsKey(MRJobConfig.NUM_MAPS)
-                    ? Long.MAX_VALUE
-                    : configuration.getLong(FileInputFormat.SPLIT_MINSIZE, 1);
-            maps = new MapNumbers(description.sources(), input.files(), Math.max(leastBytes, input.splitBytes()));
+            maps = new MapNumbers(description.sources(), input.files(), input.whole(), input.mapBytes());
             numbered = input;
         }
         return maps;

@@ -7,6 +7,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Collectors;
 
 /** Numbers a job's maps as Hadoop does: only those that run, from 0, the longest first. Immutable. */
@@ -18,13 +19,16 @@ final class MapNumbers {
 
     private final Map<String, List<Reading>> byPath = new HashMap<>();
 
-    MapNumbers(List<Description.Source> sources, List<AdapterContext.InputFile> files, long mapBytes) {
+    /** @param whole the paths of further files that cannot be cut */
+    MapNumbers(
+            List<Description.Source> sources, List<AdapterContext.InputFile> files, Set<String> whole, long mapBytes) {
         Map<String, Long> lengths = files.stream()
                 .collect(Collectors.toMap(AdapterContext.InputFile::path, AdapterContext.InputFile::lengthBytes));
         List<Entry> maps = new ArrayList<>();
         for (Description.Source source : sources) {
             long lengthBytes = lengths.get(source.path());
-            FileCuts cuts = FileCuts.of(source.path(), lengthBytes, source.splittable() ? mapBytes : Long.MAX_VALUE);
+            boolean splittable = source.splittable() && !whole.contains(source.path());
+            FileCuts cuts = FileCuts.of(source.path(), lengthBytes, splittable ? mapBytes : Long.MAX_VALUE);
             Reading reading = new Reading(source, cuts, new ArrayList<>());
             byPath.computeIfAbsent(source.path(), path -> new ArrayList<>()).add(reading);
             for (int map = 0; map < cuts.maps(); map++) {

@@ -25,7 +25,7 @@ import org.apache.hadoop.util.LineReader;
  */
 final class SplitReading {
     /** True gives a job its files exactly as Hadoop would hand them over, and false gives them decoded. */
-    private static final String RAW_INPUT = "quorate.raw.input";
+    static final String RAW_INPUT = "quorate.raw.input";
 
     private static final Set<String> SUFFIXES_THE_KERNEL_DECODES = Set.of(".gz", ".bz2", ".zst");
 

@@ -16,7 +16,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Which maps a streaming job has, and what they are told about themselves. */
 @Timeout(120)
@@ -65,9 +64,6 @@ class StreamingMapsTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "a compressed file whose name does not say so is counted as several maps",
-            withExceptions = AssertionError.class)
     void aCompressedFileWithoutASuffixIsOneMap() throws Exception {
         run.input("a", "").input("b", "x\n").splitBytes = 8;
         try (OutputStream out = new GZIPOutputStream(Files.newOutputStream(run.pathOf("a")))) {
@@ -75,6 +71,22 @@ class StreamingMapsTest {
         }
         assertThat(run.result("echo $mapreduce_task_partition $mapreduce_job_maps $(cat)", "NONE"))
                 .isEqualTo("0 2 packed\n1 2 x\n");
+    }
+
+    @Test
+    void amongTooManyLongFilesToAskAboutItFailsTheJob() throws Exception {
+        run.input("a", "").splitBytes = 8;
+        for (int file = 0; file < 16; file++) {
+            run.input("bank" + file, "x\n".repeat(8));
+        }
+        try (OutputStream out = new GZIPOutputStream(Files.newOutputStream(run.pathOf("a")))) {
+            out.write("packed\n".getBytes(UTF_8));
+        }
+        String mapper = "cat > /dev/null; echo $mapreduce_task_partition $mapreduce_job_maps";
+        assertThatThrownBy(() -> run.result(mapper, "NONE")).hasMessageContainingAll("a is compressed", LEAST_SIZE);
+        assertThat(run.with(LEAST_SIZE, "100").result(mapper, "NONE").lines())
+                .hasSize(17)
+                .contains("0 17", "16 17");
     }
 
     @Test
