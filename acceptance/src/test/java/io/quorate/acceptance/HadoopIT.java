@@ -41,7 +41,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Unchanged Hadoop jobs give what Hadoop's local runner gives. The lab is its own, since a site loses its good name here. */
 @Order(55)
@@ -193,16 +192,16 @@ class HadoopIT {
 
     @Test
     @Execution(CONCURRENT)
-    @ExpectedToFail(
-            value = "a driver that lists its output with java.io finds _RECEIPT there",
-            withExceptions = AssertionError.class)
     void aDriverThatListsItsOutputWithoutHadoopFindsOnlyHadoopsFiles() {
         Path input = lab.write("listed", Map.of("a", "x\n"));
         String command = "hadoop --timeout 4m listed %s %s -D list=true %s %s";
         assertThat(lab.run(command, JAR, Publishing.class.getName(), input, lab.file("listed-out"))
+                        .expect(0)
                         .out()
                         .lines())
+                .contains("_SUCCESS", "part-m-00000")
                 .doesNotContain("_RECEIPT");
+        lab.run("verify %s", lab.file("listed-out")).expect(0);
     }
 
     @Test

@@ -4,6 +4,7 @@ import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import io.quorate.client.QuorateException;
 import io.quorate.client.ResultFolder;
+import io.quorate.client.WithheldReceipts;
 import io.quorate.hadoop.launch.Backend;
 import io.quorate.hadoop.launch.Launcher;
 import io.quorate.hadoop.launch.Step;
@@ -29,6 +30,7 @@ abstract class DriverRun implements Backend {
     /** What became of each job, for {@code --json}. */
     final List<Object> jobs = new ArrayList<>();
 
+    private final WithheldReceipts receipts = new WithheldReceipts();
     private final AtomicBoolean finished = new AtomicBoolean();
     private volatile Optional<QuorateException> problem = Optional.empty();
     private Path scratch;
@@ -78,11 +80,17 @@ abstract class DriverRun implements Backend {
     @Override
     public final Result run(Step step) throws IOException {
         try {
+            Optional<Step.Folder> folder =
+                    step.output().filter(Step.Folder.class::isInstance).map(Step.Folder.class::cast);
+            if (folder.isPresent()) {
+                receipts.restore(folder.get().path());
+            }
             Result result = runStep(step);
-            if (result.failure().isEmpty()
-                    && step.output().orElse(null) instanceof Step.Folder folder
-                    && folder.ofMaps()) {
-                ResultFolder.nameAsPartsOfMaps(folder.path());
+            if (result.failure().isEmpty() && folder.isPresent()) {
+                if (folder.get().ofMaps()) {
+                    ResultFolder.nameAsPartsOfMaps(folder.get().path());
+                }
+                receipts.withhold(folder.get().path());
             }
             result.failure().ifPresent(reason -> note(new QuorateException(QuorateException.Kind.NO_RESULT, reason)));
             return result;
@@ -135,6 +143,7 @@ abstract class DriverRun implements Backend {
         if (finished.getAndSet(true)) {
             return false;
         }
+        receipts.restoreAll(terminal::warn);
         close();
         problem.ifPresent(first -> terminal.complain(first.getMessage()));
         terminal.result(Json.object("jobs", jobs, "error", problem.map(QuorateException::getMessage)), List.of());

@@ -101,8 +101,8 @@ public final class ResultFolder {
         Set<String> names = names(folder);
         Set<String> ours = new HashSet<>(List.of(RECEIPT, SUCCESS));
         IntStream.range(0, outcome.parts().size()).forEach(index -> ours.add(partName(index)));
-        List<Integer> renamed = IntStream.range(
-                        0, names.contains(RECEIPT) ? outcome.parts().size() : 0)
+        boolean identified = names.contains(RECEIPT) || (names.contains(SUCCESS) && holdsEveryPart(folder, outcome));
+        List<Integer> renamed = IntStream.range(0, identified ? outcome.parts().size() : 0)
                 .filter(index -> names.contains(nameOfMapsPart(index)))
                 .boxed()
                 .toList();
@@ -112,7 +112,7 @@ public final class ResultFolder {
         boolean foreignResult = names.contains(RECEIPT)
                 ? findingIn(notary, folder) instanceof Receipts.Proven proven
                         && !proven.job().equals(outcome.job())
-                : names.contains(SUCCESS);
+                : names.contains(SUCCESS) && !identified;
         if (foreignFiles || foreignResult) {
             throw QuorateException.refused(folder + " holds other files; name a new or empty folder");
         }
@@ -130,6 +130,19 @@ public final class ResultFolder {
                 Files.delete(folder.resolve(name));
             }
         }
+    }
+
+    /** A Hadoop driver that is killed leaves its output so, without the {@link WithheldReceipts receipt}. */
+    private static boolean holdsEveryPart(Path folder, Outcome outcome) throws IOException {
+        for (int index = 0; index < outcome.parts().size(); index++) {
+            Path ofMap = folder.resolve(nameOfMapsPart(index));
+            Path part = Files.exists(ofMap) ? ofMap : folder.resolve(partName(index));
+            if (!Files.isRegularFile(part)
+                    || !Content.of(part).equals(Content.of(outcome.parts().get(index)))) {
+                return false;
+            }
+        }
+        return true;
     }
 
     /** Call when every part is verified and synced. */

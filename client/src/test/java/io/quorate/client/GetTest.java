@@ -6,6 +6,7 @@ import static io.quorate.client.QuorateException.Kind.REFUSED;
 import static io.quorate.client.QuorateException.Kind.UNVERIFIED;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.io.MoreFiles;
 import com.google.protobuf.ByteString;
 import io.grpc.Status;
 import io.quorate.protocol.evidence.Receipts;
@@ -13,6 +14,7 @@ import io.quorate.transport.Busy;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.BlockingQueue;
@@ -143,6 +145,39 @@ class GetTest extends WithFakeSites {
         assertFails(REFUSED, "holds other files", () -> federation.client().get("second", result));
         assertFails(REFUSED, "holds other files", () -> federation.client().get("second", input));
         assertThat(ResultFolder.verify(federation.notary, result).job().getId()).isEqualTo("job");
+    }
+
+    @Test
+    void aWithheldReceiptFollowsItsFolderAndMakesNoneAgain() throws IOException {
+        WithheldReceipts receipts = new WithheldReceipts();
+        Path deleted = result.resolveSibling("deleted");
+        for (Path output : List.of(result, deleted)) {
+            federation.client().get("job", output);
+            receipts.withhold(output);
+            assertThat(output.resolve("_RECEIPT")).doesNotExist();
+        }
+        Path renamed = Files.move(result, result.resolveSibling("renamed"));
+        Files.createDirectory(result);
+        MoreFiles.deleteRecursively(deleted);
+
+        List<String> warnings = new ArrayList<>();
+        receipts.restoreAll(warnings::add);
+        assertThat(warnings).isEmpty();
+        assertThat(ResultFolder.verify(federation.notary, renamed).job().getId())
+                .isEqualTo("job");
+        assertThat(result).isEmptyDirectory();
+        assertThat(deleted).doesNotExist();
+    }
+
+    @Test
+    void aFolderThatLacksOnlyItsReceiptIsCompletedByItsOwnJobAlone() throws IOException {
+        assertGetsTheResult();
+        ResultFolder.nameAsPartsOfMaps(result);
+        Files.delete(result.resolve("_RECEIPT"));
+        federation.client().submit(request("second"), AMPLE);
+        federation.commit("second", "first", "y");
+        assertFails(REFUSED, "holds other files", () -> federation.client().get("second", result));
+        assertGetsTheResult();
     }
 
     @Test

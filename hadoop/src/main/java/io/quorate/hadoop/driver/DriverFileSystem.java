@@ -7,7 +7,7 @@ import org.apache.hadoop.fs.LocalFileSystem;
 import org.apache.hadoop.fs.Path;
 import org.apache.hadoop.fs.RawLocalFileSystem;
 
-/** The local file system as a driver sees it. Listings leave the receipt out, since many a driver reads all that an output folder holds. */
+/** The local file system as a driver sees it. Listings leave out the receipt of an earlier command's output, since many a driver reads all that an output folder holds. */
 public final class DriverFileSystem extends LocalFileSystem {
     public DriverFileSystem() {
         super(new AsInHadoop());
