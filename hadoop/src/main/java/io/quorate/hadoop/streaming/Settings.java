@@ -117,10 +117,7 @@ final class Settings {
             throw new IllegalArgumentException("a combiner's keys would be shorter than the mapper's, and lack a field"
                     + " that they are sorted by. Add -D stream.num.reduce.output.key.fields=" + mapOutput.keyFields());
         }
-        if (Stream.of(mapper, combiner.orElse(""), reducer.orElse("")).anyMatch(Shell::spoilsATrapOf)) {
-            throw new IllegalArgumentException("a command cannot trap DEBUG or RETURN, nor end a trap on EXIT with an"
-                    + " `exit` that has no status. Put the command into a script, and ship that with --file");
-        }
+        Stream.of(mapper, combiner.orElse(""), reducer.orElse("")).forEach(Shell::refuseIfUnchecked);
         if (mapper.isBlank()
                 || reducer.filter(String::isBlank)
                         .or(() -> combiner.filter(String::isBlank))

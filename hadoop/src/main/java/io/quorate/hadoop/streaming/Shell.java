@@ -37,7 +37,8 @@ final class Shell {
      *
      * <p>DEBUG runs before every command, in functions and subshells too, and looks at all but the last stage of the
      * pipeline before. A function or subshell may end with a pipeline, so RETURN and EXIT look too. ERR adds a last stage whose
-     * status the command does not test. The last argument of {@code check} only preserves {@code $_}.
+     * status the command does not test; but a {@code grep} that ends a pipeline in a subshell may find nothing, as in
+     * {@code count=$(a | grep -c x)}. The last argument of {@code check} only preserves {@code $_}.
      */
     private static final String CHECK_STAGES = """
             quorate_shell_check() {
@@ -51,8 +52,8 @@ final class Shell {
               fi
             }
             quorate_shell_pid=$BASHPID
-            trap 'case ${#PIPESTATUS[@]} in 1) ;; *) quorate_shell_check "${PIPESTATUS[@]}" 0 "$_";; esac' ERR
-            set -o functrace
+            trap 'case ${#PIPESTATUS[@]}:$?:$((BASH_SUBSHELL > 0)):${BASH_COMMAND%%%% *} in 1:*|*:1:1:grep|*:1:1:[ef]grep) ;; *) quorate_shell_check "${PIPESTATUS[@]}" 0 "$_";; esac' ERR
+            set -o functrace -o errtrace
             trap 'case ${#PIPESTATUS[@]} in 1) ;; *) quorate_shell_check "${PIPESTATUS[@]}" "$_";; esac' RETURN
             trap 'case ${#PIPESTATUS[@]}:$BASHPID in "1:$quorate_shell_pid") ;; *) quorate_shell_check "${PIPESTATUS[@]}" "$_";; esac' DEBUG
             %s
@@ -69,18 +70,29 @@ final class Shell {
 
     private Shell() {}
 
+    /** Throws if the traps above would miss a failure in this command, or change what it does. */
+    static void refuseIfUnchecked(String command) {
+        if (spoilsATrapOf(command)) {
+            throw new IllegalArgumentException(
+                    "a command cannot trap DEBUG, ERR or RETURN, nor end a trap on EXIT with an"
+                            + " `exit` that has no status. Put the command into a script, and ship that with --file");
+        }
+        UnseenPipelines.refuseAnyIn(command);
+    }
+
     /**
-     * Whether the command sets a trap that those above would spoil. Its own DEBUG or RETURN would replace them and run in
+     * Whether the command sets a trap that those above would spoil. Its own DEBUG, ERR or RETURN would replace them and run in
      * every function. And each trap makes Bash forget the status that a bare {@code exit} keeps in a trap on EXIT, so a
      * command that has failed would end with 0.
      */
-    static boolean spoilsATrapOf(String command) {
+    private static boolean spoilsATrapOf(String command) {
         boolean hasFunctions = FUNCTION.matcher(command).find();
         return TRAP.matcher(command).results().anyMatch(trap -> {
             String signals = trap.group(2);
             boolean exits =
                     BARE_EXIT.matcher(hasFunctions ? command : trap.group(1)).find();
-            return signals.matches("(?i).* (DEBUG|RETURN)\\b.*") || (exits && signals.matches("(?i).* (EXIT|0)\\b.*"));
+            return signals.matches("(?i).* (DEBUG|ERR|RETURN)\\b.*")
+                    || (exits && signals.matches("(?i).* (EXIT|0)\\b.*"));
         });
     }
 

@@ -39,6 +39,11 @@ class StreamingShellTest {
                 "cat; echo y | grep z || true",
                 "cat; ! echo y | grep -q z",
                 "cat; found=$(echo y | grep z); true",
+                "cat; count=$(echo y | grep -c z); test $count = 0",
+                "cat; has() { echo y | cmp -s - /dev/null; }; if has; then echo y; fi; ! has && true; has || true",
+                "cat; (echo y | false) || true; none=$(echo y | false) || true",
+                "{ cat | cat; yes | head -n 0; false; true; } | sort",
+                "exec 3<&0; (cat <&3 | sort) & wait $!",
                 "cat | (grep z || true) | sort; echo x",
                 "cat > /dev/null; yes x | head -n 1 > first && cat first",
                 "set -eu; copy() { cat | cat; }; (copy) # and a comment",
@@ -79,6 +84,7 @@ class StreamingShellTest {
                 "trap 'rm -f copy; exit' EXIT; awk 'END { exit 3 }'",
                 "trap \"rm -f copy; exit\" 0 1 2 15; awk 'END { exit 3 }'",
                 "tidy() { rm -f copy; exit; }; trap tidy EXIT; cat; exit 3",
+                "trap : ERR; cat | awk 'END { exit 3 }'; true",
                 "trap : DEBUG; awk 'END { exit 3 }' | sort",
                 "log() { :; }; work() { trap 'rm -f copy' RETURN; cat > copy; log; cat copy; true; }; work"
             })
@@ -86,20 +92,101 @@ class StreamingShellTest {
         assertThatThrownBy(() -> run.result(command, "NONE")).hasMessageContainingAll("trap", "--file");
     }
 
-    @Test
-    @ExpectedToFail(
-            value = "as in plain Bash, a stage of a pipeline in the background may fail unseen",
-            withExceptions = AssertionError.class)
-    void aStageThatFailsInTheBackgroundFailsTheCommand() {
-        aStageThatFailsInAnyPipelineFailsTheCommand("exec 3<&0; @ <&3 | sort & wait");
+    @ParameterizedTest
+    @ValueSource(strings = {"(@ <&3 | sort)", "{ cat <&3 | @; }", "@ <&3 | sort && true", "true && (cat <&3 | @)"})
+    void aStageThatFailsInTheBackgroundFailsTheCommand(String pipeline) {
+        aStageThatFailsInAnyPipelineFailsTheCommand("exec 3<&0; " + pipeline + " & wait");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "exec 3<&0; awk 'END { exit 3 }' <&3 | sort & wait",
+                "cat |& sort > copy 2>&1& wait",
+                "cat | # why\n sort \\\n &\nwait",
+                "cat | while read -r word; do echo $word; done & wait",
+                "cat | { sort; echo \"end;\"; } & wait",
+                "cat | (sort; true) & wait",
+                "cat | case x in x) sort;; esac & wait",
+                "cat | echo \"$(sort; echo ')')\" `true; true` & wait",
+                "function copy { cat | sort & }; copy; wait",
+                "copy() { cat | sort & }; copy; wait",
+                "all=\"$(cat | sort & wait)\"",
+                "cat << END | sort &\nit's\nEND\nwait",
+                "cat <<- 'END'\nit's\n\tEND\ncat | sort & wait"
+            })
+    void aBarePipelineInTheBackgroundIsRefused(String command) {
+        assertThatThrownBy(() -> run.result(command, "NONE")).hasMessageContaining("`(a | b) &`");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "cat | sed 's/y/&/' | sed \"s/y/$0 | &/\" | sed s/y/\\&/ 2>&1",
+                "cat | cat; true | true &> /dev/null; true & wait",
+                "cat | cat\ntrue & wait # | &",
+                "cat; : $((1 | 2 & (3))) ${HOME//|/&}; ((1 | 2 & 3)); [[ y =~ x|[y\\&] ]]",
+                "cat | { cat; true & wait; }",
+                "cat; case y in x|y) true & wait;; esac",
+                "cat; : $(true | true) >| copy & wait",
+                "cat; true | cat << END > /dev/null\na | b &\nEND"
+            })
+    void nothingElseIsTakenForOne(String command) throws Exception {
+        aCommandThatSucceedsInBashSucceeds(command);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "{ cat | @; echo end; } | sort",
+                "(cat | @); true",
+                "copy() { cat | @; echo end; }; copy",
+                "copy() { cat | @; }; copy | sort; true",
+                "all=$(cat | @); echo $all",
+                "echo $(grep x | @)",
+                "exec 3<&0; cat <(cat <&3 | @)",
+                "cat | while read -r word; do echo $word | @; true; done"
+            })
+    void aLastStageThatFailsInASubshellFailsTheCommand(String command) {
+        aStageThatFailsInAnyPipelineFailsTheCommand(command);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "(cat | sort; echo end) > copy && cat copy",
+                "{ cat | sort\n echo end; } | sort || exit",
+                "copy() { cat | sort; echo end; }; LC_ALL=C copy || exit",
+                "function all { copy; true; }; function copy()\n{ cat | sort; }; if all; then true; fi",
+                "if false; then true; elif cat | sort; true; then true; fi",
+                "while read -r word; do echo $word | sort; done && true",
+                "all=\"$(cat | sort; echo end)\" || exit"
+            })
+    void aPipelineWhoseStatusIsDroppedInsideATestIsRefused(String command) {
+        assertThatThrownBy(() -> run.result(command, "NONE")).hasMessageContaining("`a | b || exit`");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "(cat | sort || exit; true) && true",
+                "copy() { true; cat | sort; }; copy || exit",
+                "{ if true | true; then cat | sort; else true | true; fi; } && true",
+                "case y in y) cat | sort;; z) true | true;; esac && true",
+                "true && { cat | sort; true; }",
+                "if true; then cat | sort; true; fi; true && true",
+                "[ $(echo y | wc -l) = 1 ] && cat"
+            })
+    void oneWhoseStatusIsSeenIsNot(String command) throws Exception {
+        aCommandThatSucceedsInBashSucceeds(command);
     }
 
     @Test
     @ExpectedToFail(
-            value = "as in plain Bash, the last stage of a pipeline in a function or subshell may fail unseen",
+            value = "Bash runs no trap on ERR in the substitutions of a command whose status is tested",
             withExceptions = AssertionError.class)
-    void aLastStageThatFailsInASubshellFailsTheCommand() {
-        aStageThatFailsInAnyPipelineFailsTheCommand("{ cat | @; echo end; } | sort");
+    void aLastStageThatFailsInAnArgumentOfATestedCommandFailsTheCommand() {
+        aStageThatFailsInAnyPipelineFailsTheCommand("echo \"$(cat | @)\" && true");
     }
 
     @Test

@@ -1,0 +1,200 @@
+package io.quorate.hadoop.streaming;
+
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Set;
+import java.util.regex.Matcher;
+
+/**
+ * Refuses the pipelines whose failure Bash reports to no trap of {@link Shell}. One is {@code a | b &}. The other has its
+ * status dropped inside a group or function that is tested, as in {@code (a | b; c) && d}, where Bash runs no trap on ERR.
+ * This follows only the nesting of Bash's grammar. It never changes a command, so a misreading cannot change a result.
+ */
+final class UnseenPipelines {
+    private static final Map<String, String> CLOSING_WORDS = Map.of(
+            "{", "}", "if", "fi", "case", "esac", "while", "done", "until", "done", "for", "done", "select", "done");
+
+    /** No token is like this. */
+    private static final String END_OF_TEXT = "the end";
+
+    private static final Set<String> CONDITIONS = Set.of("if", "while", "until");
+
+    /** What a command does with the statuses of the pipelines in it: one may be its own status, and others may be lost. */
+    private record Statuses(boolean passesOne, boolean dropsOne) {
+        static final Statuses NONE = new Statuses(false, false);
+
+        Statuses and(Statuses other) {
+            return new Statuses(passesOne || other.passesOne, dropsOne || other.dropsOne);
+        }
+    }
+
+    /** A list of commands, or text in double quotes. */
+    private static final class Level {
+        final String opening;
+        final String closing;
+
+        /** Of the whole list so far, and of the command that is being read. */
+        Statuses all = Statuses.NONE;
+
+        Statuses current = Statuses.NONE;
+
+        boolean followsAPipeline;
+        boolean atCommandStart = true;
+        boolean inPipeline;
+        boolean inCondition;
+
+        /** The function whose body comes next, or empty. */
+        String defining = "";
+
+        Level(String opening, String closing) {
+            this.opening = opening;
+            this.closing = closing;
+            this.inCondition = CONDITIONS.contains(opening);
+        }
+    }
+
+    private final Map<String, Statuses> functions;
+    private final Deque<Level> outer = new ArrayDeque<>();
+    private Level level = new Level("", END_OF_TEXT);
+
+    private UnseenPipelines(Map<String, Statuses> functions) {
+        this.functions = functions;
+    }
+
+    static void refuseAnyIn(String command) {
+        Map<String, Statuses> functions = new HashMap<>();
+        // Twice, since a function may call one that is defined after it.
+        new UnseenPipelines(functions).read(new ShellTokens(command));
+        new UnseenPipelines(functions).read(new ShellTokens(command));
+    }
+
+    private void read(ShellTokens tokens) {
+        while (tokens.hasNext()) {
+            boolean quoted = level.closing.equals("\"");
+            String token = tokens.next(quoted);
+            if (token.equals(level.closing) && (level.atCommandStart || !CLOSING_WORDS.containsValue(token))) {
+                close();
+            } else if (token.equals("\"") || token.equals("`")) {
+                open(token, token);
+            } else if (token.equals("$(") || (!quoted && token.matches("[<>]?\\("))) {
+                open(token, ")");
+            } else if (!quoted && !token.isEmpty()) {
+                readInList(token);
+            }
+        }
+    }
+
+    private void readInList(String token) {
+        switch (token) {
+            case "|", "|&" -> {
+                level.inPipeline = true;
+                level.current = new Statuses(true, level.current.dropsOne);
+                level.atCommandStart = true;
+            }
+            case "&&", "||" -> {
+                refuseIf(level.current.dropsOne);
+                forgetCommand();
+            }
+            case "&" -> {
+                if (level.inPipeline) {
+                    throw new IllegalArgumentException(
+                            "a stage of a pipeline in the background could fail unseen. Write `a | b &` as `(a | b) &`");
+                }
+                endCommand();
+            }
+            case ";", "\n" -> endCommand();
+            case ";;", ";&", ";;&" -> endBranch();
+            // A parenthesis that closes nothing ends a pattern of `case`.
+            case ")" -> forgetCommand();
+            default -> readWord(token);
+        }
+    }
+
+    private void readWord(String word) {
+        Matcher definition = ShellTokens.FUNCTION.matcher(word);
+        if (!level.atCommandStart) {
+            // A function's name may follow assignments or redirections.
+            level.current = level.current.and(functions.getOrDefault(word, Statuses.NONE));
+        } else if (CLOSING_WORDS.containsKey(word)) {
+            open(word, CLOSING_WORDS.get(word));
+        } else if (word.equals("then") || word.equals("do")) {
+            level.inCondition = false;
+            level.followsAPipeline = false;
+        } else if (word.equals("elif") || word.equals("else")) {
+            endBranch();
+            level.inCondition = word.equals("elif");
+        } else if (definition.matches()) {
+            level.defining = definition.group(1);
+        } else if (!word.equals("!") && !word.equals("time")) {
+            startCommand();
+            level.current = level.current.and(functions.getOrDefault(word, Statuses.NONE));
+        }
+    }
+
+    private void startCommand() {
+        if (level.followsAPipeline) {
+            dropStatus();
+        }
+        level.followsAPipeline = false;
+        level.atCommandStart = false;
+    }
+
+    private void endCommand() {
+        if (level.atCommandStart) {
+            return;
+        }
+        if (level.current.dropsOne) {
+            dropStatus();
+        }
+        level.followsAPipeline = level.current.passesOne;
+        forgetCommand();
+    }
+
+    private void forgetCommand() {
+        level.current = Statuses.NONE;
+        level.inPipeline = false;
+        level.atCommandStart = true;
+    }
+
+    /** A loop's status is only that of its last round. */
+    private void endBranch() {
+        endCommand();
+        level.all = level.all.and(
+                new Statuses(level.followsAPipeline, level.followsAPipeline && level.closing.equals("done")));
+        level.followsAPipeline = false;
+    }
+
+    private void dropStatus() {
+        refuseIf(level.inCondition);
+        level.all = level.all.and(new Statuses(false, true));
+    }
+
+    private void open(String opening, String closing) {
+        startCommand();
+        outer.push(level);
+        level = new Level(opening, closing);
+    }
+
+    private void close() {
+        endBranch();
+        Level inner = level;
+        level = outer.pop();
+        if (level.defining.isEmpty()) {
+            boolean isCommand = inner.opening.equals("(") || CLOSING_WORDS.containsKey(inner.opening);
+            level.current = level.current.and(new Statuses(isCommand && inner.all.passesOne, inner.all.dropsOne));
+        } else {
+            functions.put(level.defining, inner.all);
+            level.defining = "";
+        }
+    }
+
+    private static void refuseIf(boolean isTested) {
+        if (isTested) {
+            throw new IllegalArgumentException(
+                    "the last stage of a pipeline could fail unseen inside a group, loop or function"
+                            + " whose status is tested, as in `(a | b; c) && d`. Write that pipeline as `a | b || exit`");
+        }
+    }
+}
