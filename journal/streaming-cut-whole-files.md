@@ -2,7 +2,7 @@
 
 ## How it showed
 
-A mapper that skips its file's header counted 399,998 of 400,000 payments, with a valid receipt. The job had set `split.minsize` to 1 GiB, and its file of 20 MB was cut in three.
+A mapper that skips its file's header counted 399,998 of 400,000 payments, with a valid receipt. The job had set `split.minsize` to 1 GiB, and its file of 20 MB was cut in three. A tester found it, on running processes.
 
 ## The cause
 
