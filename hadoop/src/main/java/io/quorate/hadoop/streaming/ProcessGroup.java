@@ -15,15 +15,23 @@ import java.util.Objects;
  * none outlives even a JVM that is killed.
  */
 final class ProcessGroup {
-    /** {@code timeout} and job control make process groups of their own, so it looks for the session's other groups. */
+    /**
+     * {@code timeout} and job control make process groups of their own, so it looks for the session's other groups. A daemon
+     * leaves the session, and is known by its environment, where PATH, HOME and TMPDIR name the command's own folders.
+     */
     private static final String GUARD = """
-            read -r session || exit
+            read -r session folders || exit
             read -r _
             kill -KILL -- -$session
             for process in /proc/[0-9]*; do
               read -r status < $process/stat || continue
               set -- ${status##*) }
               if [ "$4" = $session ]; then kill -KILL -- -$3; fi
+            done
+            for round in 1 2 3; do
+              daemons=$(grep -lsF -e "${folders:?}/" /proc/[0-9]*/environ)
+              [ -n "$daemons" ] || break
+              kill -KILL ${daemons//[!0-9]/ }
             done
             """;
 
@@ -33,7 +41,10 @@ final class ProcessGroup {
     final Process leader;
     private final Process guard;
 
-    /** The launch file is written, since arguments and variables would be spoilt by a site whose locale is not UTF-8. */
+    /**
+     * The launch file is written, since arguments and variables would be spoilt by a site whose locale is not UTF-8. It must
+     * lie in a folder of this command's own: any process whose environment names that folder is killed with the command.
+     */
     ProcessGroup(String launcher, Path launch, Path folder, boolean traced) throws IOException {
         Files.writeString(launch, launcher, UTF_8);
         guard = bare(new ProcessBuilder("setsid", "bash", "-c", GUARD, GUARD_NAME))
@@ -52,7 +63,7 @@ final class ProcessGroup {
             throw e;
         }
         try {
-            guard.getOutputStream().write((leader.pid() + "\n").getBytes(UTF_8));
+            guard.getOutputStream().write((leader.pid() + " " + launch.getParent() + "\n").getBytes(UTF_8));
             guard.getOutputStream().flush();
         } catch (IOException e) {
             kill();

@@ -216,6 +216,15 @@ class StreamingTest {
         assertEnds("set -m; ", "cat");
     }
 
+    @Test
+    @Timeout(30)
+    void norIsADaemon() throws Exception {
+        Path pidFile = folder.resolve("pid");
+        String daemon = "setsid sh -c 'echo $$ > " + pidFile + "; exec sleep 600 > /dev/null' 2> /dev/null";
+        run.input("a", "x\n").result("(" + daemon + " &); cat", "NONE");
+        awaitEndOf(pidFile);
+    }
+
     private void assertEnds(String preparation, String ending) throws Exception {
         Path pidFile = folder.resolve("pid");
         run.input("a", "x\n");
@@ -225,6 +234,10 @@ class StreamingTest {
         } catch (JobFailure expected) {
             assertThat(ending).isNotEqualTo("cat");
         }
+        awaitEndOf(pidFile);
+    }
+
+    private static void awaitEndOf(Path pidFile) throws Exception {
         // A zombie that nobody has reaped yet has no command.
         long pid = Long.parseLong(Files.readString(pidFile).strip());
         while (ProcessHandle.of(pid)
