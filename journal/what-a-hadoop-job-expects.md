@@ -42,4 +42,3 @@ name, and it may take a word for a file. A wrong refusal costs one option, and a
 
 - A static field that the driver sets, or that one task sets for another, works on the local runner only. A public PageRank gave other ranks here than there, at e646862 too.
 - Files left in a streaming command's folder are discarded, as on a cluster. Nothing tells scratch from output.
-- A mapper that asks for the length of its compressed split gets the decoded length.

@@ -235,6 +235,35 @@ class HadoopIT {
         assertThat(run.expect(0).out()).startsWith("part-m-00000\n0\t3\n3\t4\n").isEqualTo(expected);
     }
 
+    @Test
+    @Execution(CONCURRENT)
+    void aMapperIsToldTheStoredLengthOfACompressedFile() throws IOException {
+        Path input = Files.createDirectories(lab.file("measured")).resolve("a.gz");
+        try (OutputStream out = new GZIPOutputStream(Files.newOutputStream(input))) {
+            out.write("x".repeat(500).getBytes(StandardCharsets.UTF_8));
+        }
+        String command = "try --hadoop %s %s -D measure=true %s %s";
+        assertThat(lab.run(command, JAR, Numbering.class.getName(), input, lab.file("measured-out"))
+                        .expect(0)
+                        .out())
+                .contains("x".repeat(500), Files.size(input) + "\tof " + Files.size(input));
+    }
+
+    @Test
+    @Execution(CONCURRENT)
+    void aCompressedFileWithoutASuffixIsOneMap() throws IOException {
+        Path input = lab.write("unnamed", Map.of("b", "y\n"));
+        try (OutputStream out = new GZIPOutputStream(Files.newOutputStream(input.resolve("a")))) {
+            out.write("x\n".getBytes(StandardCharsets.UTF_8));
+        }
+        String command = "hadoop --timeout 4m --split-size 8 unnamed %s %s %s %s";
+        assertThat(lab.run(command, JAR, Numbering.class.getName(), input, lab.file("unnamed-out"))
+                        .expect(0)
+                        .out()
+                        .lines())
+                .contains("0\tx", "1\ty");
+    }
+
     @ParameterizedTest
     @Execution(CONCURRENT)
     @CsvSource({

@@ -13,6 +13,7 @@ import org.apache.hadoop.io.Text;
 import org.apache.hadoop.mapreduce.Job;
 import org.apache.hadoop.mapreduce.Mapper;
 import org.apache.hadoop.mapreduce.lib.input.FileInputFormat;
+import org.apache.hadoop.mapreduce.lib.input.FileSplit;
 import org.apache.hadoop.mapreduce.lib.output.FileOutputFormat;
 import org.apache.hadoop.util.GenericOptionsParser;
 
@@ -33,6 +34,18 @@ public final class Numbering extends Mapper<LongWritable, Text, LongWritable, Te
         for (FileStatus part : files.globStatus(new Path(arguments[1], "part-*"))) {
             try (InputStream content = files.open(part.getPath())) {
                 System.out.print(part.getPath().getName() + "\n" + new String(content.readAllBytes(), UTF_8));
+            }
+        }
+    }
+
+    /** With {@code -D measure=true} it also writes the length of its split, and of its file. */
+    @Override
+    protected void cleanup(Context context) throws IOException, InterruptedException {
+        if (context.getConfiguration().getBoolean("measure", false)) {
+            FileSplit split = (FileSplit) context.getInputSplit();
+            try (InputStream file =
+                    split.getPath().getFileSystem(context.getConfiguration()).open(split.getPath())) {
+                context.write(new LongWritable(split.getLength()), new Text("of " + file.readAllBytes().length));
             }
         }
     }

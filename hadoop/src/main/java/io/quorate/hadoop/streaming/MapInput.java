@@ -12,10 +12,11 @@ import java.util.Set;
 /**
  * What one run of the mapper reads.
  *
+ * @param storedBytes the length of the stretch before it was decoded
  * @param number from 0 and without gaps, among the maps that run, in the order of the dataset's files
  * @param maps how many run in the whole job
  */
-record MapInput(RawSplit split, FileCuts.Stretch stretch, int number, int maps) {
+record MapInput(RawSplit split, FileCuts.Stretch stretch, long storedBytes, int number, int maps) {
     /** Goes through the dataset's files once, since one task may read thousands of small ones. */
     static final class Numbering {
         private record File(FileCuts cuts, int firstMap) {}
@@ -40,7 +41,12 @@ record MapInput(RawSplit split, FileCuts.Stretch stretch, int number, int maps) 
             File file = files.get(split.path());
             return file.cuts()
                     .startingIn(split)
-                    .map(stretch -> new MapInput(split, stretch, file.firstMap() + stretch.number(), maps));
+                    .map(stretch -> new MapInput(
+                            split,
+                            stretch,
+                            file.cuts().stretch(stretch.number()).lengthBytes(),
+                            file.firstMap() + stretch.number(),
+                            maps));
         }
     }
 
@@ -51,6 +57,6 @@ record MapInput(RawSplit split, FileCuts.Stretch stretch, int number, int maps) 
                 "mapreduce_job_maps", Integer.toString(maps),
                 "mapreduce_map_input_file", "quorate:/" + split.path(),
                 "mapreduce_map_input_start", Long.toString(stretch.offsetBytes()),
-                "mapreduce_map_input_length", Long.toString(stretch.lengthBytes()));
+                "mapreduce_map_input_length", Long.toString(storedBytes));
     }
 }

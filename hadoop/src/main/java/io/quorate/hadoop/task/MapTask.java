@@ -134,26 +134,35 @@ final class MapTask implements SplitMapper {
                 task.instantiate(InputFormat.class, configuration.getClassByName(source.format()));
         Mapper<Object, Object, Object, Object> mapper =
                 task.instantiate(Mapper.class, configuration.getClassByName(source.mapper()));
-        Counter read = task.getCounter(TaskCounter.MAP_INPUT_RECORDS);
         try (RecordReader<Object, Object> reader =
                 format.createRecordReader(stretch, new TaskAttemptContextImpl(configuration, task.id, task))) {
             CountedWriter writer = new CountedWriter(task, TaskCounter.MAP_OUTPUT_RECORDS, sink);
-            Mapper<Object, Object, Object, Object>.Context context = new WrappedMapper<>()
-                    .getMapContext(
-                            new MapContextImpl<>(
-                                    configuration, task.id, reader, writer, task.committer(), task, stretch) {
-                                @Override
-                                public boolean nextKeyValue() throws IOException, InterruptedException {
-                                    task.context.progress();
-                                    boolean found = super.nextKeyValue();
-                                    read.increment(found ? 1 : 0);
-                                    return found;
-                                }
-                            });
-            reader.initialize(stretch, context);
+            reader.initialize(stretch, contextOf(task, stretch, reader, writer));
             input.reading().afterInitialising(reader, split);
-            mapper.run(context);
+            Optional<RawSplit> stored = input.reading().storedForMapper();
+            stored.ifPresent(file -> task.show(path, file));
+            FileSplit shown = stored.map(file -> new FileSplit(path, 0, file.fileLengthBytes(), new String[0]))
+                    .orElse(stretch);
+            mapper.run(contextOf(task, shown, reader, writer));
         }
+    }
+
+    private static Mapper<Object, Object, Object, Object>.Context contextOf(
+            HadoopTask task, FileSplit split, RecordReader<Object, Object> reader, CountedWriter writer)
+            throws IOException {
+        Counter read = task.getCounter(TaskCounter.MAP_INPUT_RECORDS);
+        return new WrappedMapper<>()
+                .getMapContext(
+                        new MapContextImpl<>(
+                                task.configuration, task.id, reader, writer, task.committer(), task, split) {
+                            @Override
+                            public boolean nextKeyValue() throws IOException, InterruptedException {
+                                task.context.progress();
+                                boolean found = super.nextKeyValue();
+                                read.increment(found ? 1 : 0);
+                                return found;
+                            }
+                        });
     }
 
     /** Sorted pairs, one partition at a time. */

@@ -46,6 +46,7 @@ final class SplitReading {
     private final String jobsCodecs;
     private final boolean raw;
     private final boolean isReadAsBlocks;
+    private final boolean isDecodedInHadoopsPlace;
     private final RawSplit stored;
 
     /** Changes the configuration, until {@link #afterInitialising}, so that Hadoop does not decode again what the kernel has decoded. */
@@ -56,7 +57,9 @@ final class SplitReading {
         CompressionCodec codec = new CompressionCodecFactory(configuration).getCodec(path);
         raw = (codec != null && isDecodedByJob(codec)) || configuration.getBoolean(RAW_INPUT, hasDecoder(format, path));
         isReadAsBlocks = codec != null && SUFFIXES_OF_BLOCKS.contains(codec.getDefaultExtension());
-        if (!raw && codec != null && SUFFIXES_THE_KERNEL_DECODES.contains(codec.getDefaultExtension())) {
+        isDecodedInHadoopsPlace =
+                !raw && codec != null && SUFFIXES_THE_KERNEL_DECODES.contains(codec.getDefaultExtension());
+        if (isDecodedInHadoopsPlace) {
             // Hadoop uses the last codec that is named for a suffix.
             configuration.set(CommonConfigurationKeys.IO_COMPRESSION_CODECS_KEY, PassthroughCodec.class.getName());
             configuration.set(PassthroughCodec.OPT_EXTENSION, codec.getDefaultExtension());
@@ -66,6 +69,11 @@ final class SplitReading {
     /** Empty if another split reads this one's bytes. */
     Optional<RawSplit> open() {
         return raw ? Optional.of(stored) : stored.decoded();
+    }
+
+    /** In Hadoop only the reader decodes, so a mapper that measures or opens its file finds it as stored. Empty if it finds what the reader does. */
+    Optional<RawSplit> storedForMapper() {
+        return isDecodedInHadoopsPlace && configuration.get(RAW_INPUT) == null ? Optional.of(stored) : Optional.empty();
     }
 
     /**

@@ -74,6 +74,16 @@ class StreamingMapsTest {
     }
 
     @Test
+    void theLengthOfACompressedFileIsTheStoredOne() throws Exception {
+        run.input("a.gz", "");
+        try (OutputStream out = new GZIPOutputStream(Files.newOutputStream(run.pathOf("a.gz")))) {
+            out.write("x\n".repeat(500).getBytes(UTF_8));
+        }
+        assertThat(run.result("echo $map_input_length $(wc -l)", "NONE"))
+                .isEqualTo(Files.size(run.pathOf("a.gz")) + " 500\n");
+    }
+
+    @Test
     void amongTooManyLongFilesToAskAboutItFailsTheJob() throws Exception {
         run.input("a", "").splitBytes = 8;
         for (int file = 0; file < 16; file++) {
