@@ -155,6 +155,10 @@ record Receipt(
     boolean isOf(Specification asked) {
         Map<String, String> parameters = new HashMap<>();
         specification.messages(5).forEach(parameter -> parameters.put(parameter.text(1), parameter.text(2)));
+        if (parameters.containsKey("stream.map.streamprocessor")) {
+            // The client adds this to a streaming job. It can fail the job, but changes no output.
+            parameters.remove("quorate.unshipped.names");
+        }
         Map<String, String> files = new HashMap<>();
         specification.messages(6).forEach(file -> files.put(file.text(1), Digest.hex(file.bytes(2))));
         boolean hasItsShape = specification.text(1).equals(asked.dataset())
