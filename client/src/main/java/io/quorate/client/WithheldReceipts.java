@@ -24,7 +24,7 @@ import java.util.function.Consumer;
  * held open, so its receipt finds it again after the driver has renamed it. Thread-safe.
  */
 public final class WithheldReceipts {
-    private record Withheld(Path path, SecureDirectoryStream<Path> folder, byte[] receipt) {}
+    private record Withheld(Path path, SecureDirectoryStream<Path> folder, ByteBuffer receipt) {}
 
     /** By the folder's inode, which is not used again while the folder is open. */
     private final Map<Object, Withheld> withheld = new HashMap<>();
@@ -36,7 +36,7 @@ public final class WithheldReceipts {
         try (FolderLock unused = FolderLock.take(folder)) {
             Path file = folder.resolve(RECEIPT);
             if (!ended && Files.exists(file)) {
-                byte[] receipt = Files.readAllBytes(file);
+                ByteBuffer receipt = ByteBuffer.wrap(Files.readAllBytes(file));
                 withheld.put(inodeOf(folder), new Withheld(folder, open(folder), receipt));
                 Files.delete(file);
             }
@@ -73,8 +73,8 @@ public final class WithheldReceipts {
             }
             try (SeekableByteChannel file =
                     folder.newByteChannel(temporary, Set.of(StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE))) {
-                for (ByteBuffer bytes = ByteBuffer.wrap(withheld.receipt()); bytes.hasRemaining(); ) {
-                    file.write(bytes);
+                while (withheld.receipt().hasRemaining()) {
+                    file.write(withheld.receipt());
                 }
                 ((FileChannel) file).force(true);
             }
@@ -94,6 +94,7 @@ public final class WithheldReceipts {
         }
     }
 
+    @SuppressWarnings("StreamResourceLeak") // It stays open until the receipt is restored.
     private static SecureDirectoryStream<Path> open(Path folder) throws IOException {
         DirectoryStream<Path> stream = Files.newDirectoryStream(folder);
         if (stream instanceof SecureDirectoryStream<Path> secure) {
