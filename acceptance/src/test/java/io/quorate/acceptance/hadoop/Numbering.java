@@ -52,7 +52,8 @@ public final class Numbering extends Mapper<LongWritable, Text, LongWritable, Te
 
     @Override
     protected void map(LongWritable offset, Text line, Context context) throws IOException, InterruptedException {
-        long maps = context.getConfiguration().getInt("mapreduce.job.maps", 0);
+        // Only a later line needs the number of maps, which a job with a long file is not told.
+        long maps = lines == 0 ? 0 : context.getConfiguration().getInt("mapreduce.job.maps", 0);
         context.write(new LongWritable(context.getTaskAttemptID().getTaskID().getId() + maps * lines++), line);
     }
 }
