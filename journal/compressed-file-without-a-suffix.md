@@ -23,3 +23,4 @@ The manifest could say which files are compressed. That would change the digest 
 ## What it costs
 
 A streaming or Hadoop map reads up to 1 MiB of other files. A job over many long files now fails on such a file, even if it never looks at the numbers.
+A Hadoop driver cannot see into a dataset's files, so a job without reducers may have some empty parts after those of its maps.
