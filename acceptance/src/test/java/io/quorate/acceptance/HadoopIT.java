@@ -41,7 +41,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Unchanged Hadoop jobs give what Hadoop's local runner gives. The lab is its own, since a site loses its good name here. */
 @Order(55)
@@ -193,16 +192,16 @@ class HadoopIT {
 
     @Test
     @Execution(CONCURRENT)
-    @ExpectedToFail(
-            value = "a driver that lists its output with java.io finds _RECEIPT there",
-            withExceptions = AssertionError.class)
     void aDriverThatListsItsOutputWithoutHadoopFindsOnlyHadoopsFiles() {
         Path input = lab.write("listed", Map.of("a", "x\n"));
         String command = "hadoop --timeout 4m listed %s %s -D list=true %s %s";
         assertThat(lab.run(command, JAR, Publishing.class.getName(), input, lab.file("listed-out"))
+                        .expect(0)
                         .out()
                         .lines())
+                .contains("_SUCCESS", "part-m-00000")
                 .doesNotContain("_RECEIPT");
+        lab.run("verify %s", lab.file("listed-out")).expect(0);
     }
 
     @Test
@@ -234,6 +233,35 @@ class HadoopIT {
                 "hadoop --timeout 4m numbers %s %s %s %s",
                 JAR, Numbering.class.getName(), paths.replace("@", "quorate:/banks"), lab.file("numbers-out"));
         assertThat(run.expect(0).out()).startsWith("part-m-00000\n0\t3\n3\t4\n").isEqualTo(expected);
+    }
+
+    @Test
+    @Execution(CONCURRENT)
+    void aMapperIsToldTheStoredLengthOfACompressedFile() throws IOException {
+        Path input = Files.createDirectories(lab.file("measured")).resolve("a.gz");
+        try (OutputStream out = new GZIPOutputStream(Files.newOutputStream(input))) {
+            out.write("x".repeat(500).getBytes(StandardCharsets.UTF_8));
+        }
+        String command = "try --hadoop %s %s -D measure=true %s %s";
+        assertThat(lab.run(command, JAR, Numbering.class.getName(), input, lab.file("measured-out"))
+                        .expect(0)
+                        .out())
+                .contains("x".repeat(500), Files.size(input) + "\tof " + Files.size(input));
+    }
+
+    @Test
+    @Execution(CONCURRENT)
+    void aCompressedFileWithoutASuffixIsOneMap() throws IOException {
+        Path input = lab.write("unnamed", Map.of("b", "y\n"));
+        try (OutputStream out = new GZIPOutputStream(Files.newOutputStream(input.resolve("a")))) {
+            out.write("x\n".getBytes(StandardCharsets.UTF_8));
+        }
+        String command = "hadoop --timeout 4m --split-size 8 unnamed %s %s %s %s";
+        assertThat(lab.run(command, JAR, Numbering.class.getName(), input, lab.file("unnamed-out"))
+                        .expect(0)
+                        .out()
+                        .lines())
+                .contains("0\tx", "1\ty");
     }
 
     @ParameterizedTest
@@ -456,13 +484,9 @@ class HadoopIT {
 
     @Test
     @Execution(CONCURRENT)
-    @ExpectedToFail(
-            value = "the calls of a class that a task loads with a loader of its own are not checked",
-            withExceptions = AssertionError.class)
     void aClassThatATaskLoadsItselfCannotGoOnWithoutAFile() {
-        assertThat(sideFiles("hadoop --timeout 4m own-loader", "own-loader", List.of(SideFiles.OWN_LOADER))
-                        .out())
-                .doesNotContain("found\tfalse");
+        assertUnservedFilesFail("hadoop --timeout 4m own-loader", "own-loader", List.of("own-loader"));
+        assertUnservedFilesFail("try --hadoop", "tried-loaders", List.copyOf(SideFiles.LOADED.keySet()));
     }
 
     private static void assertUnservedFilesFail(String command, String folder, List<String> names) {
@@ -472,7 +496,7 @@ class HadoopIT {
         assertSoftly(softly -> IntStream.range(0, names.size())
                 .forEach(job -> softly.assertThat(lines.get(job))
                         .startsWith(names.get(job) + " failed")
-                        .contains(SideFiles.UNSERVED.get(names.get(job)).shown(), "docs/hadoop.md")));
+                        .contains(SideFiles.caseOf(names.get(job)).shown(), "docs/hadoop.md")));
     }
 
     @Test

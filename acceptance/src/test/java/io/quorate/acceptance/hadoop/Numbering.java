@@ -13,6 +13,7 @@ import org.apache.hadoop.io.Text;
 import org.apache.hadoop.mapreduce.Job;
 import org.apache.hadoop.mapreduce.Mapper;
 import org.apache.hadoop.mapreduce.lib.input.FileInputFormat;
+import org.apache.hadoop.mapreduce.lib.input.FileSplit;
 import org.apache.hadoop.mapreduce.lib.output.FileOutputFormat;
 import org.apache.hadoop.util.GenericOptionsParser;
 
@@ -37,9 +38,22 @@ public final class Numbering extends Mapper<LongWritable, Text, LongWritable, Te
         }
     }
 
+    /** With {@code -D measure=true} it also writes the length of its split, and of its file. */
+    @Override
+    protected void cleanup(Context context) throws IOException, InterruptedException {
+        if (context.getConfiguration().getBoolean("measure", false)) {
+            FileSplit split = (FileSplit) context.getInputSplit();
+            try (InputStream file =
+                    split.getPath().getFileSystem(context.getConfiguration()).open(split.getPath())) {
+                context.write(new LongWritable(split.getLength()), new Text("of " + file.readAllBytes().length));
+            }
+        }
+    }
+
     @Override
     protected void map(LongWritable offset, Text line, Context context) throws IOException, InterruptedException {
-        long maps = context.getConfiguration().getInt("mapreduce.job.maps", 0);
+        // Only a later line needs the number of maps, which a job with a long file is not told.
+        long maps = lines == 0 ? 0 : context.getConfiguration().getInt("mapreduce.job.maps", 0);
         context.write(new LongWritable(context.getTaskAttemptID().getTaskID().getId() + maps * lines++), line);
     }
 }

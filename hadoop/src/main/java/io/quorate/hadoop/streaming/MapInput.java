@@ -7,14 +7,16 @@ import io.quorate.hadoop.pairs.FileCuts;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 
 /**
  * What one run of the mapper reads.
  *
+ * @param storedBytes the length of the stretch before it was decoded
  * @param number from 0 and without gaps, among the maps that run, in the order of the dataset's files
  * @param maps how many run in the whole job
  */
-record MapInput(RawSplit split, FileCuts.Stretch stretch, int number, int maps) {
+record MapInput(RawSplit split, FileCuts.Stretch stretch, long storedBytes, int number, int maps) {
     /** Goes through the dataset's files once, since one task may read thousands of small ones. */
     static final class Numbering {
         private record File(FileCuts cuts, int firstMap) {}
@@ -24,8 +26,11 @@ record MapInput(RawSplit split, FileCuts.Stretch stretch, int number, int maps) 
 
         Numbering(AdapterContext context, long leastBytes) {
             long mapBytes = Math.max(leastBytes, context.splitBytes());
+            Set<String> whole =
+                    FileCuts.compressedWithoutSuffix(context, path -> !HiddenFiles.isHidden(path), mapBytes);
             for (AdapterContext.InputFile file : context.inputFiles()) {
-                FileCuts cuts = FileCuts.of(file.path(), file.lengthBytes(), mapBytes);
+                FileCuts cuts = FileCuts.of(
+                        file.path(), file.lengthBytes(), whole.contains(file.path()) ? Long.MAX_VALUE : mapBytes);
                 files.put(file.path(), new File(cuts, maps));
                 maps += HiddenFiles.isHidden(file.path()) ? 0 : cuts.maps();
             }
@@ -36,7 +41,12 @@ record MapInput(RawSplit split, FileCuts.Stretch stretch, int number, int maps) 
             File file = files.get(split.path());
             return file.cuts()
                     .startingIn(split)
-                    .map(stretch -> new MapInput(split, stretch, file.firstMap() + stretch.number(), maps));
+                    .map(stretch -> new MapInput(
+                            split,
+                            stretch,
+                            file.cuts().stretch(stretch.number()).lengthBytes(),
+                            file.firstMap() + stretch.number(),
+                            maps));
         }
     }
 
@@ -47,6 +57,6 @@ record MapInput(RawSplit split, FileCuts.Stretch stretch, int number, int maps) 
                 "mapreduce_job_maps", Integer.toString(maps),
                 "mapreduce_map_input_file", "quorate:/" + split.path(),
                 "mapreduce_map_input_start", Long.toString(stretch.offsetBytes()),
-                "mapreduce_map_input_length", Long.toString(stretch.lengthBytes()));
+                "mapreduce_map_input_length", Long.toString(storedBytes));
     }
 }

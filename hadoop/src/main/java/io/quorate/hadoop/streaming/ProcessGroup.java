@@ -3,8 +3,11 @@ package io.quorate.hadoop.streaming;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Objects;
 
 /**
@@ -12,15 +15,23 @@ import java.util.Objects;
  * none outlives even a JVM that is killed.
  */
 final class ProcessGroup {
-    /** {@code timeout} and job control make process groups of their own, so it looks for the session's other groups. */
+    /**
+     * {@code timeout} and job control make process groups of their own, so it looks for the session's other groups. A daemon
+     * leaves the session, and is known by its environment, where PATH, HOME and TMPDIR name the command's own folders.
+     */
     private static final String GUARD = """
-            read -r session || exit
+            read -r session folders || exit
             read -r _
             kill -KILL -- -$session
             for process in /proc/[0-9]*; do
               read -r status < $process/stat || continue
               set -- ${status##*) }
               if [ "$4" = $session ]; then kill -KILL -- -$3; fi
+            done
+            for round in 1 2 3; do
+              daemons=$(grep -lsF -e "${folders:?}/" /proc/[0-9]*/environ)
+              [ -n "$daemons" ] || break
+              kill -KILL ${daemons//[!0-9]/ }
             done
             """;
 
@@ -30,28 +41,39 @@ final class ProcessGroup {
     final Process leader;
     private final Process guard;
 
-    /** The launch file is written, since arguments and variables would be spoilt by a site whose locale is not UTF-8. */
-    ProcessGroup(String launcher, Path launch, Path folder) throws IOException {
+    /**
+     * The launch file is written, since arguments and variables would be spoilt by a site whose locale is not UTF-8. It must
+     * lie in a folder of this command's own: any process whose environment names that folder is killed with the command.
+     */
+    ProcessGroup(String launcher, Path launch, Path folder, boolean traced) throws IOException {
         Files.writeString(launch, launcher, UTF_8);
         guard = bare(new ProcessBuilder("setsid", "bash", "-c", GUARD, GUARD_NAME))
-                .redirectOutput(ProcessBuilder.Redirect.DISCARD)
                 .redirectError(ProcessBuilder.Redirect.DISCARD)
                 .start();
+        List<String> command = new ArrayList<>(List.of("setsid"));
+        if (traced) {
+            command.addAll(FileTrace.tracer("/proc/" + guard.pid() + "/fd/1"));
+        }
+        command.addAll(List.of("bash", launch.toString()));
         try {
-            leader = bare(new ProcessBuilder("setsid", "bash", launch.toString()))
-                    .directory(folder.toFile())
-                    .start();
+            leader =
+                    bare(new ProcessBuilder(command)).directory(folder.toFile()).start();
         } catch (IOException e) {
             guard.destroyForcibly();
             throw e;
         }
         try {
-            guard.getOutputStream().write((leader.pid() + "\n").getBytes(UTF_8));
+            guard.getOutputStream().write((leader.pid() + " " + launch.getParent() + "\n").getBytes(UTF_8));
             guard.getOutputStream().flush();
         } catch (IOException e) {
             kill();
             throw e;
         }
+    }
+
+    /** The tracer borrows the guard's stdout, so that the trace takes no disk, and ends once all processes are killed. */
+    InputStream trace() {
+        return guard.getInputStream();
     }
 
     static String sitePath() {
