@@ -133,49 +133,90 @@ on which every vote rests; [catch-up](catch-up.md), where our first rule was uns
 
 ## Bugs
 
-One file for each bug that was fixed, or for several of one cause: how it showed, the cause, the fix, the test, and what the fix costs. The open ones are in [the README](../README.md#known-issues).
+One file for each bug that was fixed: how it showed, who found it, the cause, the fix, the test, and what the fix costs. The open ones are in [the README](../README.md#known-issues).
 
 - [A file that expanded without end](a-file-that-expanded-without-end.md)
 - [A full scratch disk was voted on](a-full-disk-was-voted-on.md)
+- [A job could fill a disk through an executor's log](a-job-filled-an-executors-log.md)
+- [A mapper that fills the heap ended one embedded engine after another](a-mapper-ended-one-engine-after-another.md)
+- [A write that a quota refused was voted on](a-quota-was-voted-on.md)
 - [`adopt` was answered by an earlier survey](adopt-answered-by-an-earlier-survey.md)
+- [`adopt` shared a survey that had listed other files](adopt-shared-another-listing.md)
 - [A bank's file with a hidden name was left out](bank-file-with-a-hidden-name.md)
 - [Cancelling a streaming job left its background processes alive](cancel-left-processes.md)
+- [A jar's `classes/` was ignored](classes-folder-was-ignored.md)
+- [A class that a Hadoop task loaded itself went on without a file](code-loaded-by-a-task.md)
 - [Netting sets that were chosen to collide](colliding-netting-sets.md)
+- [A combiner's lines were cut at the mapper's separator](combiner-cut-at-the-wrong-separator.md)
+- [A compressed file without a suffix left map numbers unused](compressed-file-without-a-suffix.md)
 - [A copy of removed output could not be refilled](copy-of-removed-output-not-refilled.md)
 - [Counters that were lost with their signers' disks](counters-lost-with-their-signers.md)
+- [A daemon outlived its task](daemon-outlived-its-task.md)
 - [A digest was remembered for a file that had been swapped](digest-remembered-for-a-swapped-file.md)
+- [A distant client's `get` missed a removal](distant-get-missed-a-removal.md)
+- [Silence gave an empty log](empty-log-from-silence.md)
+- [An executor could read the site's keys, and nothing said so](executors-that-can-read-the-keys.md)
+- [A failed stage of an earlier pipeline passed](failed-stage-of-an-earlier-pipeline.md)
 - [A flipped counter was certified, or stalled its job](flipped-counter.md)
+- [`get` gave up beside a ready holder](get-gave-up-beside-a-ready-holder.md)
 - [A liar seconded a peer's flipped bit](guessing-an-error.md)
-- [Three ways in which a Hadoop job gave another answer than the local runner](hadoop-unlike-local-runner.md)
+- [A gzip file that was appended to text was read as lines](gzip-appended-to-text.md)
+- [A holder that sends slowly](holder-that-sends-slowly.md)
 - [One huge file halted every engine](huge-file-halted-engines.md)
 - [A hung `prepare` held every core](hung-prepare-held-every-core.md)
+- [A mapper's input file was no URI](input-file-was-no-uri.md)
 - [A job was bound after its input was deleted](job-bound-after-its-input-was-deleted.md)
+- [A job that was open during an upgrade got a wrong result](job-open-during-an-upgrade.md)
+- [Jobs filled the scratch disks together](jobs-filled-the-scratch-disks-together.md)
+- [Sites took a new federation file that voided a receipt](key-change-voided-a-receipt.md)
 - [A large part could not be fetched](large-part-could-not-be-fetched.md)
 - [Large parts were never restored](large-parts-were-never-restored.md)
+- [A mapper was told the decoded length of its compressed file](length-of-a-compressed-split.md)
 - [A liar stopped every submit by trickling a manifest](liar-that-trickles-a-manifest.md)
 - [A liar hung the client with colliding hash codes](liar-with-colliding-hash-codes.md)
-- [Lines that vanished in a format, and lines that were taken for one](lines-that-vanished-in-a-format.md)
+- [Very long lines ran out of memory](lines-longer-than-the-heap.md)
+- [Lines vanished in a skippable frame](lines-that-vanished-in-a-format.md)
 - [A link swapped into a deletion destroyed a file outside the store](link-swapped-into-a-deletion.md)
+- [A listing could be raced with a link, and show files outside the store](listing-raced-with-a-link.md)
 - [A long list was cut off](long-list-was-cut-off.md)
 - [A site whose HDFS had lost its blocks could not be refilled](lost-blocks-could-not-be-refilled.md)
+- [A correct mapper that ended in a loop failed](mapper-that-ended-in-a-loop.md)
 - [A maze of links hung every listing](maze-of-links.md)
+- [A command went on without a file whose name it had computed](name-computed-by-a-command.md)
 - [Maps were not numbered as in Hadoop](numbers-of-maps.md)
 - [One dispute at a time kept every standby from starting](one-dispute-at-a-time.md)
 - [A site that was handed its own statement never sent it](own-statement-handed-back.md)
+- [Bash replaced a parameter](parameter-that-bash-replaced.md)
 - [A job committed with a part that no site held](part-lost-before-the-commit.md)
 - [A ready site had a part on one disk](part-on-one-disk.md)
+- [A named pipe in a file's place hung the hashing of its folder](pipe-swapped-for-a-file.md)
 - [A prepared layout made the sites refuse the job](prepared-layout-refused.md)
 - [A late purge deleted a dataset that had just been put](purge-of-a-reused-upload.md)
+- [A purge took the repairs of a dataset that stayed](purge-took-another-datasets-repairs.md)
 - [An engine whose scheduler started nothing stayed ready](ready-but-starting-nothing.md)
 - [A site called itself ready because time had passed](ready-by-the-clock.md)
+- [A Hadoop driver found the receipt among its output](receipt-among-a-drivers-output.md)
 - [A refused removal was offered again](refused-removal-offered-again.md)
+- [A refused `output rm` had removed some outputs](refused-removal-removed-some.md)
+- [A renamed output had no `part-m-` files](renamed-output-had-no-parts.md)
+- [A repeated `adopt` was called a bad request](repeated-adopt-was-refused.md)
+- [Every retry left a shuffle on the disk](retries-left-their-shuffles.md)
+- [On some S3 servers nothing was ever deleted](s3-deleted-nothing.md)
+- [An object whose key is no path was left out of a dataset](s3-key-that-is-no-path.md)
 - [The second of two corrections could not be refilled](second-correction-not-refilled.md)
+- [A Hadoop job's own setting was dropped](setting-dropped-by-its-prefix.md)
+- [A site hung up on a slow download](site-hung-up-on-a-slow-download.md)
 - [A slow answer was taken for "no"](slow-answer-taken-for-no.md)
+- [A slow link was taken for stalled sites](slow-link-taken-for-stalled-sites.md)
+- [A stage failed unseen in the background, or in a subshell](stage-that-failed-unseen.md)
+- [A stranger at Spark's ports could fill the logs and 2 GB of buffers](strangers-at-sparks-ports.md)
 - [A streaming job cut files that Hadoop leaves whole](streaming-cut-whole-files.md)
-- [Four ways in which a streaming job gave another answer than Hadoop](streaming-unlike-hadoop.md)
+- [A stripe key that narrowed the line lost lines](stripe-key-narrowed-the-line.md)
+- [Stripes bypassed an overridden `map`](stripes-bypassed-map.md)
 - [Stripes changed a user's result](stripes-changed-a-users-result.md)
 - [A superseded result was called current](superseded-result-called-current.md)
 - [The slices' sample failed a correct map](the-sample-failed-a-map.md)
 - [A job with too many counters killed every coordinator](too-many-counters.md)
 - [A task went on without a file that was not shipped](unshipped-files.md)
+- [Valid lines were taken for tar](valid-lines-taken-for-a-format.md)
 - [A write through a memory map kept a file's stamp](write-through-a-memory-map.md)
