@@ -20,12 +20,11 @@ That alone let one liar keep a merely restarted site unready for good. A signer 
 A site therefore journals the parts that it holds beyond its signatures (`OwedParts`), and after three hours stops waiting for those that it never held.
 The same lie kept a removed dataset for ever. The site now recomputes the part from it after an hour.
 
-One case stays open. A wiped site is ready without its input, which only a client can send again. To wait for that would keep the site unready until
-someone repairs it by hand.
+Input has [a rule of its own](ready-without-its-input.md).
 
 ## The test
 
-`ReadinessScenarioTest`, which also has the open case as an expected failure, and two tests in `OutputCustodyTest`.
+`ReadinessScenarioTest` and two tests in `OutputCustodyTest`.
 
 ## What it costs
 

@@ -2,6 +2,7 @@ package io.quorate.acceptance;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.gson.JsonObject;
 import io.quorate.acceptance.harness.Finished;
 import io.quorate.acceptance.harness.JobJar;
 import io.quorate.acceptance.harness.Lab;
@@ -106,7 +107,7 @@ class RestartIT {
     void jobIdsThatALiarNamedWhileADiskWasReplacedStillOutlastTheLossOfASite() {
         lab.run("lab lie d --how invent-names").expect(0);
         lab.run("lab wipe a").expect(0);
-        Lab.awaitUntil("a is ready", () -> isReady("a"));
+        Lab.awaitUntil("a has restored its output", () -> hasRestoredOutput("a"));
         lab.run("lab heal").expect(0);
         lab.put("future", FILES);
 
@@ -116,7 +117,7 @@ class RestartIT {
     }
 
     @Test
-    void namesAndOutputSurviveWhenEachSiteIsWipedAsSoonAsTheLastIsReady() {
+    void namesAndOutputSurviveWhenEachSiteIsWipedAsSoonAsTheLastHasRestoredItsOutput() {
         String settled = lab.generate("night", "--size 64M");
         assertThat(settled.length()).as("a result beyond the budget for copies").isGreaterThan(1_000_000);
         lab.commit("settled", "--input night --job settlement");
@@ -125,10 +126,12 @@ class RestartIT {
 
         for (String site : SITES) {
             lab.run("lab wipe %s", site).expect(0);
-            Lab.awaitUntil(site + " is ready", () -> isReady(site));
+            Lab.awaitUntil(site + " has restored its output", () -> hasRestoredOutput(site));
             assertThat(holders("survivor")).hasSizeGreaterThanOrEqualTo(2);
             assertThat(holders("settled")).hasSizeGreaterThanOrEqualTo(2);
         }
+        assertThat(lab.run("lab restart d --wait").expect(0).err()).contains("needs input");
+        assertThat(lab.run("sites").expect(0).out()).containsPattern("d +needs input");
 
         lab.run("submit survivor --input doomed --job wordcount").expect(3);
         assertThat(lab.status("survivor").resultDigest()).isEqualTo(first.resultDigest());
@@ -173,13 +176,11 @@ class RestartIT {
         return List.of(Objects.requireNonNullElse(folder.toFile().list(), new String[0]));
     }
 
-    private static boolean isReady(String site) {
-        return lab.describe()
-                .getAsJsonArray("sites")
-                .get(SITES.indexOf(site))
-                .getAsJsonObject()
-                .get("ready")
-                .getAsBoolean();
+    /** These tests refill no input, so from the second wipe on a site stops short of being ready. */
+    private static boolean hasRestoredOutput(String site) {
+        JsonObject status =
+                lab.describe().getAsJsonArray("sites").get(SITES.indexOf(site)).getAsJsonObject();
+        return status.get("ready").getAsBoolean() || status.get("needsInput").getAsBoolean();
     }
 
     private static ProcessHandle process(String site, String pidFile) throws IOException {

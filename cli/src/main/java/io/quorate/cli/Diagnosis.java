@@ -120,6 +120,10 @@ final class Diagnosis {
         if (!restoring.isEmpty()) {
             add("store", "site " + site + " is restoring: " + restoring, "wait, and take no other site down meanwhile");
         }
+        String needsInput = checkup.view().getCustody().getNeedsInput();
+        if (!needsInput.isEmpty()) {
+            add("store", "site " + site + " needs input: " + needsInput, "do that before you take another site down");
+        }
         checkup.view().getCustody().getDatasetsList().stream()
                 .filter(dataset -> !dataset.getProblem().isEmpty())
                 .findFirst()

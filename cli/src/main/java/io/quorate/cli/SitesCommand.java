@@ -93,7 +93,10 @@ final class SitesCommand extends Subcommand {
         if (!view.getCustody().getRestoring().isEmpty()) {
             return "restoring";
         }
-        return view.getImpediment().isEmpty() ? "ready" : "not ready";
+        if (!view.getImpediment().isEmpty()) {
+            return "not ready";
+        }
+        return view.getCustody().getNeedsInput().isEmpty() ? "ready" : "needs input";
     }
 
     private static List<String> warnings(SitesReport report) {
@@ -117,6 +120,9 @@ final class SitesCommand extends Subcommand {
         if (!view.getCustody().getRestoring().isEmpty()) {
             remarks.add("counts among the faulty sites for now: "
                     + view.getCustody().getRestoring());
+        }
+        if (!view.getCustody().getNeedsInput().isEmpty()) {
+            remarks.add("take no other site down: " + view.getCustody().getNeedsInput());
         }
         first(view.getDoubtsList()).forEach(doubt -> remarks.add(doubt.getExplanation()));
         if (view.getDoubtCount() > view.getDoubtsCount()) {

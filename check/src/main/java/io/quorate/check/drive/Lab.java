@@ -50,7 +50,7 @@ final class Lab {
         return order("lab " + command, false);
     }
 
-    /** Ends all faults, and says whether every site came back. */
+    /** Ends all faults, and says whether every site came back. One that needs input has, and is refilled next. */
     boolean heal(List<String> touched) {
         tend("heal");
         Parallel.forEach(touched, touched.size(), site -> tend("restart " + site));
@@ -59,7 +59,8 @@ final class Lab {
         List<String> behind;
         do {
             behind = each(status(), "sites")
-                    .filter(site -> !site.get("ready").getAsBoolean())
+                    .filter(site -> !site.get("ready").getAsBoolean()
+                            && !site.get("needsInput").getAsBoolean())
                     .map(site -> text(site, "name"))
                     .toList();
         } while (!behind.isEmpty() && System.currentTimeMillis() < deadline);

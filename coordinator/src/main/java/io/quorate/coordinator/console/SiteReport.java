@@ -93,7 +93,11 @@ record SiteReport(
             return Optional.of("restoring: " + view.getCustody().getRestoring());
         }
         boolean hasMachine = view.getMachinesList().stream().anyMatch(MachineView::getAlive);
-        return hasMachine ? Optional.empty() : Optional.of("the engine has no machine");
+        if (!hasMachine) {
+            return Optional.of("the engine has no machine");
+        }
+        // Last, so that it also says that the site has done all that it can do by itself.
+        return Texts.unlessEmpty(view.getCustody().getNeedsInput()).map(why -> "needs input: " + why);
     }
 
     private static Member member(PeerView peer) {

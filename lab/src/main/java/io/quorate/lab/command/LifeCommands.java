@@ -65,8 +65,10 @@ final class LifeCommands {
     }
 
     private static void print(LabStatus.Site site) {
-        String state = site.ready() ? "ready" : site.processes().isEmpty() ? "down" : "not ready";
-        System.out.printf("%s  %-9s  %s  %s%n", site.name(), state, site.console(), site.storeUri());
+        String state = site.ready()
+                ? "ready"
+                : site.processes().isEmpty() ? "down" : site.needsInput() ? "needs input" : "not ready";
+        System.out.printf("%s  %-11s  %s  %s%n", site.name(), state, site.console(), site.storeUri());
         for (LabStatus.ProcessView process : site.processes()) {
             System.out.printf(
                     "     %-11s %-4s pid %d%s%n",

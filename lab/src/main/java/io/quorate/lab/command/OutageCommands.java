@@ -49,7 +49,8 @@ final class OutageCommands {
     static void restart(
             @Mixin Home home,
             @Parameters(paramLabel = "TARGET", description = TARGET) String target,
-            @Option(names = "--wait", description = "Return only when the site is ready.") boolean wait)
+            @Option(names = "--wait", description = "Return only when the site is ready, or only needs input.")
+                    boolean wait)
             throws IOException, InterruptedException {
         Mishaps mishaps = new Mishaps(home.lab());
         SiteStarter starter = mishaps.restart(mishaps.target(target));

@@ -103,7 +103,7 @@ public final class HostRunner {
             return isUp(Role.EXECUTOR) ? Optional.empty() : Optional.of("an executor");
         }
         Optional<String> reason =
-                setup.console().whyNotReady().map(text -> "the site: " + text).or(this::whoHasNotJoined);
+                setup.console().whyNotSettled().map(text -> "the site: " + text).or(this::whoHasNotJoined);
         if (reason.isPresent()) {
             return reason;
         }

@@ -21,10 +21,20 @@ public record Console(Address address) {
         return "http://" + address;
     }
 
-    /** Empty if the site has caught up, can compute, and has made up for any output that it lost. */
+    /** Empty if the site has caught up, can compute, and has made up for any output and input that it lost. */
     public Optional<String> whyNotReady() {
         Page page = get("/ready");
         return page.ok() ? Optional.empty() : Optional.of(page.text().strip());
+    }
+
+    /** The same, but also empty if the site only needs input, since no waiting brings that. */
+    public Optional<String> whyNotSettled() {
+        return whyNotReady().filter(why -> !needsInput(why));
+    }
+
+    /** Whether this reason says that all that is left is for a client to send a dataset again. */
+    public static boolean needsInput(String whyNotReady) {
+        return whyNotReady.startsWith("needs input:");
     }
 
     public List<String> liveMachines() {

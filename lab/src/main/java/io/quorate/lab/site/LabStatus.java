@@ -13,6 +13,7 @@ import io.quorate.lab.process.Role;
 import java.io.IOException;
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
 import java.util.function.Predicate;
 
 /** A lab as it is now. The fields' names are those of {@code lab status --json}, which scripts rely on. */
@@ -30,6 +31,7 @@ public record LabStatus(
     public record Site(
             String name,
             boolean ready,
+            boolean needsInput,
             int workers,
             int cores,
             List<String> machines,
@@ -92,9 +94,11 @@ public record LabStatus(
                 all.stream().filter(Target.of(setup.site())::includes).toList();
         boolean canAnswer = own.stream().anyMatch(process -> process.role() == Role.COORDINATOR && !process.paused());
         FaultFolder faults = setup.faults();
+        Optional<String> whyNotReady = canAnswer ? setup.console().whyNotReady() : Optional.of("it is down");
         return new Site(
                 setup.name(),
-                canAnswer && setup.console().whyNotReady().isEmpty(),
+                whyNotReady.isEmpty(),
+                whyNotReady.filter(Console::needsInput).isPresent(),
                 setup.site().workers(),
                 setup.site().cores(),
                 setup.site().machines(),

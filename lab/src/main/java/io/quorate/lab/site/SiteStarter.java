@@ -71,13 +71,17 @@ public final class SiteStarter {
             }
             return whyNotReady(machines).map(reason -> "site " + setup.name() + ": " + reason);
         });
+        setup.console()
+                .whyNotReady()
+                .filter(Console::needsInput)
+                .ifPresent(why -> System.err.println("site " + setup.name() + " works, but is not ready. It " + why));
     }
 
     private Optional<String> whyNotReady(List<String> machines) {
         // An idle engine under dynamic allocation has no reason to take a machine.
         boolean takesAll = !setup.site().enables("spark.dynamicAllocation.enabled");
         return setup.console()
-                .whyNotReady()
+                .whyNotSettled()
                 .or(() -> !takesAll || setup.console().liveMachines().containsAll(machines)
                         ? Optional.empty()
                         : Optional.of("not every machine has joined the engine"));

@@ -316,7 +316,7 @@ public final class Custody {
         CustodyView.Builder view = CustodyView.newBuilder();
         inputs.describe(view);
         outputs.describe(view);
-        readiness.describe(view);
+        readiness.describe(view, inputs);
         server.describe(view);
         if (!jobOnOneDisk.isEmpty() && view.getRestoring().isEmpty()) {
             view.setRestoring("output of job " + jobOnOneDisk + " lies on one disk, until HDFS has copied it to another"
@@ -351,7 +351,9 @@ public final class Custody {
         switch (proposal.getValueCase()) {
             case DATASET ->
                 inputs.bound(
-                        new Dataset(site.self(), proposal.getDataset(), () -> outputs.inputChanged(subject)), !started);
+                        new Dataset(site.self(), proposal.getDataset(), () -> outputs.inputChanged(subject)),
+                        !started,
+                        ledgersLost);
             case REMOVAL -> removeDataset(subject);
             case OUTPUT_REMOVAL -> outputs.remove(subject);
             case JOB -> open(subject, proposal.getJob());
@@ -412,7 +414,7 @@ public final class Custody {
         }
         Optional<HeldInput> input =
                 inputs.find(subject).filter(each -> announcement.getName().startsWith(Names.DATASET));
-        input.ifPresent(each -> each.dataset().setHeld(heard.from(), announcement.getHoldsDataset()));
+        input.ifPresent(each -> each.heard(heard.from(), announcement.getHoldsDataset()));
         return input.isPresent();
     }
 }

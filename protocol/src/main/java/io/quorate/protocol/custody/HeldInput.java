@@ -36,6 +36,7 @@ final class HeldInput {
     private final Services services;
     private final Surroundings site;
     private final Dataset dataset;
+    private final InputLoss owed;
     private final Set<DamagedInput> suspects = new LinkedHashSet<>();
     /** About one for each map that waits for a repair. */
     private final Set<DamagedInput> reported = new HashSet<>();
@@ -55,10 +56,11 @@ final class HeldInput {
     private int failedChecks;
 
     /** After a restart the site announces even that nothing has changed: its peers may have heard otherwise. */
-    HeldInput(Services services, Dataset dataset, KnownDamage recovered, boolean mustAnnounce) {
+    HeldInput(Services services, Dataset dataset, InputLoss owed, KnownDamage recovered, boolean mustAnnounce) {
         this.services = services;
         this.site = services.site();
         this.dataset = dataset;
+        this.owed = owed;
         this.saved = recovered;
         this.loss = recovered.getLoss();
         this.mustAnnounce = mustAnnounce;
@@ -67,12 +69,29 @@ final class HeldInput {
         suspects.addAll(recovered.getSuspectsList());
         if (!loss.isEmpty()) {
             dataset.setHeld(site.self(), false);
+            owed.found(false);
             this.mustAnnounce = true;
         }
     }
 
     Dataset dataset() {
         return dataset;
+    }
+
+    InputLoss owed() {
+        return owed;
+    }
+
+    /** A peer that lacks the dataset counts only the holders that it hears from, so it gets an answer. */
+    void heard(String peer, boolean holds) {
+        dataset.setHeld(peer, holds);
+        owed.heardFrom(peer);
+        if (!holds && dataset.isNeeded()) {
+            mustAnnounce = true;
+            if (checked) {
+                publish();
+            }
+        }
     }
 
     /** False until the store has been looked at; till then the site has only its old statement to go by. */
@@ -146,6 +165,7 @@ final class HeldInput {
         mustAnnounce = true;
         saved = KnownDamage.getDefaultInstance();
         site.outbox().erase(key());
+        owed.purged();
     }
 
     void check() {
@@ -287,6 +307,7 @@ final class HeldInput {
 
     private void publish() {
         checked = true;
+        owed.found(loss.isEmpty());
         KnownDamage damage =
                 KnownDamage.newBuilder().addAllSuspects(suspects).setLoss(loss).build();
         if (!damage.equals(saved)) {

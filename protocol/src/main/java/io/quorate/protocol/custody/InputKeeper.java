@@ -5,6 +5,7 @@ import io.quorate.protocol.core.Recovered;
 import io.quorate.protocol.evidence.Requests;
 import io.quorate.protocol.wire.CustodyView;
 import io.quorate.protocol.wire.KnownDamage;
+import io.quorate.protocol.wire.OwedInput;
 import io.quorate.protocol.wire.Proposal;
 import io.quorate.protocol.wire.Purge;
 import io.quorate.protocol.wire.StoreCommand;
@@ -29,6 +30,7 @@ final class InputKeeper {
     private final Services services;
     private final Surroundings site;
     private final Map<String, KnownDamage> recoveredDamage;
+    private final Map<String, OwedInput> recoveredDebts;
     private final Set<String> purged;
     private final SortedMap<String, HeldInput> inputs = new TreeMap<>();
     private final SortedMap<String, HeldInput> unpurged = new TreeMap<>();
@@ -40,6 +42,7 @@ final class InputKeeper {
         this.services = services;
         this.site = services.site();
         this.recoveredDamage = journal.readAll(HeldInput.KEY, KnownDamage.parser());
+        this.recoveredDebts = journal.readAll(InputLoss.KEY, OwedInput.parser());
         this.purged = new HashSet<>(journal.readAll(PURGED, Purge.parser()).keySet());
     }
 
@@ -59,9 +62,11 @@ final class InputKeeper {
         return inputs.get(job.dataset().name());
     }
 
-    void bound(Dataset dataset, boolean atStart) {
+    void bound(Dataset dataset, boolean atStart, boolean isJournalLost) {
         KnownDamage damage = recoveredDamage.getOrDefault(dataset.name() + "/", KnownDamage.getDefaultInstance());
-        HeldInput input = new HeldInput(services, dataset, damage, atStart);
+        InputLoss owed =
+                new InputLoss(site, dataset, Optional.ofNullable(recoveredDebts.get(dataset.name() + "/")), atStart);
+        HeldInput input = new HeldInput(services, dataset, owed, damage, atStart);
         inputs.put(dataset.name(), input);
         permanentBytes += DATASET_BYTES + dataset.ancestryBytes();
         promisedUntilMillis.remove(dataset.root());
@@ -71,6 +76,9 @@ final class InputKeeper {
             dataset.setHeld(site.self(), false);
         } else {
             unpurged.put(dataset.name(), input);
+            if (atStart && isJournalLost) {
+                owed.mayHaveBeenHeld();
+            }
         }
     }
 
@@ -130,6 +138,13 @@ final class InputKeeper {
                         .setProblem(input.problem().orElse(""));
             }
         }
+    }
+
+    /** Those that keep the site from being ready for this reason. */
+    List<HeldInput> owed(InputLoss.State state) {
+        return unpurged.values().stream()
+                .filter(input -> input.owed().state() == state)
+                .toList();
     }
 
     /** A site that hashes an upload again may be signing for a new or a derived name, which takes a while to be bound. */

@@ -9,7 +9,10 @@ import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 
-/** Adds up every job's {@link Loss}: whether another site may now be lost, and if not, what this one waits for. */
+/**
+ * Adds up every job's {@link Loss} and every dataset's {@link InputLoss}: whether another site may now be lost, and if
+ * not, what this one waits for.
+ */
 final class Readiness {
     private static final String KEY = "custody/made-up";
 
@@ -68,7 +71,7 @@ final class Readiness {
         saveOnceMadeUp();
     }
 
-    void describe(CustodyView.Builder view) {
+    void describe(CustodyView.Builder view, InputKeeper inputs) {
         List<String> waits = new ArrayList<>();
         describe("it is checking its copy of the output of %s", waits, Loss.State.UNCHECKED);
         describe("it is asking its peers who holds the output of %s", waits, Loss.State.UNCONFIRMED);
@@ -79,7 +82,16 @@ final class Readiness {
         describe(
                 "the output of %s has too few copies",
                 waits, Loss.State.RESTORING, Loss.State.UNRECOVERABLE, Loss.State.OVERDUE);
+        List<HeldInput> unconfirmed = inputs.owed(InputLoss.State.UNCONFIRMED);
+        if (!unconfirmed.isEmpty()) {
+            waits.add("it is checking who holds dataset "
+                    + unconfirmed.get(0).dataset().name() + andMore(unconfirmed));
+        }
         view.setRestoring(String.join("; ", waits));
+        List<HeldInput> scarce = inputs.owed(InputLoss.State.TOO_FEW_HOLDERS);
+        if (!scarce.isEmpty()) {
+            view.setNeedsInput(describeScarce(scarce));
+        }
 
         List<String> losses = new ArrayList<>();
         describe(
@@ -96,9 +108,27 @@ final class Readiness {
                 .filter(id -> wanted.contains(awaited.get(id)))
                 .toList();
         if (!ids.isEmpty()) {
-            String others = ids.size() > 1 ? " and " + (ids.size() - 1) + " more" : "";
-            sentences.add(sentence.replace("%s", "job " + ids.get(0) + others));
+            sentences.add(sentence.replace("%s", "job " + ids.get(0) + andMore(ids)));
         }
+    }
+
+    private String describeScarce(List<HeldInput> scarce) {
+        HeldInput first = scarce.get(0);
+        String name = first.dataset().name();
+        String remedy = first.dataset().isRemoved()
+                ? "it was removed, so wait for its jobs to end, or cancel them"
+                : first.remedy() + "; or give it up with `quorate dataset rm " + name + "`";
+        return "it lacks dataset %s%s, and only %s of its peers hold it, where %s must before another site may go down; %s"
+                .formatted(
+                        name,
+                        scarce.size() > 1 ? " (" + andMore(scarce).strip() + ")" : "",
+                        first.owed().holders(),
+                        2 * site.federation().faults() + 1,
+                        remedy);
+    }
+
+    private static String andMore(List<?> all) {
+        return all.size() > 1 ? " and " + (all.size() - 1) + " more" : "";
     }
 
     private void saveOnceMadeUp() {

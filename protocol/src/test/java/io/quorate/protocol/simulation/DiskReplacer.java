@@ -62,7 +62,7 @@ final class DiskReplacer {
     }
 
     private void awaitReady(Node node) {
-        if (!node.isReady()) {
+        if (!node.hasRestoredOutput()) {
             world.timeline().after(LOOK_EVERY_MILLIS, () -> awaitReady(node));
             return;
         }

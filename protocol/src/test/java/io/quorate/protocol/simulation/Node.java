@@ -93,6 +93,11 @@ final class Node {
 
     /** What an operator waits for before taking down the next site. */
     boolean isReady() {
+        return hasRestoredOutput() && core.view().getCustody().getNeedsInput().isEmpty();
+    }
+
+    /** Ready, or short only of input, which no site can get by itself. */
+    boolean hasRestoredOutput() {
         return isCaughtUp() && core.view().getCustody().getRestoring().isEmpty();
     }
 

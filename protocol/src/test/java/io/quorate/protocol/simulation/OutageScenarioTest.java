@@ -253,7 +253,7 @@ class OutageScenarioTest {
             node.engine().forgetEverything();
             node.start();
             long startMillis = scenario.nowMillis();
-            scenario.await(node::isReady);
+            scenario.await(node::hasRestoredOutput);
             assertThat(scenario.nowMillis() - startMillis).as("simulated time").isLessThan(3_000 + 150L * jobs);
             assertThat(scenario.fewestCopies()).isGreaterThanOrEqualTo(2);
         }

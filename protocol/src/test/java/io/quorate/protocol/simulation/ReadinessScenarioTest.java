@@ -9,8 +9,8 @@ import java.util.TreeMap;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An operator takes "ready" as leave to take down the next site. Sites a and b have signed for output too large to copy. */
 class ReadinessScenarioTest {
@@ -30,7 +30,7 @@ class ReadinessScenarioTest {
         scenario.site("a").turnByzantine().lastWord =
                 message -> message.hasCustody() ? PeerMessage.getDefaultInstance() : message;
         scenario.engine("d").pacePercent = 6_000;
-        scenario.await(wipe("c")::isReady);
+        scenario.await(wipe("c")::hasRestoredOutput);
 
         assertThat(scenario.fewestCopies()).isEqualTo(2);
     }
@@ -119,10 +119,6 @@ class ReadinessScenarioTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value =
-                    "a wiped site is ready without its input, so disks replaced in turn can leave a dataset too few holders",
-            withExceptions = AssertionError.class)
     void aDatasetKeepsEnoughHoldersWhenEachDiskIsReplacedOnceTheLastSiteIsReady() {
         for (String site : List.of("a", "b", "c")) {
             if (!scenario.world.timeline().runUntil(wipe(site)::isReady, 600_000)) {
@@ -133,6 +129,103 @@ class ReadinessScenarioTest {
         assertThat(scenario.world.nodes())
                 .filteredOn(node -> node.store().input().isWhole(scenario.dataset))
                 .hasSizeGreaterThanOrEqualTo(2);
+    }
+
+    @Test
+    void aSiteThatNeedsInputSaysWhatToDoAndIsReadyOnceItIsRefilled() {
+        Node b = wipeTwoSitesInTurn();
+        assertThat(b.core().view().getCustody().getNeedsInput())
+                .contains("dataset " + scenario.dataset.name(), "only 2 of its peers", "quorate dataset rm");
+
+        b.refill(scenario.dataset);
+        scenario.await(b::isReady);
+    }
+
+    @Test
+    void itIsAlsoReadyOnceAnotherSiteIsRefilled() {
+        Node b = wipeTwoSitesInTurn();
+        scenario.site("a").refill(scenario.dataset);
+
+        scenario.await(b::isReady);
+    }
+
+    @Test
+    void orOnceTheDatasetIsRemoved() {
+        Node b = wipeTwoSitesInTurn();
+        scenario.world.client().remove(scenario.dataset);
+
+        scenario.await(b::isReady);
+    }
+
+    @Test
+    void aSiteThatNeedsInputStillRunsOtherJobs() {
+        Node b = wipeTwoSitesInTurn();
+        scenario.site("a").crash();
+
+        // Without its votes there is no quorum.
+        scenario.run(scenario.job("next"));
+        assertThat(b.isReady()).isFalse();
+    }
+
+    /** One of the four has not signed for the dataset. */
+    @ParameterizedTest
+    @CsvSource({"a,b,true", "a,d,true", "d,a,true", "a,b,false", "a,d,false", "d,a,false"})
+    void theSecondSiteToLoseADatasetIsNeverReadyWithoutIt(String first, String second, boolean withItsJournal) {
+        scenario.await(wipe(first)::isReady);
+        Node node = scenario.site(second);
+        if (withItsJournal) {
+            wipe(second);
+        } else {
+            node.crash();
+            node.store().input().wipe();
+            node.start();
+        }
+        assertThat(scenario.world.timeline().runUntil(node::isReady, 600_000)).isFalse();
+
+        node.crash();
+        node.start();
+        assertThat(scenario.world.timeline().runUntil(node::isReady, 600_000)).isFalse();
+    }
+
+    @Test
+    void twoSitesThatLoseADatasetAtOnceDoNotCountEachOther() {
+        List<Node> losers = List.of(scenario.site("a"), scenario.site("b"));
+        losers.forEach(node -> node.store().input().wipe());
+        scenario.run(scenario.job("next"));
+        scenario.pass(60_000);
+
+        assertThat(losers).noneMatch(Node::isReady);
+    }
+
+    @Test
+    void aLiarThatDeniesItsInputMakesNoSiteUnready() {
+        scenario.await(wipe("d")::isReady);
+        scenario.site("a").turnByzantine().lastWord = message -> {
+            PeerMessage.Builder lie = message.toBuilder();
+            if (message.getCustody().hasAnnouncements()) {
+                lie.getCustodyBuilder()
+                        .getAnnouncementsBuilder()
+                        .getItemsBuilderList()
+                        .forEach(Announcement.Builder::clearHoldsDataset);
+            }
+            return lie.build();
+        };
+        for (Node node : scenario.world.correctNodes()) {
+            node.crash();
+            node.start();
+            scenario.await(node::isReady);
+        }
+        scenario.pass(60_000);
+
+        assertThat(scenario.world.correctNodes()).allMatch(Node::isReady);
+    }
+
+    private Node wipeTwoSitesInTurn() {
+        scenario.await(wipe("a")::isReady);
+        Node b = wipe("b");
+        scenario.await(b::hasRestoredOutput);
+        assertThat(b.isReady()).isFalse();
+        return b;
     }
 
     /** The other signer hears the truth, so it sees no reason to send a copy beyond the budget. */

@@ -145,7 +145,12 @@ final class SeededRun {
         }
         demand(
                 COMPLETION,
-                "a site never calls itself ready",
+                "a site never makes up for its output",
+                () -> living.stream().allMatch(Node::hasRestoredOutput));
+        living.stream().filter(node -> !node.isReady()).forEach(node -> node.refill(workload.dataset()));
+        demand(
+                COMPLETION,
+                "a site that has its input never calls itself ready",
                 () -> living.stream().allMatch(Node::isReady));
         if (housekeeping) {
             demandRemoval(living);
