@@ -15,8 +15,8 @@ A request that takes `operate` says that it was signed under that role (`as_oper
 may be out of date, so it asks the sites for its role, and sends the request only once a quorum has confirmed it. So a request that exits 2 has never left the client.
 If the sites refuse it after all, because a role changed in that moment, the command exits 4 and says that it may still take effect.
 
-`put`, `adopt` and `submit` offer a request only after 2f+1 sites have served a call that takes the role `submit`. But the sites may then refuse it for want of memory,
-or because the dataset has just been removed, and a liar can still have that name bound. This is open: `RefusedSubmissionTest` is expected to fail.
+`put`, `adopt` and `submit` offer a request only after 2f+1 sites have served a call that takes the role `submit`.
+Their other refusals have [a fix of their own](refused-job-offered-again.md).
 
 Only a site that is asked to support a value judges authority. Older decisions and receipts, which name no role, verify as before.
 

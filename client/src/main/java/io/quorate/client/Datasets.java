@@ -322,6 +322,9 @@ final class Datasets {
 
     private Holding bind(BindDataset.Builder unfinished, Surveys.Agreement agreement, Deadline deadline) {
         BindDataset request = withFiles(unfinished, agreement);
+        RequestRules.objectionTo(request).ifPresent(reason -> {
+            throw QuorateException.refused(reason);
+        });
         String name = request.getName();
         Proposal proposal = Proposal.newBuilder()
                 .setName(Names.DATASET + name)

@@ -53,15 +53,7 @@ record DestructiveRequest(
                 : signer.sign(request.toBuilder().setAsOperator(true).build());
         Proposal proposal =
                 field.apply(Proposal.newBuilder().setName(name), signed).build();
-        try {
-            return register.offer(proposal, sites.federation().sites(), subject, deadline);
-        } catch (QuorateException failure) {
-            throw failure.kind() == QuorateException.Kind.REFUSED
-                    ? QuorateException.noAnswer(
-                            failure.getMessage()
-                                    + ". The request was sent before the sites changed their minds, so it may still take effect")
-                    : failure;
-        }
+        return register.offer(proposal, sites.federation().sites(), subject, deadline);
     }
 
     private static ClientRole requireRole(Site site, String client, ClientRole needed) {

@@ -5,11 +5,15 @@ import com.google.protobuf.ByteString;
 import io.grpc.Deadline;
 import io.grpc.Status;
 import io.quorate.protocol.evidence.Decisions;
+import io.quorate.protocol.evidence.Requests;
 import io.quorate.protocol.wire.Decision;
 import io.quorate.protocol.wire.Proposal;
+import io.quorate.protocol.wire.Specification;
 import io.quorate.transport.wire.ListRequest;
 import io.quorate.transport.wire.LookupReply;
 import io.quorate.transport.wire.LookupRequest;
+import io.quorate.transport.wire.Nothing;
+import io.quorate.transport.wire.OfferOutline;
 import io.quorate.transport.wire.OfferRequest;
 import java.time.Duration;
 import java.util.Collection;
@@ -23,6 +27,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.Predicate;
 
@@ -79,8 +84,14 @@ final class Register {
         });
     }
 
-    /** Offers the value at these sites, and returns whatever the name is bound to, which may be another. */
+    /**
+     * Offers the value at these sites, and returns whatever the name is bound to, which may be another. A signed request
+     * never expires, and a lying site can have it bound at any time. So one that has been sent is never called refused.
+     */
     Proof offer(Proposal value, Collection<String> through, String subject, Deadline deadline) {
+        if (value.hasJob() || value.hasDataset()) {
+            requireNoObjection(outlineOf(value), subject, deadline);
+        }
         OfferRequest offer = OfferRequest.newBuilder()
                 .setProposal(value)
                 .setWaitMillis((int) POLL.toMillis())
@@ -97,11 +108,50 @@ final class Register {
                             || so.refusals().keySet().containsAll(through)),
                     deadline);
             Replies<Proof> replies = canvass.await(proven, canvass.grace().minimum(deadline));
-            return replies.answers().values().stream()
-                    .findAny()
-                    .orElseThrow(
-                            () -> replies.shortfall(subject, sites.federation().quorum(), sites.federation()));
+            if (proven.test(replies)) {
+                return replies.answers().get(replies.answers().firstKey());
+            }
+            QuorateException failure =
+                    replies.shortfall(subject, sites.federation().quorum(), sites.federation());
+            throw failure.kind() == QuorateException.Kind.REFUSED
+                    ? QuorateException.noAnswer(
+                            failure.getMessage()
+                                    + ". The request was sent before the sites changed their minds, so it may still take effect")
+                    : failure;
         }
+    }
+
+    /** Sites that do not answer are left to the offer, which is repeated, and says what is wrong with each. */
+    private void requireNoObjection(OfferOutline outline, String subject, Deadline deadline) {
+        int witnesses = sites.federation().witnesses();
+        Predicate<Replies<Nothing>> refused = so -> so.refusals().size() >= witnesses;
+        Deadline soon = Patience.after(sites.patience().answer())
+                .minimum(Deadline.after(deadline.timeRemaining(TimeUnit.MILLISECONDS) / 2, TimeUnit.MILLISECONDS));
+        try (Canvass<Nothing> canvass = sites.canvass(site -> site.ask().checkOffer(outline))) {
+            canvass.await(
+                    refused.or(Replies::allHeard)
+                            .or(so -> so.answers().size() + so.refusals().size() >= sites.allButFaulty()),
+                    soon);
+            Replies<Nothing> replies = canvass.await(
+                    refused.or(Replies::allHeard).or(so -> so.answers().size() >= sites.allButFaulty()),
+                    canvass.grace().minimum(soon));
+            if (refused.test(replies)) {
+                throw replies.shortfall(subject, sites.federation().quorum(), sites.federation());
+            }
+        }
+    }
+
+    private static OfferOutline outlineOf(Proposal value) {
+        OfferOutline.Builder outline = OfferOutline.newBuilder().setName(value.getName());
+        if (value.hasJob()) {
+            Specification job = Requests.submitOf(value.getJob()).getSpecification();
+            outline.getJobBuilder()
+                    .setDataset(job.getDataset())
+                    .setMaps(job.getMaps())
+                    .addAllPartitions(job.getPartitionsList())
+                    .setStripes(job.getStripes());
+        }
+        return outline.build();
     }
 
     /**

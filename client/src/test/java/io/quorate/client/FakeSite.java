@@ -39,6 +39,7 @@ import io.quorate.transport.wire.LookupRequest;
 import io.quorate.transport.wire.MissingFilesReply;
 import io.quorate.transport.wire.MissingFilesRequest;
 import io.quorate.transport.wire.Nothing;
+import io.quorate.transport.wire.OfferOutline;
 import io.quorate.transport.wire.OfferRequest;
 import io.quorate.transport.wire.SurveyReply;
 import io.quorate.transport.wire.SurveyRequest;
@@ -76,6 +77,9 @@ final class FakeSite {
 
     /** It refuses a job with more. */
     volatile int mostTasks = Integer.MAX_VALUE;
+
+    /** It refuses any job or dataset. */
+    volatile boolean isFull;
 
     volatile Optional<Status> refusal = Optional.empty();
     volatile Function<String, Optional<Decision>> lookup = this::honestLookup;
@@ -142,10 +146,25 @@ final class FakeSite {
 
     private final class Questions extends ClientServiceGrpc.ClientServiceImplBase {
         @Override
+        public void checkOffer(OfferOutline outline, StreamObserver<Nothing> out) {
+            if (isFull || (outline.hasJob() && new Stripes(outline.getJob()).tasks() > mostTasks)) {
+                out.onError(Status.INVALID_ARGUMENT
+                        .withDescription(isFull ? "no memory" : "too many tasks")
+                        .asException());
+            } else {
+                stream(List.of(Nothing.getDefaultInstance()), out);
+            }
+        }
+
+        @Override
         public void offer(OfferRequest request, StreamObserver<LookupReply> out) {
             offers.incrementAndGet();
             if (offerFailure.isPresent()) {
                 out.onError(offerFailure.get().asException());
+                return;
+            }
+            if (isFull) {
+                out.onError(Status.INVALID_ARGUMENT.withDescription("no memory").asException());
                 return;
             }
             Proposal.Builder value = request.getProposal().toBuilder();

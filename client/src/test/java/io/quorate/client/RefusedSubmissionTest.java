@@ -1,27 +1,59 @@
 package io.quorate.client;
 
+import static io.quorate.client.QuorateException.Kind.NO_ANSWER;
+import static io.quorate.client.QuorateException.Kind.REFUSED;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
+import io.grpc.Status;
+import java.util.List;
+import java.util.Optional;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
+/** Sites weigh their memory only when a client offers a value, and support whatever valid value a peer proposes. */
 class RefusedSubmissionTest extends WithFakeSites {
 
-    /** Sites weigh their memory only when a client offers a job, and support whatever valid job a peer proposes. */
     @Test
-    @ExpectedToFail(
-            value = "a job that the sites refuse has been signed and sent, so a liar can have its ID bound later",
-            withExceptions = AssertionError.class)
     void aLiarHasNothingToReplayAfterASubmissionWasRefused() {
         federation.sites.values().forEach(site -> site.mostTasks = 0);
         liar.offers.set(0);
 
-        QuorateException failure = catchThrowableOfType(
-                QuorateException.class, () -> federation.client().submit(request("large"), AMPLE));
+        assertFails(REFUSED, "too many tasks", () -> federation.client().submit(request("large"), AMPLE));
+        assertThat(liar.offers).hasValue(0);
+    }
 
-        if (failure.kind() == QuorateException.Kind.REFUSED) {
-            assertThat(liar.offers).hasValue(0);
-        }
+    @Test
+    void norIfItSaysThatItHasRoom() {
+        List.of("b", "c", "d").forEach(site -> federation.site(site).mostTasks = 0);
+        liar.offers.set(0);
+
+        assertFails(REFUSED, "too many tasks", () -> federation.client().submit(request("large"), AMPLE));
+        assertThat(liar.offers).hasValue(0);
+    }
+
+    @Test
+    void norAfterADatasetWasRefused() {
+        federation.sites.values().forEach(site -> site.isFull = true);
+        liar.offers.set(0);
+
+        assertFails(REFUSED, "no memory", () -> federation.client().put("day", input, AMPLE));
+        assertThat(liar.offers).hasValue(0);
+    }
+
+    @Test
+    void aRequestThatTheSitesRefuseOnlyOnceTheyHaveItIsNotCalledRefused() {
+        federation.sites.values().forEach(site -> site.offerFailure = Optional.of(Status.INVALID_ARGUMENT));
+
+        assertFails(
+                NO_ANSWER, "may still take effect", () -> federation.client().submit(request("late"), AMPLE));
+        assertFails(
+                NO_ANSWER, "may still take effect", () -> federation.client().put("day", input, AMPLE));
+    }
+
+    @Test
+    void aLiarsObjectionStopsNothing() {
+        liar.isFull = true;
+
+        assertThat(federation.client().submit(request("small"), AMPLE).job().getId())
+                .isEqualTo("small");
     }
 }

@@ -19,6 +19,7 @@ import io.quorate.transport.wire.ListRequest;
 import io.quorate.transport.wire.LookupReply;
 import io.quorate.transport.wire.LookupRequest;
 import io.quorate.transport.wire.Nothing;
+import io.quorate.transport.wire.OfferOutline;
 import io.quorate.transport.wire.OfferRequest;
 import io.quorate.transport.wire.ReleaseRequest;
 import java.util.ArrayList;
@@ -45,6 +46,19 @@ final class ClientService extends ClientServiceGrpc.ClientServiceImplBase {
         this.loop = loop;
         this.kept = kept;
         this.recordRelease = recordRelease;
+    }
+
+    @Override
+    public void checkOffer(OfferOutline outline, StreamObserver<Nothing> reply) {
+        answer(
+                reply,
+                loop.callIfCaughtUp(client(), core -> core.objectionTo(outline.getName(), outline.getJob()))
+                        .thenApply(objection -> {
+                            if (objection.isPresent()) {
+                                throw error(Status.INVALID_ARGUMENT, objection.get());
+                            }
+                            return Nothing.getDefaultInstance();
+                        }));
     }
 
     @Override

@@ -16,6 +16,7 @@ import io.quorate.protocol.wire.JobView;
 import io.quorate.protocol.wire.PeerMessage;
 import io.quorate.protocol.wire.Proposal;
 import io.quorate.protocol.wire.SiteView;
+import io.quorate.protocol.wire.Specification;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -134,6 +135,11 @@ class CoreLoopTest {
         @Override
         public boolean isCaughtUp() {
             return caughtUp;
+        }
+
+        @Override
+        public Optional<String> objectionTo(String name, Specification job) {
+            return Optional.empty();
         }
 
         @Override

@@ -13,6 +13,7 @@ import io.quorate.protocol.wire.JobChart;
 import io.quorate.protocol.wire.JobView;
 import io.quorate.protocol.wire.Proposal;
 import io.quorate.protocol.wire.SiteView;
+import io.quorate.protocol.wire.Specification;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -91,6 +92,11 @@ final class Liar implements SiteCore {
     @Override
     public boolean isCaughtUp() {
         return core.isCaughtUp();
+    }
+
+    @Override
+    public Optional<String> objectionTo(String name, Specification job) {
+        return core.objectionTo(name, job);
     }
 
     @Override

@@ -40,6 +40,11 @@ public final class RequestRules {
         return objection(() -> check(job, federation));
     }
 
+    /** Why no site would bind this dataset, whoever holds it. */
+    public static Optional<String> objectionTo(BindDataset dataset) {
+        return objection(() -> check(dataset));
+    }
+
     private interface Check {
         void run() throws Flaw;
     }

@@ -3,14 +3,17 @@ package io.quorate.protocol.site;
 import io.quorate.protocol.core.Context;
 import io.quorate.protocol.custody.Custody;
 import io.quorate.protocol.evidence.Evidence;
+import io.quorate.protocol.evidence.Limits;
 import io.quorate.protocol.evidence.Requests;
 import io.quorate.protocol.evidence.Verdict;
 import io.quorate.protocol.model.Names;
+import io.quorate.protocol.model.Stripes;
 import io.quorate.protocol.register.Register;
 import io.quorate.protocol.voting.Jobs;
 import io.quorate.protocol.voting.SiteOrder;
 import io.quorate.protocol.wire.Proposal;
 import io.quorate.protocol.wire.Request;
+import io.quorate.protocol.wire.Specification;
 import io.quorate.protocol.wire.SubmitJob;
 import java.util.ArrayList;
 import java.util.List;
@@ -57,6 +60,28 @@ final class Admission {
         return custody.requireBlobs(Jobs.codeOf(Requests.submitOf(job.getJob()).getSpecification()), nowMillis);
     }
 
+    Optional<String> objectionTo(String name, Specification job) {
+        if (register.isDecided(name)) {
+            return Optional.empty();
+        }
+        if (!name.startsWith(Names.JOB)) {
+            return vacancies.objectionToAnyName();
+        }
+        try {
+            return describeRemoval(job.getDataset())
+                    .or(vacancies::objectionToAnyName)
+                    .or(() -> vacancies.objectionTo(new Stripes(job)));
+        } catch (ArithmeticException overflow) {
+            return Optional.of("a job has at most " + Limits.MAX_TASKS + " tasks");
+        }
+    }
+
+    private Optional<String> describeRemoval(String dataset) {
+        return register.isDecided(Names.REMOVAL + dataset)
+                ? Optional.of("dataset " + dataset + " was removed; put it again under a new name")
+                : Optional.empty();
+    }
+
     SiteCore.Answer offer(Proposal offered, long nowMillis) {
         if (register.isDecided(offered.getName())) {
             return new SiteCore.Taken();
@@ -68,8 +93,9 @@ final class Admission {
                     .orElse(Request.getDefaultInstance())
                     .getSubmitJob();
             String dataset = job.getSpecification().getDataset();
-            if (register.isDecided(Names.REMOVAL + dataset)) {
-                return new SiteCore.Refused("dataset " + dataset + " was removed; put it again under a new name");
+            Optional<String> removal = describeRemoval(dataset);
+            if (removal.isPresent()) {
+                return new SiteCore.Refused(removal.get());
             }
             Proposal.Builder ordered = offered.toBuilder();
             order.fill(ordered.getJobBuilder(), job, site -> custody.holds(site, dataset));

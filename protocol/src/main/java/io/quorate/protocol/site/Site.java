@@ -30,6 +30,7 @@ import io.quorate.protocol.wire.Proposal;
 import io.quorate.protocol.wire.Scrub;
 import io.quorate.protocol.wire.Signed;
 import io.quorate.protocol.wire.SiteView;
+import io.quorate.protocol.wire.Specification;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
@@ -224,6 +225,11 @@ public final class Site implements SiteCore {
     @Override
     public boolean isCaughtUp() {
         return started;
+    }
+
+    @Override
+    public Optional<String> objectionTo(String name, Specification job) {
+        return admission.objectionTo(name, job);
     }
 
     @Override

@@ -7,6 +7,7 @@ import io.quorate.protocol.wire.JobChart;
 import io.quorate.protocol.wire.JobView;
 import io.quorate.protocol.wire.Proposal;
 import io.quorate.protocol.wire.SiteView;
+import io.quorate.protocol.wire.Specification;
 import java.util.List;
 import java.util.Optional;
 
@@ -28,6 +29,13 @@ public interface SiteCore {
 
     /** Until this is true, clients get {@link #view()} and nothing else. */
     boolean isCaughtUp();
+
+    /**
+     * Why {@link #offer} would refuse a valid job or dataset with this name in the register. It changes nothing.
+     *
+     * @param job read only if the name is a job's
+     */
+    Optional<String> objectionTo(String name, Specification job);
 
     /** Takes a client's proposal. The order of sites in a job's binding is filled in here. */
     Answer offer(Proposal proposal, long nowMillis);

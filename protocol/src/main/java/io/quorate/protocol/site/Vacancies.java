@@ -46,9 +46,13 @@ final class Vacancies {
         if (!proposal.hasJob() && !proposal.hasDataset()) {
             return Optional.empty();
         }
-        if (custody.permanentBytes() >= limits.permanentBytes()) {
-            return Optional.of(new SiteCore.Refused(
-                    "the site remembers as many datasets and jobs as its memory allows; " + LARGER_HEAP));
+        Optional<String> objection = objectionToAnyName()
+                .or(() -> proposal.hasJob()
+                        ? objectionTo(
+                                new Stripes(Requests.submitOf(proposal.getJob()).getSpecification()))
+                        : Optional.empty());
+        if (objection.isPresent()) {
+            return objection.map(SiteCore.Refused::new);
         }
         if (register.undecidedBytesBeside(proposal.getName()) >= MAX_UNDECIDED_BYTES) {
             return Optional.of(new SiteCore.NotYet("too many requests wait for a decision; try again later"));
@@ -59,13 +63,21 @@ final class Vacancies {
                 : Optional.empty();
     }
 
-    private Optional<SiteCore.Answer> holdJob(String name, Specification specification, long nowMillis) {
-        Stripes stripes = new Stripes(specification);
+    Optional<String> objectionToAnyName() {
+        return custody.permanentBytes() >= limits.permanentBytes()
+                ? Optional.of("the site remembers as many datasets and jobs as its memory allows; " + LARGER_HEAP)
+                : Optional.empty();
+    }
+
+    Optional<String> objectionTo(Stripes stripes) {
         if (limits.weightOf(stripes) > limits.tasks()) {
-            return Optional.of(
-                    new SiteCore.Refused("the job has " + stripes.tasks() + " tasks, and the site has memory for "
-                            + limits.tasksOfOneJob() + "; use larger splits or fewer files, or " + LARGER_HEAP));
+            return Optional.of("the job has " + stripes.tasks() + " tasks, and the site has memory for "
+                    + limits.tasksOfOneJob() + "; use larger splits or fewer files, or " + LARGER_HEAP);
         }
+        return Optional.empty();
+    }
+
+    private Optional<SiteCore.Answer> holdJob(String name, Specification specification, long nowMillis) {
         holds.entrySet()
                 .removeIf(held -> nowMillis > held.getValue().untilMillis() || register.isDecided(held.getKey()));
         if (!holds.containsKey(name) && jobs.count() + holds.size() >= limits.capacity()) {
