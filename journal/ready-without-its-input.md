@@ -2,7 +2,8 @@
 
 ## How it showed
 
-An operator replaced three disks in turn, each after the last site had said `ready`. An acknowledged dataset was left with one holder, on which no job can run.
+The review of commit 4742309 found it admitted in the documents, and a scenario in the simulation then showed it. Three disks were replaced in turn, each after the last site had
+said `ready`. An acknowledged dataset was left with one holder, on which no job can run.
 
 ## The cause
 
@@ -29,6 +30,7 @@ Every seed ends by refilling the sites that need input, and demands that they be
 ## What it costs
 
 - A second new disk, or a first one for a dataset with only 2f+1 holders, needs a person before its site is ready. So does a delivered dataset whose files were deleted without `dataset rm`.
+- That narrows the promise that a site becomes ready without repair by hand. It cannot hold together with the promise that `ready` lets the next site be struck, unless sites copy input.
 - A site that starts is ready only after it has listed its datasets, and a second later if one is missing.
 - A journal entry for each dataset that a site holds without having signed for it, or has lost. One announcement from each peer after a loss.
 - A new field in `CustodyView`, and a new state in `quorate sites`. The lab waits for `ready` or `needs input`.

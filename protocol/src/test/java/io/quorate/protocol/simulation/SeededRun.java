@@ -147,7 +147,9 @@ final class SeededRun {
                 COMPLETION,
                 "a site never makes up for its output",
                 () -> living.stream().allMatch(Node::hasRestoredOutput));
-        living.stream().filter(node -> !node.isReady()).forEach(node -> node.refill(workload.dataset()));
+        living.stream()
+                .filter(node -> !node.isReady())
+                .forEach(node -> workload.datasets().forEach(node::refill));
         demand(
                 COMPLETION,
                 "a site that has its input never calls itself ready",

@@ -8,6 +8,9 @@ import java.util.List;
 
 /** What the clients of one seed ask for, and when. */
 final class Workload {
+    private static final FakeDataset SPARE = FakeDataset.of("spare", "one", 1);
+    private static final FakeDataset RIVAL_SPARE = FakeDataset.of("spare", "other", 2);
+
     private final World world;
     private final Dice dice;
     private final int withinMillis;
@@ -42,6 +45,11 @@ final class Workload {
         return dataset;
     }
 
+    /** With both rivals for the second name, whichever of them was bound. */
+    List<FakeDataset> datasets() {
+        return List.of(dataset, SPARE, RIVAL_SPARE);
+    }
+
     List<String> holders() {
         return holders;
     }
@@ -52,15 +60,14 @@ final class Workload {
     }
 
     private void raceForADatasetName() {
-        FakeDataset one = FakeDataset.of("spare", "one", 1);
         int atMillis = dice.below(withinMillis);
-        world.timeline().after(atMillis, () -> world.client().adopt(one, holders));
-        world.timeline().after(atMillis, () -> world.client().adopt(FakeDataset.of("spare", "other", 2), holders));
+        world.timeline().after(atMillis, () -> world.client().adopt(SPARE, holders));
+        world.timeline().after(atMillis, () -> world.client().adopt(RIVAL_SPARE, holders));
         if (dice.chance(0.5)) {
             world.timeline()
                     .after(
                             dice.between(atMillis, withinMillis),
-                            () -> world.client().remove(one));
+                            () -> world.client().remove(SPARE));
         }
     }
 
