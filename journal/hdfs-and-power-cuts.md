@@ -11,7 +11,9 @@ which a new, unsynced image is the only one that Hadoop will load, so the NameNo
 price is that each start replays all edits, which suits a stand-in and not a store that lives for years.
 
 The regression test is the outside check's run on separate machines with power cuts: one host cannot drop unsynced writes.
-A provider's own HDFS needs the same care, or name folders on several machines.
+A provider's own HDFS needs the same care, and Quorate cannot give it: no call of an HDFS client syncs the NameNode's image, or a file that someone else has closed.
+The review of commit 4742309 found that only this file said so. [The operating guide](../docs/operating.md#hdfs-and-power-cuts) now says what to set, and `site check` points to it.
+That advice has not been tried with real power cuts.
 
 ## A failed write that looked like a bad request
 

@@ -13,7 +13,7 @@ compiler and sees only what it wraps. A special disk needs privileges, and gives
 Hadoop's local streams alike, changes no shipped code, and gives every cut from one run. The idea is that of ALICE (Pillai and others, OSDI 2014).
 
 After each call, `SimulatedDisk` writes out what a cut could leave, and the real code opens that. Of the unsynced names it keeps none,
-all, each alone, and all but each. Of the unsynced bytes it keeps none or all. A program gives 17 to 151 such states.
+all, each alone, and all but each. Of the unsynced bytes it keeps none, all, or either half, as a torn write does. A program gives 21 to 316 such states.
 
 ## What was wrong
 
@@ -47,7 +47,8 @@ The archive and the rollback detector are entries of the journal, and have no sy
 
 ## What this does not show
 
-- A torn write, in which only some of a file's unsynced bytes survive; or a disk that lies about syncing.
+- A write that is torn in more than one place, or a disk that lies about syncing.
 - Real HDFS, or a whole site under load. [hdfs-and-power-cuts](hdfs-and-power-cuts.md) has that. The syncs of `lab-hdfs` and `bench` are not shipped, and have no test.
 - The store's deletions and the engine's files are not synced, on purpose: a deleted file that comes back is only garbage, and the engine's files are written at each start.
-- A delivered link's target is synced, but not the target's folder. A part that a killed process had renamed, without yet syncing its folder, can be counted as held by a scrub.
+
+Two more syncs were added later: [behind a delivered link](link-whose-target-was-not-synced.md), and [in a scrub](part-counted-before-its-sync.md).

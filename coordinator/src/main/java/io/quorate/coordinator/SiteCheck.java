@@ -93,6 +93,10 @@ final class SiteCheck {
         if (trouble.isEmpty()) {
             fine("the store " + site.store() + " takes a file and gives it back");
             checkStoreWriters();
+            if (site.store().getScheme().equals("hdfs")) {
+                out.println("note     a default HDFS can lose its NameNode's image, and deliveries, in a power cut, and"
+                        + " this is not checked; see \"HDFS and power cuts\" in docs/operating.md");
+            }
         } else {
             problem("the store does not work: " + trouble, "check store.uri, and that this user may write there");
         }

@@ -13,6 +13,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.BiPredicate;
+import java.util.function.Function;
 
 /**
  * A file system that promises only what POSIX does. A file's bytes are safe once the file is synced, and a name once
@@ -34,6 +35,22 @@ final class SimulatedDisk {
         void sync() {
             syncedEntries = new TreeMap<>(entries);
             syncedBytes = bytes;
+        }
+
+        /** The file has its new length, but only one half of what changed has reached the disk. */
+        byte[] torn(boolean keepsFirstHalf) {
+            byte[] left = Arrays.copyOf(syncedBytes, bytes.length);
+            int first = Arrays.mismatch(left, bytes);
+            if (first >= 0) {
+                int end = bytes.length;
+                while (left[end - 1] == bytes[end - 1]) {
+                    end--;
+                }
+                int middle = first + (end - first) / 2;
+                int from = keepsFirstHalf ? first : middle;
+                System.arraycopy(bytes, from, left, from, (keepsFirstHalf ? middle : end) - from);
+            }
+            return left;
         }
     }
 
@@ -94,22 +111,24 @@ final class SimulatedDisk {
 
     /**
      * What a cut could leave now: each path, with a file's bytes. Of the names that are not synced, it keeps none, all,
-     * each one alone, or all but one. Of the bytes that are not synced, it keeps none; or all, with all names.
+     * each one alone, or all but one. Of the bytes that are not synced, it keeps none; or, with all names, all or either half.
      */
     List<SortedMap<String, Optional<ByteBuffer>>> statesAfterACut(PowerCuts.Names names) {
         List<SortedMap<String, Optional<ByteBuffer>>> states = new ArrayList<>();
-        states.add(state((folder, name) -> true, true));
-        states.add(state((folder, name) -> true, false));
+        states.add(state((folder, name) -> true, file -> file.bytes));
+        states.add(state((folder, name) -> true, file -> file.torn(true)));
+        states.add(state((folder, name) -> true, file -> file.torn(false)));
+        states.add(state((folder, name) -> true, file -> file.syncedBytes));
         if (names == PowerCuts.Names.AT_ONCE) {
             return states;
         }
-        states.add(state((folder, name) -> false, false));
+        states.add(state((folder, name) -> false, file -> file.syncedBytes));
         for (Node changed : folders) {
             for (String entry : namesIn(changed)) {
                 if (changed.entries.get(entry) != changed.syncedEntries.get(entry)) {
                     BiPredicate<Node, String> one = (folder, name) -> folder == changed && name.equals(entry);
-                    states.add(state(one, false));
-                    states.add(state(one.negate(), false));
+                    states.add(state(one, file -> file.syncedBytes));
+                    states.add(state(one.negate(), file -> file.syncedBytes));
                 }
             }
         }
@@ -122,9 +141,10 @@ final class SimulatedDisk {
         return bytes;
     }
 
-    private SortedMap<String, Optional<ByteBuffer>> state(BiPredicate<Node, String> keepsName, boolean keepsBytes) {
+    private SortedMap<String, Optional<ByteBuffer>> state(
+            BiPredicate<Node, String> keepsName, Function<Node, byte[]> keptBytes) {
         SortedMap<String, Optional<ByteBuffer>> state = new TreeMap<>();
-        collect(root, "", keepsName, keepsBytes, state);
+        collect(root, "", keepsName, keptBytes, state);
         return state;
     }
 
@@ -132,15 +152,15 @@ final class SimulatedDisk {
             Node folder,
             String prefix,
             BiPredicate<Node, String> keepsName,
-            boolean keepsBytes,
+            Function<Node, byte[]> keptBytes,
             Map<String, Optional<ByteBuffer>> state) {
         for (String name : namesIn(folder)) {
             Node node = (keepsName.test(folder, name) ? folder.entries : folder.syncedEntries).get(name);
             if (node != null && node.isFolder) {
                 state.put(prefix + name, Optional.empty());
-                collect(node, prefix + name + "/", keepsName, keepsBytes, state);
+                collect(node, prefix + name + "/", keepsName, keptBytes, state);
             } else if (node != null) {
-                state.put(prefix + name, Optional.of(ByteBuffer.wrap(keepsBytes ? node.bytes : node.syncedBytes)));
+                state.put(prefix + name, Optional.of(ByteBuffer.wrap(keptBytes.apply(node))));
             }
         }
     }

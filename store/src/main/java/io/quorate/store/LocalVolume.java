@@ -92,6 +92,36 @@ final class LocalVolume implements Volume {
         syncFoldersAbove(target);
     }
 
+    @Override
+    public void syncNamesIn(String folder) throws IOException {
+        syncFolder(base.resolve(folder));
+        syncFoldersAbove(base.resolve(folder));
+    }
+
+    /** A file that is reached through links also needs every name on the way from each link to its target. */
+    private void syncFoldersBehindLinks(Path file) throws IOException {
+        Path top = base.toRealPath();
+        if (file.toRealPath().equals(top.resolve(base.relativize(file)))) {
+            return;
+        }
+        Set<Path> names = new HashSet<>();
+        addNamesOnTheWayTo(file, names);
+        for (Path folder : names.stream().map(Path::getParent).distinct().toList()) {
+            if (folder.startsWith(top)) {
+                syncFolder(folder);
+            }
+        }
+    }
+
+    private static void addNamesOnTheWayTo(Path path, Set<Path> names) throws IOException {
+        for (Path each = path; each.getParent() != null; each = each.getParent()) {
+            Path name = each.getParent().toRealPath().resolve(each.getFileName());
+            if (names.add(name) && Files.isSymbolicLink(name)) {
+                addNamesOnTheWayTo(name.resolveSibling(Files.readSymbolicLink(name)), names);
+            }
+        }
+    }
+
     /** All of them, since another process may have made one a moment ago and not synced it yet. */
     private void syncFoldersAbove(Path file) throws IOException {
         for (Path folder = file.getParent(); folder != null && folder.startsWith(base); folder = folder.getParent()) {
@@ -271,6 +301,7 @@ final class LocalVolume implements Volume {
         public void sync() throws IOException {
             channel.force(true);
             syncFoldersAbove(file);
+            syncFoldersBehindLinks(file);
         }
 
         @Override

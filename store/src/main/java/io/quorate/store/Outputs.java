@@ -67,6 +67,11 @@ public final class Outputs {
         return copies;
     }
 
+    /** For whoever counts a copy that it has found: its writer may have been killed before it had synced the name. */
+    public void syncNames(String jobId) throws IOException {
+        volume.syncNamesIn(StorePaths.outputs(jobId));
+    }
+
     /** Reads the whole copy to find out whether it is what its name claims. */
     public boolean isIntact(Copy copy) throws IOException {
         return !volume.lacksABlock(copy.path()) && VerifiedStream.isIntact(volume, copy.path(), copy.sha256());

@@ -39,6 +39,9 @@ interface Volume extends Closeable {
      */
     void move(String from, String to) throws IOException;
 
+    /** Makes durable the names that are in the folder now, and the folder's own. Only a local disk needs that. */
+    default void syncNamesIn(String folder) throws IOException {}
+
     /** Every file at any depth, by its path relative to the folder, in no order. Empty if there is no folder. */
     default List<StoredFile> list(String folder) throws IOException {
         return list(folder, new FileListLimit(folder, Long.MAX_VALUE));

@@ -50,6 +50,18 @@ class StorePowerCutTest {
         PowerCuts.check(scratch, PowerCuts.Names.WHEN_THEIR_FOLDER_IS_SYNCED, this::examine, Voucher.class);
     }
 
+    /** The simulated disk knows no links, so a file beside the second link shows whether that folder was synced. */
+    @Test
+    void aLocalStoreKeepsWhatADeliveredLinkLeadsTo() throws Exception {
+        PowerCuts.Check check = (disk, acknowledged) -> {
+            if (!acknowledged.isEmpty()) {
+                assertThat(disk.resolve(STORE + "/archive/day/bank")).hasBinaryContent(LOST);
+                assertThat(disk.resolve(STORE + "/latest/beside")).exists();
+            }
+        };
+        PowerCuts.check(scratch, PowerCuts.Names.WHEN_THEIR_FOLDER_IS_SYNCED, check, LinkVoucher.class);
+    }
+
     private void examine(Path disk, List<String> acknowledged) throws IOException {
         Path folder = disk.resolve(STORE);
         try (Store store = Store.open(folder.toString(), Map.of(), Fixtures.KEY)) {
@@ -141,6 +153,21 @@ class StorePowerCutTest {
         private static void writeUnsynced(Path file, byte[] bytes) throws IOException {
             Files.createDirectories(file.getParent());
             Files.write(file, bytes);
+        }
+    }
+
+    /** Hashes a delivery that is a link to a link to a file, none of which was synced. */
+    static final class LinkVoucher {
+        public static void main(String[] arguments) throws IOException {
+            Path folder = Path.of(arguments[0], STORE);
+            Voucher.writeUnsynced(folder.resolve("archive/day/bank"), LOST);
+            Voucher.writeUnsynced(folder.resolve("latest/beside"), BLOB);
+            Files.createSymbolicLink(folder.resolve("latest/bank"), Path.of("../archive/day/bank"));
+            Files.createSymbolicLink(
+                    Files.createDirectories(folder.resolve("inbox/day")).resolve("bank"),
+                    folder.resolve("latest/bank"));
+            Store.open(folder.toString(), Map.of(), Fixtures.KEY).inputs().hash("inbox/day", "bank", 0, LOST.length);
+            acknowledge("delivery");
         }
     }
 

@@ -69,6 +69,11 @@ final class OutputScrub {
                 useless.addAll(damaged);
             }
         }
+        // A part is trusted only once its writer, or an earlier scrub, has synced it.
+        if (intact.stream()
+                .anyMatch(part -> !trusted.get(part) || named.get(part).size() > 1)) {
+            outputs.syncNames(scrub.getJobId());
+        }
         return new Findings(intact, useless);
     }
 
