@@ -19,7 +19,7 @@ A site answers for a part from the moment it signs for it ([the rules](../docs/s
   large part that had rotted was taken back by its name and length.
 - A rollback to after the site's last vote in the register leaves no trace in the journal. So every site that starts asks its peers for its own statements.
   They are signed, so a liar cannot invent one.
-- A site whose journal is known to be lost may have sent a statement that only a liar or a slow link still has. It waits for every stripe whose last task a peer has voted on.
+- A site whose journal is known to be lost may have sent a statement that only a liar or a slow link still has. It waits for every stripe that it [had meant to sign for](wiped-site-beside-a-stalled-job.md).
 - A removed dataset's files stay until the holders have confirmed its jobs' output, and a part without any copy is recomputed from them.
 
 Withdrawing the statement was no option: a receipt is checked offline, by its signatures alone.
@@ -33,6 +33,4 @@ Withdrawing the statement was no option: a receipt is checked offline, by its si
 
 - Two new messages, sent only after a start, and a journal entry with each statement. A running job's signed parts are listed every 16 s, and read at every start, once an hour, and after they were computed again.
 - A wiped signer is not ready before it is refilled and has run its stripes again, or the job has ended.
-- One case stays open, as an expected failure in `OpenOutputScenarioTest`. Any site that has lost its journal cannot rule out that it signed for a job
-  that has stalled in its last round, so it is not ready until that job is cancelled.
 - Each site announces its copies once when a dataset is removed. A signer that keeps quiet delays the deletion by up to three hours.

@@ -254,11 +254,6 @@ final class TestSite implements Custody.Host {
     }
 
     @Override
-    public long stripesVotedToTheEnd(String jobId) {
-        return 0;
-    }
-
-    @Override
     public boolean recomputeSigned(String jobId, BitSet parts) {
         return false;
     }

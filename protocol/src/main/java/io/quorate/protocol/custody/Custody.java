@@ -91,9 +91,6 @@ public final class Custody {
         /** Every statement on the running job's result that this site has, from any signer. */
         List<Signed> statementsOn(String jobId);
 
-        /** A bit for each stripe of the running job whose last task this site has voted on, or knows to be agreed. */
-        long stripesVotedToTheEnd(String jobId);
-
         /** Has the running job compute these parts again, even in a certified stripe. False if it has not begun here. */
         boolean recomputeSigned(String jobId, BitSet parts);
 
@@ -195,6 +192,8 @@ public final class Custody {
                         .ifPresent(output -> output.audit().onProof(from, message.getProof()));
             case STATEMENT_REQUEST -> openOutputs.onRequest(from, message.getStatementRequest());
             case STATEMENT_REPORT -> openOutputs.onReport(from, message.getStatementReport());
+            case INTENT -> openOutputs.onIntent(from, message.getIntent());
+            case INTENT_RECORDED -> openOutputs.onIntentRecorded(from, message.getIntentRecorded());
             case KIND_NOT_SET -> {}
         }
     }
@@ -223,11 +222,16 @@ public final class Custody {
     }
 
     /**
-     * For a running job's statement. The answer is empty if the store failed.
+     * For a running job's statement. The store is asked once the peers have recorded this site's intent to sign.
+     * The answer is empty if the store failed.
      *
      * @param toSign the stripe's parts that the site will sign for if the store has them, and answers for from then on
      */
     public void checkParts(Scrub parts, BitSet toSign, Consumer<Optional<BitSet>> then) {
+        openOutputs.declareIntent(parts, () -> checkStore(parts, toSign, then));
+    }
+
+    private void checkStore(Scrub parts, BitSet toSign, Consumer<Optional<BitSet>> then) {
         site.call(StoreCommand.newBuilder().setCheckParts(openOutputs.distrustMissing(parts, toSign)), event -> {
             if (!event.hasIntactParts()) {
                 then.accept(Optional.empty());

@@ -22,7 +22,7 @@ import java.util.TreeMap;
  *
  * <p>A journal may be older than it seems, so a site that starts asks its peers for its own statements. If the journal is
  * known to be lost, a statement may also be where no correct peer has seen it. That site therefore waits as well for f+1
- * copies of each stripe in which a peer has voted on the last task, as one must have before anything can be signed.
+ * copies of each stripe that it had meant to sign for, as its peers remember: see {@link Intents}.
  */
 final class OpenOutput {
     private final Surroundings site;
@@ -30,6 +30,7 @@ final class OpenOutput {
     private final Stripes stripes;
     private final Readiness readiness;
     private final SignedParts parts;
+    private final Intents intents;
     private final Agenda.Timer asking;
     private final Map<String, Backoff> retries = new HashMap<>();
     private final long answersDueMillis;
@@ -40,11 +41,18 @@ final class OpenOutput {
     private Loss.State state = Loss.State.MADE_UP;
 
     /** @param atStart the job was bound before this site started */
-    OpenOutput(Surroundings site, Job job, Readiness readiness, Collection<Scrub> recovered, boolean atStart) {
+    OpenOutput(
+            Surroundings site,
+            Job job,
+            Readiness readiness,
+            Collection<Scrub> recovered,
+            Intents intents,
+            boolean atStart) {
         this.site = site;
         this.job = job;
         this.stripes = new Stripes(job.specification());
         this.readiness = readiness;
+        this.intents = intents;
         this.parts = new SignedParts(site, job, recovered, this::review);
         this.asking = site.agenda().timer(this::ask);
         this.answersDueMillis = site.nowMillis() + site.allowances(OutputKeeper.ALLOWANCES_UNTIL_GONE);
@@ -59,10 +67,25 @@ final class OpenOutput {
         return parts;
     }
 
+    Intents intents() {
+        return intents;
+    }
+
+    void declareIntent(int firstPart, Runnable then) {
+        intents.declare(firstPart / stripes.partsInEachStripe(), then);
+    }
+
+    long ownIntents() {
+        return parts.signed().stream()
+                .mapToLong(part -> 1L << (part / stripes.partsInEachStripe()))
+                .reduce(intents.own(), (all, stripe) -> all | stripe);
+    }
+
     /** Returns whether the site may have lost something, which the ended job's {@link Loss} must then look into. */
     boolean end() {
         asking.cancel();
         parts.end();
+        intents.end();
         return state != Loss.State.MADE_UP;
     }
 
@@ -70,6 +93,7 @@ final class OpenOutput {
         if (!asked.contains(peer) || report.getIncarnation() != site.incarnation()) {
             return;
         }
+        intents.record(peer, report.getSenderIntents());
         // One answer from each peer is enough to learn of the past, and checking signatures takes time.
         if (!storedAtPeers.containsKey(peer)) {
             report.getStatementsList().stream()
@@ -78,7 +102,7 @@ final class OpenOutput {
                             Statements.openResult(site.notary(), signed, job.id(), job.specification()).stream())
                     .forEach(statement -> parts.add(stripes.jobPart(statement.getStripe(), 0), statement.getStored()));
             if (readiness.isJournalKnownLost()) {
-                BitSet.valueOf(new long[] {report.getVotedStripes()}).get(0, stripes.count()).stream()
+                BitSet.valueOf(new long[] {report.getAskerIntents()}).get(0, stripes.count()).stream()
                         .map(stripe -> stripes.jobPart(stripe, 0))
                         .forEach(first -> perhapsSigned.set(first, first + stripes.partsInEachStripe()));
             }

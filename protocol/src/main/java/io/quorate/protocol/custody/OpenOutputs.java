@@ -5,6 +5,7 @@ import io.quorate.protocol.model.Names;
 import io.quorate.protocol.wire.CustodyMessage;
 import io.quorate.protocol.wire.Scrub;
 import io.quorate.protocol.wire.Signed;
+import io.quorate.protocol.wire.SigningIntent;
 import io.quorate.protocol.wire.StatementReport;
 import io.quorate.protocol.wire.StatementRequest;
 import java.util.BitSet;
@@ -25,6 +26,7 @@ final class OpenOutputs {
     private final Surroundings site;
     private final Readiness readiness;
     private final SortedMap<String, Scrub> recovered;
+    private final SortedMap<String, SigningIntent> recoveredIntents;
     private final Map<String, OpenOutput> byJob = new HashMap<>();
     private final Map<String, Ration> rations = new HashMap<>();
 
@@ -32,11 +34,18 @@ final class OpenOutputs {
         this.site = site;
         this.readiness = readiness;
         this.recovered = journal.readAll(SignedParts.KEY, Scrub.parser());
+        this.recoveredIntents = journal.readAll(Intents.KEY, SigningIntent.parser());
     }
 
     void opened(Job job, boolean atStart) {
         Map<String, Scrub> records = recovered.subMap(job.id() + "/", job.id() + "/" + Character.MAX_VALUE);
-        byJob.put(job.id(), new OpenOutput(site, job, readiness, List.copyOf(records.values()), atStart));
+        Map<String, SigningIntent> byPeer = new HashMap<>();
+        for (String peer : site.peers()) {
+            Optional.ofNullable(recoveredIntents.remove(job.id() + "/" + peer))
+                    .ifPresent(intent -> byPeer.put(peer, intent));
+        }
+        Intents intents = new Intents(site, job, byPeer);
+        byJob.put(job.id(), new OpenOutput(site, job, readiness, List.copyOf(records.values()), intents, atStart));
         records.clear();
     }
 
@@ -52,6 +61,22 @@ final class OpenOutputs {
                 .orElse(stripe);
     }
 
+    /** See {@link Intents#declare}. */
+    void declareIntent(Scrub stripe, Runnable then) {
+        find(stripe.getJobId()).ifPresent(output -> output.declareIntent(stripe.getFirstPart(), then));
+    }
+
+    /** As with a request, the peer repeats an intent that gets no answer. */
+    void onIntent(String from, SigningIntent intent) {
+        find(intent.getJobId())
+                .filter(any -> rationOf(from).take(BYTES_PER_REPORT, REPORT_BYTES_PER_PERIOD))
+                .ifPresent(output -> output.intents().onIntent(from, intent));
+    }
+
+    void onIntentRecorded(String from, SigningIntent intent) {
+        find(intent.getJobId()).ifPresent(output -> output.intents().onRecorded(from, intent));
+    }
+
     void aboutToSign(Scrub stripe, BitSet parts) {
         find(stripe.getJobId()).ifPresent(output -> output.parts().aboutToSign(stripe, parts));
     }
@@ -63,7 +88,7 @@ final class OpenOutputs {
     /** A request on a job that is not open here gets no answer. The peer asks again, or learns of the outcome. */
     void onRequest(String from, StatementRequest request) {
         String jobId = request.getJobId();
-        Ration ration = rations.computeIfAbsent(from, peer -> new Ration(site));
+        Ration ration = rationOf(from);
         if (!byJob.containsKey(jobId) || !ration.take(BYTES_PER_REPORT, REPORT_BYTES_PER_PERIOD)) {
             return;
         }
@@ -71,7 +96,8 @@ final class OpenOutputs {
                 .setJobId(jobId)
                 .setIncarnation(request.getIncarnation())
                 .addAllStatements(statementsOf(from, jobId))
-                .setVotedStripes(site.host().stripesVotedToTheEnd(jobId))
+                .setAskerIntents(byJob.get(jobId).intents().of(from))
+                .setSenderIntents(byJob.get(jobId).ownIntents())
                 .setStoredParts(byJob.get(jobId).storedParts())
                 .build();
         if (ration.take(report.getSerializedSize(), REPORT_BYTES_PER_PERIOD)) {
@@ -89,6 +115,10 @@ final class OpenOutputs {
                 .distinct()
                 .limit(Custody.MAX_STATEMENTS_PER_REPORT)
                 .toList();
+    }
+
+    private Ration rationOf(String peer) {
+        return rations.computeIfAbsent(peer, any -> new Ration(site));
     }
 
     private Optional<OpenOutput> find(String jobId) {

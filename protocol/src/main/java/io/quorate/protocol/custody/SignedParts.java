@@ -92,6 +92,10 @@ final class SignedParts {
         return unread.isEmpty();
     }
 
+    BitSet signed() {
+        return (BitSet) signed.clone();
+    }
+
     BitSet intact() {
         return (BitSet) intact.clone();
     }

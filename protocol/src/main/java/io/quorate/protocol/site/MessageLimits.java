@@ -80,6 +80,7 @@ public final class MessageLimits {
             .put("Fetch.job_id", NAME)
             .put("Fetch.blob", Digests.BYTES)
             .put("FetchedPiece.data", Manifests.CHUNK_BYTES)
+            .put("SigningIntent.job_id", NAME)
             .put("StatementRequest.job_id", NAME)
             .put("StatementReport.job_id", NAME)
             .put("StatementReport.stored_parts", Limits.MAX_PARTITIONS / Byte.SIZE)

@@ -417,11 +417,6 @@ public final class Site implements SiteCore {
         }
 
         @Override
-        public long stripesVotedToTheEnd(String jobId) {
-            return jobs.stripesVotedToTheEnd(jobId);
-        }
-
-        @Override
         public boolean recomputeSigned(String jobId, BitSet parts) {
             return jobs.recomputeSigned(jobId, parts);
         }

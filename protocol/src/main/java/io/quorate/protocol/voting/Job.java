@@ -184,13 +184,6 @@ final class Job {
         return stripes.stream().flatMap(Stripe::statements).toList();
     }
 
-    long stripesVotedToTheEnd() {
-        return stripes.stream()
-                .filter(Stripe::isVotedToTheEnd)
-                .mapToLong(stripe -> 1L << stripe.number())
-                .sum();
-    }
-
     void recomputeSigned(BitSet parts) {
         int each = numbers.partsInEachStripe();
         parts.stream().forEach(part -> stripes.get(part / each).recomputeSigned(part % each));

@@ -250,11 +250,6 @@ public final class Jobs {
         return find(jobId).map(Job::statements).orElseGet(() -> early.statementsOn(jobId));
     }
 
-    /** A bit for each stripe whose last task this site has voted on, or knows to be agreed. */
-    public long stripesVotedToTheEnd(String jobId) {
-        return find(jobId).map(Job::stripesVotedToTheEnd).orElse(0L);
-    }
-
     /** The site has signed for these parts and lost them. False if the job has not begun here. */
     public boolean recomputeSigned(String jobId, BitSet parts) {
         find(jobId).ifPresent(job -> job.recomputeSigned(parts));

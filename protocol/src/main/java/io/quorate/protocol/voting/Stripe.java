@@ -227,13 +227,6 @@ final class Stripe {
         return statements.onResult();
     }
 
-    boolean isVotedToTheEnd() {
-        int last = layout.tasks() - 1;
-        return isCertified()
-                || tally.agreed(last).isPresent()
-                || !tally.ballot(last).votesOf(self).isEmpty();
-    }
-
     /** Called when this site's result for the task, or what is agreed about its input, may have changed. */
     private void takeStance(int task) {
         vote(task);

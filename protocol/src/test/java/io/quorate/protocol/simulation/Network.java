@@ -6,6 +6,7 @@ import java.util.BitSet;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiPredicate;
 
 /** The links between nodes. Like TLS, it tells the receiver truly whose key the sender holds. */
 final class Network {
@@ -30,6 +31,9 @@ final class Network {
     /** Loses this share of one kind of message. Heartbeats get through, so no site takes a shortcut round the silent. */
     final Map<PeerMessage.KindCase, Double> lossByKind = new EnumMap<>(PeerMessage.KindCase.class);
 
+    /** Loses every message that it holds for, given its sender. */
+    BiPredicate<Node, PeerMessage> drops = (from, message) -> false;
+
     Network(World world) {
         this.world = world;
     }
@@ -38,6 +42,7 @@ final class Network {
         for (Node to : world.nodesOf(site)) {
             Dice dice = world.dice();
             if (!isOpen(from, to)
+                    || drops.test(from, message)
                     || dice.chance(weather.loss())
                     || dice.chance(lossByKind.getOrDefault(message.getKindCase(), 0.0))) {
                 world.timeline().note(from.toString(), () -> "-x " + to + " " + world.describe(message));

@@ -15,7 +15,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A site answers for a part from the moment it signs for it, however long the job's outcome then takes. */
 class OpenOutputScenarioTest {
@@ -94,16 +93,69 @@ class OpenOutputScenarioTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value =
-                    "a wiped site cannot rule out that it signed for a stalled job, and is not ready until that is cancelled",
-            withExceptions = AssertionError.class)
     void aWipedSiteBecomesReadyBesideAJobThatHasStalledInItsLastRound() {
         job = scenario.submit(scenario.job("night").nondeterministicAt(Scenario.FIRST_FINAL));
         scenario.pass(90_000);
         strike(a, Loss.WHOLE_DISK);
 
         scenario.await(a::isReady);
+    }
+
+    @Test
+    void andSoDoesEachSiteInTurnWithoutItsInput() {
+        job = scenario.submit(scenario.job("night").nondeterministicAt(Scenario.FIRST_FINAL));
+        scenario.pass(90_000);
+        scenario.world.oracle().traffic().someInputIsMissing = true;
+        for (Node node : scenario.world.nodes()) {
+            wipe(node);
+            node.start();
+            scenario.await(node::isReady);
+            node.refill(scenario.dataset);
+        }
+        assertThat(scenario.hasEnded(job)).isFalse();
+    }
+
+    /** The statement may still be on a slow link. The peers that heard of the intent are restarted or replaced before. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aWipedSiteWaitsForAStatementThatNoPeerHasSeen(boolean peersAreWiped) {
+        scenario.world.network().drops = (from, message) -> message.getVoting().hasResultStatement();
+        job = scenario.submit(scenario.job("night"));
+        scenario.pass(60_000);
+        assertThat(a.store().holds(firstPart())).isTrue();
+        for (Node peer : scenario.world.nodes().subList(1, 4)) {
+            if (peersAreWiped) {
+                strike(peer, Loss.WHOLE_DISK);
+            } else {
+                peer.crash();
+                peer.start();
+            }
+            scenario.await(peer::isReady);
+        }
+        scenario.world.nodes().subList(1, 4).forEach(peer -> {
+            peer.store().loseParts();
+            scenario.afflictAll(peer.site(), Machine.Defect.NEVER_FINISHES);
+        });
+        scenario.pass(30_000);
+        scenario.world.oracle().traffic().someInputIsMissing = true;
+        wipe(a);
+        a.start();
+        scenario.pass(TEN_MINUTES);
+
+        assertThat(scenario.hasEnded(job)).isFalse();
+        assertThat(a.core().view().getCustody().getRestoring()).contains("running job night");
+    }
+
+    @Test
+    void noSiteSignsBeforeAPeerHasRecordedItsIntent() {
+        scenario.world.network().drops = (from, message) -> message.getCustody().hasIntentRecorded();
+        job = scenario.submit(scenario.job("night"));
+        scenario.pass(60_000);
+        assertThat(scenario.hasEnded(job)).isFalse();
+
+        scenario.world.network().drops =
+                (from, message) -> from != a && message.getCustody().hasIntentRecorded();
+        scenario.awaitCommit(job);
     }
 
     @ParameterizedTest
@@ -114,7 +166,10 @@ class OpenOutputScenarioTest {
         scenario.site("b").turnByzantine().lastWord = message -> {
             PeerMessage.Builder lie = message.toBuilder();
             if (message.getCustody().hasStatementReport()) {
-                lie.getCustodyBuilder().getStatementReportBuilder().setVotedStripes(-1);
+                lie.getCustodyBuilder()
+                        .getStatementReportBuilder()
+                        .setAskerIntents(-1)
+                        .setSenderIntents(-1);
             }
             return lie.build();
         };

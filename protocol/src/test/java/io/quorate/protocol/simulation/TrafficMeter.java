@@ -141,6 +141,9 @@ final class TrafficMeter {
                             : message.getChallenge().getJobId(),
                     bytes);
         }
+        if (message.hasIntent() || message.hasIntentRecorded()) {
+            charge((message.hasIntent() ? message.getIntent() : message.getIntentRecorded()).getJobId(), bytes);
+        }
         if (message.hasFetch()) {
             fetches.put(message.getFetch().getTransfer(), message.getFetch());
         }
