@@ -5,6 +5,8 @@
 `dataset from-job`, `output rm`, and then a site lost its disk. `quorate sites` advised repeating `from-job`, which exited 0 and sent nothing.
 The repeat also succeeded for any files that another client had bound under that name and labelled with the job's ID.
 
+The review of commit 4742309 found it, and showed it on running processes.
+
 ## The cause
 
 Without the output, the command fell back to `adopt`, which only hashes what each site has. No call could read a dataset back, and the label was all that tied it to the job.

@@ -5,6 +5,8 @@
 The two sites that ran a job got new disks in turn, each once all sites were ready. The output was restored. The counters were gone for good,
 and a Hadoop driver that read one failed from then on. The outside check passed, since it took a warning for an excuse.
 
+The review of commit 4742309 found it, and showed it on running processes.
+
 ## The cause
 
 The receipt had only the totals' digest. The totals lay in the signers' journals, and nothing copied or restored them.

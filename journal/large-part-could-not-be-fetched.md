@@ -4,6 +4,8 @@
 
 Two healthy sites held a committed part of 400 MB on disks that read 20 MB/s. `get` gave up on both, every time. At 200 MB/s the same takes a part of 3 GB.
 
+The review of commit 4742309 found it, and showed it on running processes.
+
 ## The cause
 
 A site hashed the whole part before it sent the first byte, and a client passes over a site that sends nothing for 15 s. So a fixed limit lay on work that grows with size.

@@ -4,6 +4,8 @@
 
 One of two holders was wiped, after the input had been removed. The other took 15 s to read a part. Ten of 128 parts were copied, and then no more.
 
+The review of commit 4742309 found it, and showed it on running processes.
+
 ## The cause
 
 The holder hashed a whole part before it served the first piece, and the receiver gives up on a peer that sends nothing for 12 s. Its next try asked for other parts, whose checks queued

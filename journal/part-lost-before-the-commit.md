@@ -5,6 +5,8 @@
 One stripe was certified while another still ran. Its two signers got new disks in turn, each after the other had called itself ready. The job then
 committed with their statements. The dataset had been removed, so the part could not be recomputed either.
 
+The review of commit 4742309 found it, and showed it on running processes.
+
 ## The cause
 
 A statement stays valid whatever its signer loses, but custody and readiness knew only jobs that had ended. The simulation could not see it, since it

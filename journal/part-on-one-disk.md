@@ -5,6 +5,8 @@
 On HDFS with two DataNodes, a part was written while one was away. A minute after its return the site said `ready`, and the part still had one replica. Destroying that worker lost the site its copy.
 Another time, a site that had lost both disks scrubbed 2 of 43 outputs in 3.5 minutes.
 
+The review of commit 4742309 found it, and showed it on running processes.
+
 ## The cause
 
 Nothing looked at replication. The NameNode had ordered a copy to the absent DataNode, and waited five minutes before it ordered another.

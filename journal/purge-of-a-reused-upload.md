@@ -4,6 +4,8 @@
 
 With no fault: `dataset rm`, and then `put` of the same files under a new name. The `put` was acknowledged, and a minute later all four sites deleted the files.
 
+The review of commit 4742309 found it, and showed it on running processes.
+
 ## The cause
 
 Equal files share one folder. The core ordered the purge of that folder once, and the order waited behind two long scrubs. When its turn came, the store asked only

@@ -5,6 +5,8 @@
 A client with the role `submit` ran `output rm`, which exited 2. Later it was given `operate`. One lying site had kept the signed request and offered it again,
 and every site deleted the output. `dataset rm` and `cancel` had the same hole.
 
+The review of commit 4742309 found it, and showed it on running processes.
+
 ## The cause
 
 A signature never expires, and sites judged a request only by the role that its client had when it was offered.

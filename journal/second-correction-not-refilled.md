@@ -5,6 +5,8 @@
 `c2` was derived from `c1`, and `c1` from a night. After `dataset rm c1` a site lost its disk. The documented way, to put the base's files under a new name and repeat `derive`,
 exited 0 and left the site without `c2`.
 
+The review of commit 4742309 found it, and showed it on running processes.
+
 ## The cause
 
 The files that `c1` added lie under the digest of its own manifest, which names other roots. No `put` has that digest, and the name `c1` cannot be derived again.

@@ -4,6 +4,8 @@
 
 With the links standing still for 7 s, `put` acknowledged a name that had been removed, and repeats of `derive` and `from-job` exited 2. No site was faulty.
 
+The review of commit 4742309 found it, and showed it on running processes.
+
 ## The cause
 
 The client looked a name up for 4 s, and took an empty look for "not bound" and "not removed". The offer that follows finds a binding that the look missed, but never a removal.
@@ -14,12 +16,9 @@ The client looked a name up for 4 s, and took an empty look for "not bound" and 
 A name counts as unbound only when n-f sites say so (`Register.lookup`). With fewer the command exits 4. `submit` keeps its quick look, and looks properly before it gives up.
 `get` looks for a removal once it is connected. It still needs only one holder, so beyond f it may fetch the right bytes of an output that has been removed elsewhere.
 
-`status` called an ended job running if its outcome, which may be far larger than a view, took over 4 s. It now waits 15 s more for sites that are up, and then warns that it does not know.
-
 ## The test
 
 `SilenceTest`: the four tests named `slowSitesDoNot...` that are not about corrections.
-For `status`, `anOutcomeThatComesSlowlyIsNotTakenForARunningJob` and `aStatusSaysSoIfTheOutcomeNeverComes`.
 
 ## What it costs
 
