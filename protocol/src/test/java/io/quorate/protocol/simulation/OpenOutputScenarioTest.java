@@ -147,6 +147,22 @@ class OpenOutputScenarioTest {
     }
 
     @Test
+    void alsoIfItsPeersAreRestartedWhileItIsDown() {
+        scenario.world.network().drops = (from, message) -> message.getVoting().hasResultStatement();
+        job = scenario.submit(scenario.job("night"));
+        scenario.pass(60_000);
+        scenario.world.oracle().traffic().someInputIsMissing = true;
+        scenario.world.nodes().forEach(Node::crash);
+        wipe(a);
+        List.of("c", "d").forEach(site -> scenario.afflictAll(site, Machine.Defect.NEVER_FINISHES));
+        List.of("c", "d").forEach(site -> scenario.site(site).store().loseParts());
+        scenario.world.nodes().forEach(Node::start);
+        scenario.pass(TEN_MINUTES);
+
+        assertThat(a.core().view().getCustody().getRestoring()).contains("running job night");
+    }
+
+    @Test
     void noSiteSignsBeforeAPeerHasRecordedItsIntent() {
         scenario.world.network().drops = (from, message) -> message.getCustody().hasIntentRecorded();
         job = scenario.submit(scenario.job("night"));
