@@ -235,6 +235,39 @@ public final class Neighbours {
         }
     }
 
+    /** Writes so many MiB to a file, ignores any error, and deletes the file at once, as {@code sort} does. */
+    public static final class HidesARefusedWrite extends Answering {
+        @Override
+        String answer(String line) throws Exception {
+            new ProcessBuilder("sh", "-c", "head -c " + line + "M /dev/zero > file; rm file")
+                    .redirectError(ProcessBuilder.Redirect.DISCARD)
+                    .start()
+                    .waitFor();
+            return "what was left";
+        }
+    }
+
+    /** Sorts whole lines. */
+    public static final class SortsLongLines implements Job {
+        @Override
+        public Plan plan(Parameters parameters) {
+            Reducer first = (key, values, context) -> context.emit(Bytes.of("" + (char) key.byteAt(0)), Bytes.of("1"));
+            return Plan.map(() -> (line, context) -> context.emit(line, Bytes.of("1")))
+                    .reduce(Round.of(() -> first))
+                    .reduce(Round.of(() -> first).inPartitions(1))
+                    .longestLine(Plan.MAX_LINE_BYTES);
+        }
+    }
+
+    /** Prints 8 MB, and then its line. */
+    public static final class Chatters extends Answering {
+        @Override
+        String answer(String line) {
+            System.err.println("chatter ".repeat(1_000_000) + line);
+            return line;
+        }
+    }
+
     public static final class FailsOnItsSecondLine extends Answering {
         private static int lines;
 

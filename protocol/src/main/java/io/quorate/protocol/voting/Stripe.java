@@ -444,6 +444,10 @@ final class Stripe {
         return job.stripe();
     }
 
+    Recovery recovery() {
+        return recovery;
+    }
+
     Standby standby() {
         return standby;
     }
