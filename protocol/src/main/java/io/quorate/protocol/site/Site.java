@@ -30,6 +30,7 @@ import io.quorate.protocol.wire.Proposal;
 import io.quorate.protocol.wire.Scrub;
 import io.quorate.protocol.wire.Signed;
 import io.quorate.protocol.wire.SiteView;
+import io.quorate.protocol.wire.Specification;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
@@ -228,6 +229,11 @@ public final class Site implements SiteCore {
     }
 
     @Override
+    public Optional<String> objectionTo(String name, Specification job) {
+        return admission.objectionTo(name, job);
+    }
+
+    @Override
     public Answer offer(Proposal proposal, long nowMillis) {
         setTime(nowMillis);
         return started
@@ -409,11 +415,6 @@ public final class Site implements SiteCore {
         @Override
         public List<Signed> statementsOn(String jobId) {
             return jobs.statementsOn(jobId);
-        }
-
-        @Override
-        public long stripesVotedToTheEnd(String jobId) {
-            return jobs.stripesVotedToTheEnd(jobId);
         }
 
         @Override
