@@ -64,8 +64,13 @@ final class Echo implements Deceit {
         if (message.hasCounters()) {
             echo.setCounters(message.getCounters());
         }
-        message.getPledgesList().stream().filter(echoed::add).forEach(echo::addPledges);
-        if (echo.getPledgesCount() + echo.getBatchesCount() > 0 || echo.hasResultStatement()) {
+        if (message.hasPledges() && echoed.add(message.getPledges())) {
+            echo.setPledges(message.getPledges());
+        }
+        if (message.hasConfirmations() && echoed.add(message.getConfirmations())) {
+            echo.setConfirmations(message.getConfirmations());
+        }
+        if (echo.hasPledges() || echo.hasConfirmations() || echo.getBatchesCount() > 0 || echo.hasResultStatement()) {
             echoes.add(echo.addAllReveals(message.getRevealsList()));
             plot.note("signed what " + from + " said on job " + message.getJobId() + " as its own");
         }

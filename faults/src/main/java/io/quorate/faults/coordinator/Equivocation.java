@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.quorate.protocol.core.Effects;
 import io.quorate.protocol.model.Digests;
+import io.quorate.protocol.voting.Confirmation;
 import io.quorate.protocol.wire.FailureStatement;
 import io.quorate.protocol.wire.Precommit;
 import io.quorate.protocol.wire.Prevote;
@@ -48,7 +49,11 @@ record Equivocation(Plot plot) implements Deceit {
                         batch -> batch.toBuilder()
                                 .setSeals(bend(batch.getSeals(), story))
                                 .build())));
-        told.getPledgesBuilderList().forEach(pledge -> pledge.setDigest(bend(pledge.getDigest(), story)));
+        if (message.hasConfirmations() && story != 0) {
+            told.setConfirmations(Confirmation.pack(Confirmation.unpack(message.getConfirmations()).stream()
+                    .map(each -> new Confirmation(each.task(), each.pair(), each.tag() + story))
+                    .toList()));
+        }
         told.getRevealsBuilderList()
                 .forEach(reveal -> reveal.getResultBuilder()
                         .setDigest(bend(reveal.getResult().getDigest(), story)));

@@ -40,9 +40,11 @@ final class Withholding implements Deceit {
         boolean hasLateStatement = message.hasFailureStatement()
                 || message.hasCertificate()
                 || (message.hasResultStatement() && !isAmongTheFirst(message.getResultStatement()));
-        if (message.getPledgesCount() + message.getBatchesCount() + message.getDisputedCount() > 0
+        if ((message.hasPledges()
+                        || message.hasConfirmations()
+                        || message.getBatchesCount() + message.getDisputedCount() > 0)
                 && withholds(Withheld.VOTES, whose)) {
-            rest.clearPledges().clearBatches().clearDisputed();
+            rest.clearPledges().clearConfirmations().clearBatches().clearDisputed();
         }
         if (message.getRevealsCount() > 0 && withholds(Withheld.REVEALS, whose)) {
             rest.clearReveals();

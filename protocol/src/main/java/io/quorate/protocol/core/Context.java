@@ -1,6 +1,8 @@
 package io.quorate.protocol.core;
 
+import io.quorate.protocol.model.CPace;
 import io.quorate.protocol.model.Federation;
+import io.quorate.protocol.model.KeyExchange;
 import io.quorate.protocol.model.Notary;
 import io.quorate.protocol.model.Signer;
 import java.util.List;
@@ -12,7 +14,14 @@ import java.util.List;
  * @param incarnation drawn at random by the shell at every start, so fit to serve as a nonce
  */
 public record Context(
-        String self, long incarnation, Notary notary, Signer signer, Timing timing, Outbox outbox, Archive archive) {
+        String self,
+        long incarnation,
+        Notary notary,
+        Signer signer,
+        KeyExchange keyExchange,
+        Timing timing,
+        Outbox outbox,
+        Archive archive) {
 
     /** For a site that has just started on this journal. */
     public Context(
@@ -23,7 +32,11 @@ public record Context(
             Timing timing,
             Outbox outbox,
             JournalReader journal) {
-        this(self, incarnation, notary, signer, timing, outbox, new Archive(journal, outbox));
+        this(self, incarnation, notary, signer, new CPace(), timing, outbox, new Archive(journal, outbox));
+    }
+
+    public Context with(KeyExchange other) {
+        return new Context(self, incarnation, notary, signer, other, timing, outbox, archive);
     }
 
     public Federation federation() {

@@ -13,9 +13,6 @@ import java.util.List;
 public final class Digests {
     public static final int BYTES = 32;
 
-    /** Of a pledge and of its nonce. To open a pledge with a result that one learns later takes 2^128 hashes. */
-    public static final int PLEDGE_BYTES = 16;
-
     private Digests() {}
 
     public static ByteString sha256(ByteString bytes) {
@@ -70,7 +67,7 @@ public final class Digests {
         return new Hasher("quorate job").add(jobId).add(specificationDigest).finish();
     }
 
-    /** A vote. Making or checking one takes the result, so it cannot be copied. A guess can be checked: see {@link #pledge}. */
+    /** A vote. Making or checking one takes the result, so it cannot be copied. A guess can be checked: see {@link #password}. */
     public static ByteString seal(String site, ByteString jobKey, int task, TaskResult result) {
         Hasher hasher = new Hasher("quorate seal")
                 .add(site)
@@ -83,18 +80,28 @@ public final class Digests {
         return (result.hasCountersChecksum() ? hasher.add(result.getCountersChecksum()) : hasher).finish();
     }
 
-    /** Hides a seal, and so a result, from whoever lacks the nonce. */
-    public static ByteString pledge(ByteString nonce, ByteString seal) {
-        return shortened(new Hasher("quorate pledge").add(nonce).add(seal));
+    /** What sites compare by a {@link KeyExchange} before they vote. It is never sent, and is no site's seal. */
+    public static ByteString password(ByteString jobKey, int task, TaskResult result) {
+        return seal("", jobKey, task, result);
     }
 
-    /** One for each result, so that opening a pledge tells nothing of the site's next. */
-    public static ByteString nonce(ByteString secret, ByteString seal) {
-        return shortened(new Hasher("quorate nonce").add(secret).add(seal));
+    /** A site's secret in the key exchanges on one result. */
+    public static ByteString secret(ByteString seed, ByteString password) {
+        return new Hasher("quorate secret").add(seed).add(password).finish();
     }
 
-    private static ByteString shortened(Hasher hasher) {
-        return ByteString.copyFrom(hasher.finish().toByteArray(), 0, PLEDGE_BYTES);
+    /** Shows that the sender has the key. It names both sites, so it cannot be sent back or passed on. A forger has one try. */
+    public static long confirmation(
+            ByteString key, String sender, ByteString sendersShare, String receiver, ByteString receiversShare) {
+        return new Hasher("quorate confirmation")
+                .add(key)
+                .add(sender)
+                .add(sendersShare)
+                .add(receiver)
+                .add(receiversShare)
+                .finish()
+                .asReadOnlyByteBuffer()
+                .getLong();
     }
 
     /** A vote that no result opens. With it a site admits that the result that it pledged has lost. */

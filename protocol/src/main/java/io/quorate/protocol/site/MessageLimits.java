@@ -11,6 +11,7 @@ import io.quorate.protocol.custody.Custody;
 import io.quorate.protocol.evidence.Limits;
 import io.quorate.protocol.model.Digests;
 import io.quorate.protocol.model.Federation;
+import io.quorate.protocol.model.KeyExchange;
 import io.quorate.protocol.model.Manifests;
 import io.quorate.protocol.wire.PeerMessage;
 import java.util.ArrayList;
@@ -49,11 +50,9 @@ public final class MessageLimits {
             .put("JobProgress.job_id", NAME)
             .put("JobProgress.stepped_aside", TEXT)
             .put("VotingMessage.job_id", NAME)
-            .put("Pledge.digest", Digests.PLEDGE_BYTES)
-            .put("Pledge.nonce", Digests.PLEDGE_BYTES)
-            .put("Disclosure.pledge", Digests.PLEDGE_BYTES)
-            .put("Disclosure.peer", NAME)
-            .put("Disclosure.held", Digests.BYTES)
+            .put("Packed.values", 4_096 * KeyExchange.SHARE_BYTES)
+            .put("OwnPledge.share", 0)
+            .put("OwnPledge.secret", 0)
             .put("TaskResult.digest", Digests.BYTES)
             .put("TaskResult.part_sha256", Digests.BYTES)
             .put("JobResult.job_id", NAME)
@@ -104,11 +103,10 @@ public final class MessageLimits {
             .put("JobResult.parts", Limits.MAX_PARTITIONS)
             .put("VotingMessage.reveals", 4_096)
             .put("VotingMessage.disputed", 4_096)
-            // A page of pledges, and one of openings.
-            .put("VotingMessage.pledges", 8_192)
+            .put("VotingMessage.lacks_pledges", 4_096)
+            .put("Packed.tasks", 4_096)
             // For the journal only.
-            .put("VotingMessage.disclosures", 0)
-            .put("Disclosure.held", 0)
+            .put("VotingMessage.own_pledges", 0)
             .put("Standing.polka", Federation.MAX_SITES)
             .put("Listing.names", 1_024)
             .put("Fetch.names", 128)

@@ -142,7 +142,6 @@ public final class Site implements SiteCore {
         admission.advance(clock.millis());
         if (register.isJournalLost()) {
             custody.journalLost();
-            jobs.journalLost();
         }
         register.tick(clock.millis());
         followDecisions();
@@ -165,9 +164,6 @@ public final class Site implements SiteCore {
         }
         List<String> ready = decisions.takeReady();
         ready.forEach(this::tellJobs);
-        if (!register.isJournalLost()) {
-            jobs.caughtUp();
-        }
         if (started) {
             ready.forEach(name -> custody.decided(valueOf(name), clock.millis()));
             return;

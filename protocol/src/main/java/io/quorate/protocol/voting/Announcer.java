@@ -1,18 +1,15 @@
 package io.quorate.protocol.voting;
 
 import com.google.common.collect.Lists;
-import com.google.protobuf.ByteString;
 import io.quorate.protocol.core.Context;
 import io.quorate.protocol.voting.VoteBatches.Sealed;
 import io.quorate.protocol.wire.JobProgress;
 import io.quorate.protocol.wire.PeerMessage;
-import io.quorate.protocol.wire.Pledge;
 import io.quorate.protocol.wire.Reveal;
 import io.quorate.protocol.wire.Signed;
 import io.quorate.protocol.wire.VotingMessage;
 import java.util.ArrayList;
-import java.util.Collection;
-import java.util.LinkedHashMap;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -27,7 +24,7 @@ final class Announcer {
     /** @param informed the sites whose own votes or pledges show that they have the result */
     private record Revelation(Reveal reveal, Set<String> informed) {}
 
-    private record Opening(String peer, Pledge pledge) {}
+    private record Addressed<T>(String peer, T item) {}
 
     private final Context context;
     private final BoundJob job;
@@ -35,7 +32,12 @@ final class Announcer {
     private final VoteLog log;
     private final Pacer pacer;
     private final List<Pledge> pledges = new ArrayList<>();
-    private final List<Opening> openings = new ArrayList<>();
+    private final List<Addressed<Confirmation>> confirmations = new ArrayList<>();
+
+    /** For each peer, the tasks on which this site lacks its pledge, and those on which it lacks this site's. */
+    private final Map<String, BitSet> lacking = new TreeMap<>();
+
+    private final Map<String, BitSet> toRepeat = new TreeMap<>();
     private final List<Sealed> votes = new ArrayList<>();
     private final List<Revelation> revelations = new ArrayList<>();
     private final List<Integer> disputes = new ArrayList<>();
@@ -60,12 +62,20 @@ final class Announcer {
         sentBytes = earlierSentBytes;
     }
 
-    void pledge(Pledge withoutNonce) {
-        pledges.add(withoutNonce);
+    void pledge(Pledge pledge) {
+        pledges.add(pledge);
     }
 
-    void open(String peer, Pledge withNonce) {
-        openings.add(new Opening(peer, withNonce));
+    void confirm(String peer, Confirmation confirmation) {
+        confirmations.add(new Addressed<>(peer, confirmation));
+    }
+
+    void askForPledges(String peer, int task) {
+        lacking.computeIfAbsent(peer, any -> new BitSet()).set(task);
+    }
+
+    void repeatPledges(String peer, int task) {
+        toRepeat.computeIfAbsent(peer, any -> new BitSet()).set(task);
     }
 
     void vote(Sealed vote) {
@@ -130,7 +140,9 @@ final class Announcer {
 
     private int waiting() {
         return pledges.size()
-                + openings.size()
+                + confirmations.size()
+                + lacking.size()
+                + toRepeat.size()
                 + votes.size()
                 + revelations.size()
                 + disputes.size()
@@ -150,9 +162,21 @@ final class Announcer {
         }
         List<Revelation> revealed = take(revelations);
         List<Pledge> pledged = take(pledges);
-        List<Opening> opened = take(openings);
+        List<Addressed<Confirmation>> confirmed = take(confirmations);
         for (String peer : context.peers()) {
-            VotingMessage.Builder message = common.clone().addAllPledges(pledgesFor(peer, pledged, opened));
+            VotingMessage.Builder message =
+                    common.clone().addAllLacksPledges(take(lacking, peer, VoteBatches.MAX_VOTES_PER_BATCH));
+            List<Pledge> forPeer = withRepeated(peer, pledged);
+            if (!forPeer.isEmpty()) {
+                message.setPledges(Pledge.pack(forPeer));
+            }
+            List<Confirmation> answers = confirmed.stream()
+                    .filter(each -> each.peer().equals(peer))
+                    .map(Addressed::item)
+                    .toList();
+            if (!answers.isEmpty()) {
+                message.setConfirmations(Confirmation.pack(answers));
+            }
             revealed.stream()
                     .filter(each -> !each.informed().contains(peer))
                     .forEach(each -> message.addReveals(each.reveal()));
@@ -160,14 +184,24 @@ final class Announcer {
         }
     }
 
-    /** An opening takes the place of its pledge. */
-    private static Collection<Pledge> pledgesFor(String peer, List<Pledge> pledged, List<Opening> opened) {
-        Map<ByteString, Pledge> byDigest = new LinkedHashMap<>();
-        pledged.forEach(pledge -> byDigest.put(pledge.getDigest(), pledge));
-        opened.stream()
-                .filter(opening -> opening.peer().equals(peer))
-                .forEach(opening -> byDigest.put(opening.pledge().getDigest(), opening.pledge()));
-        return byDigest.values();
+    private List<Pledge> withRepeated(String peer, List<Pledge> pledged) {
+        List<Pledge> all = new ArrayList<>();
+        int room = (VoteBatches.MAX_VOTES_PER_BATCH - pledged.size()) / Ballot.MAX_VOTES_PER_SITE;
+        for (int task : take(toRepeat, peer, room)) {
+            tallies.ballot(task).pledges().own().forEach(own -> all.add(new Pledge(task, own.share())));
+        }
+        all.addAll(pledged);
+        return all;
+    }
+
+    private static List<Integer> take(Map<String, BitSet> waiting, String peer, int most) {
+        BitSet tasks = waiting.getOrDefault(peer, new BitSet());
+        List<Integer> taken = tasks.stream().limit(most).boxed().toList();
+        taken.forEach(tasks::clear);
+        if (tasks.isEmpty()) {
+            waiting.remove(peer);
+        }
+        return taken;
     }
 
     private static <T> List<T> take(List<T> waiting) {

@@ -1,17 +1,17 @@
 package io.quorate.protocol.voting;
 
+import com.google.common.collect.ImmutableSet;
 import com.google.protobuf.ByteString;
-import io.quorate.protocol.model.Digests;
 import io.quorate.protocol.wire.Signed;
 import io.quorate.protocol.wire.TaskResult;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.stream.Stream;
 
 /** The votes and pledges on one task, and the results that someone has said might open them. */
 final class Ballot {
@@ -27,6 +27,9 @@ final class Ballot {
     private final SortedMap<String, TaskResult> candidates = new TreeMap<>();
     private Pledges pledges = new Pledges();
 
+    /** The sites that have cast more votes than are kept. */
+    private Set<String> overflowed = ImmutableSet.of();
+
     Ballot(BoundJob job, int task) {
         this.job = job;
         this.task = task;
@@ -40,6 +43,10 @@ final class Ballot {
         List<Vote> earlier = votesOf(vote.site());
         if (earlier.size() == MAX_VOTES_PER_SITE) {
             votes.remove(earlier.get(0));
+            overflowed = ImmutableSet.<String>builder()
+                    .addAll(overflowed)
+                    .add(vote.site())
+                    .build();
         }
         return votes.add(vote);
     }
@@ -82,11 +89,11 @@ final class Ballot {
         return sites;
     }
 
-    /** The sites whose result this site can compare with its own: they have voted, or opened a pledge. */
+    /** The sites whose result this site can compare with its own: they have voted, or confirmed a key. */
     SortedSet<String> comparable() {
         SortedSet<String> sites = new TreeSet<>();
         votes.forEach(vote -> sites.add(vote.site()));
-        pledges.all().stream().filter(Pledges.Entry::isOpened).forEach(pledge -> sites.add(pledge.site()));
+        sites.addAll(pledges.compared());
         return sites;
     }
 
@@ -95,38 +102,21 @@ final class Ballot {
         return Math.max(votesOf(site).size(), pledges.of(site).size());
     }
 
-    /** The site's seals and pledges. */
-    List<ByteString> digestsOf(String site) {
-        return Stream.concat(
-                        votesOf(site).stream().map(Vote::seal),
-                        pledges.of(site).stream().map(Pledges.Entry::digest))
-                .toList();
+    /** Whether the site is known to have voted for this result, or pledged it. */
+    boolean matches(String site, TaskResult result) {
+        return pledges.matches(site, result) || has(site, job.seal(site, task, result));
     }
 
-    /** Those of the site's seals and opened pledges that are for this result. */
-    List<ByteString> matchesOf(String site, TaskResult result) {
-        return compare(site, result, true);
+    /** The same, but not by one of many votes: each is a guess, and a liar could send one for every bit. */
+    boolean matchesWithinItsTries(String site, TaskResult result) {
+        return overflowed.contains(site) ? pledges.matches(site, result) : matches(site, result);
     }
 
-    /** Whether the site has a seal or an opened pledge that is not for this result. */
+    /** Whether the site is known to have voted for another result, or pledged one. */
     boolean contradicts(String site, TaskResult result) {
-        return !compare(site, result, false).isEmpty();
-    }
-
-    private List<ByteString> compare(String site, TaskResult result, boolean equal) {
-        ByteString seal = job.seal(site, task, result);
-        List<ByteString> found = new ArrayList<>(2);
-        for (Vote vote : votes) {
-            if (vote.site().equals(site) && vote.seal().equals(seal) == equal) {
-                found.add(vote.seal());
-            }
-        }
-        for (Pledges.Entry pledge : pledges.of(site)) {
-            if (pledge.isOpened() && pledge.digest().equals(Digests.pledge(pledge.nonce(), seal)) == equal) {
-                found.add(pledge.digest());
-            }
-        }
-        return found;
+        return overflowed.contains(site)
+                || pledges.contradicts(site, result)
+                || votesOf(site).stream().anyMatch(vote -> !vote.seal().equals(job.seal(site, task, result)));
     }
 
     /** At most one vote of each site, since a site has one seal for a result and no vote is kept twice. */
@@ -147,17 +137,17 @@ final class Ballot {
         return supporters;
     }
 
-    /** The sites that voted or opened a pledge for this result. */
+    /** The sites that are known to have had this result. */
     SortedSet<String> holdersOf(TaskResult result) {
         SortedSet<String> holders = comparable();
-        holders.removeAll(against(result));
+        holders.removeIf(site -> !matches(site, result));
         return holders;
     }
 
-    /** The sites that voted or opened a pledge, but never for this result. */
+    /** The sites that are known to have had another result, and never this one. */
     SortedSet<String> against(TaskResult result) {
         SortedSet<String> against = comparable();
-        against.removeIf(site -> !matchesOf(site, result).isEmpty());
+        against.removeIf(site -> matches(site, result) || !contradicts(site, result));
         return against;
     }
 

@@ -1,7 +1,6 @@
 package io.quorate.protocol.voting;
 
 import io.quorate.protocol.core.Context;
-import io.quorate.protocol.voting.Pledger.Support;
 import java.util.List;
 
 /**
@@ -19,12 +18,12 @@ final class Disputes {
     private final Recovery recovery;
     private final Standby standby;
     private final Findings findings;
-    private boolean areStandbysSpent;
-    private boolean wasStuck;
+    private final ComparisonTimeouts timeouts;
 
     Disputes(
             Context context,
             BoundJob job,
+            JobClock clock,
             Tally tally,
             Lineup lineup,
             Voter voter,
@@ -39,17 +38,15 @@ final class Disputes {
         this.recovery = recovery;
         this.standby = standby;
         this.findings = findings;
+        this.timeouts = new ComparisonTimeouts(clock);
     }
 
     /** Compares this site's result with the votes of the others. */
     void examine(int task) {
-        Support support = voter.support(task);
-        recovery.supported(task, support == Support.BLIND);
-        if (support == Support.BLIND) {
+        boolean mayBeRight = voter.isSupported(task) || awaitsComparison(task);
+        recovery.supported(task, mayBeRight);
+        if (mayBeRight) {
             return;
-        }
-        if (needsASecondRun(support)) {
-            recovery.reproduce(task);
         }
         if (lineup.disputesOf(self).get(task)) {
             recovery.review(task);
@@ -66,44 +63,22 @@ final class Disputes {
             recovery.dispute(task);
             lineup.disputesOf(self).set(task);
             follow(task);
-        } else if (!opponents.isEmpty() && support != Support.TOO_LITTLE) {
-            recovery.reproduce(task);
         }
     }
 
-    /** A second run lets this site vote without its peers. It waits while something cheaper may be on its way. */
-    private boolean needsASecondRun(Support support) {
-        return switch (support) {
-            case TOO_LITTLE, BLIND -> false;
-            case INFORMED -> standby.progress().isStuck();
-            case INFORMED_FOR_GOOD -> true;
-            case PERHAPS_INFORMED -> areStandbysSpent;
-        };
+    private boolean awaitsComparison(int task) {
+        return voter.awaitsConfirmation(task)
+                && (lineup.disputesOf(self).get(task) || !voter.opponents(task).isEmpty())
+                && timeouts.mayWait(task);
     }
 
-    /** Looks at this site's open tasks again when the time has come for second runs. */
+    /** The engine has given a result for the task. */
+    void computed(int task) {
+        timeouts.reset(task);
+    }
+
     void advance() {
-        boolean isStuck = standby.progress().isStuck();
-        if (noticeSpentStandbys() || (isStuck && !wasStuck)) {
-            tally.unagreed().stream()
-                    .filter(task -> tally.ballot(task).resultsOf(self) > 0)
-                    .forEach(this::examine);
-        }
-        wasStuck = isStuck;
-    }
-
-    /** A site that has lost its journal would have to run every open task twice, so it leaves them to the standbys first. */
-    private boolean noticeSpentStandbys() {
-        if (!areStandbysSpent
-                && lineup.heedsStandbys()
-                && (standby.progress().isBeyondEveryStandby(job.order().size())
-                        || job.order().stream()
-                                .skip(job.replicas())
-                                .allMatch(site -> site.equals(self) || lineup.isAbsent(site) || lineup.hasRun(site)))) {
-            areStandbysSpent = true;
-            return true;
-        }
-        return false;
+        timeouts.takeExpired().forEach(this::examine);
     }
 
     /** A tie-breaker's dispute calls in the next standby, and the vote that it has missed may be the one that opens. */

@@ -4,6 +4,7 @@ import io.quorate.protocol.core.Context;
 import io.quorate.protocol.wire.JobProgress;
 import io.quorate.protocol.wire.Resend;
 import io.quorate.protocol.wire.VotingMessage;
+import java.util.BitSet;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -18,6 +19,9 @@ final class Exchange {
     private final Announcer announcer;
     private final SortedMap<String, PeerStream> streams = new TreeMap<>();
 
+    /** For each peer, the tasks whose pledges it has asked for. A liar gets them only once. */
+    private final SortedMap<String, BitSet> repeated = new TreeMap<>();
+
     Exchange(Context context, BoundJob job, JobClock clock, Tallies tallies, Announcer announcer) {
         this.context = context;
         this.job = job;
@@ -28,6 +32,25 @@ final class Exchange {
 
     void received(String from, VotingMessage message) {
         streams.get(from).received(message);
+    }
+
+    /** A pledge is dropped if its site is far ahead, which leaves no gap. Its confirmation shows that it is missing. */
+    void takeConfirmations(String from, VotingMessage message) {
+        for (Confirmation confirmation : Confirmation.unpack(message.getConfirmations())) {
+            int task = confirmation.task();
+            if (job.stripes().contains(task)
+                    && tallies.addConfirmation(from, confirmation)
+                    && !tallies.ballot(task).pledges().holds(from, confirmation.pair())) {
+                announcer.askForPledges(from, task);
+            }
+        }
+        BitSet asked = repeated.computeIfAbsent(from, any -> new BitSet());
+        for (int task : message.getLacksPledgesList()) {
+            if (job.stripes().contains(task) && !asked.get(task)) {
+                asked.set(task);
+                announcer.repeatPledges(from, task);
+            }
+        }
     }
 
     void answer(String peer, Resend request, IntPredicate ownDisputes, List<VotingMessage> statements) {

@@ -104,7 +104,10 @@ final class Findings {
         demerit(site, "lost the vote on " + job.describe(task));
     }
 
-    /** The attempt read the agreed input and still gave another result. */
+    /**
+     * The attempt read the agreed input and still gave another result. Its digest is not shown: whoever reads it could find
+     * the error, and foresee the machine's next.
+     */
     void attemptLost(Attempt attempt, TaskResult agreed) {
         FailureKind failure = attempt.getResult().getFailure();
         // Running out of memory or time shows a machine to be weak, not wrong.
@@ -112,11 +115,8 @@ final class Findings {
             machineAtFault(
                     attempt.getMachine(),
                     attempt.getTask(),
-                    "gave %s on machine %s, not the agreed %s."
-                            .formatted(
-                                    Texts.digest(attempt.getResult().getDigest()),
-                                    attempt.getMachine(),
-                                    Texts.digest(agreed.getDigest())));
+                    "gave another result on machine %s, not the agreed %s."
+                            .formatted(attempt.getMachine(), Texts.digest(agreed.getDigest())));
         }
     }
 

@@ -43,7 +43,7 @@ final class Job {
             Announcer announcer,
             EngineCommands engine,
             List<Claims> claims,
-            SharedScans scans) {}
+            Pledger.Quota quota) {}
 
     private static final long LEAST_BYTES_TO_LEAVE_OUTPUTS = 256 << 20;
 
@@ -60,6 +60,7 @@ final class Job {
     private final List<Stripe> stripes = new ArrayList<>();
     private final List<Claims> claims = new ArrayList<>();
     private final Takeovers takeovers;
+    private final Pledger.Quota quota = new Pledger.Quota();
     private boolean hasBlobs;
     private boolean hasOutcome;
 
@@ -88,7 +89,7 @@ final class Job {
         intake = new VoteIntake(context, job, tallies, log, pendingElsewhere);
         exchange = new Exchange(context, job, clock, tallies, announcer);
         engine = new EngineCommands(open, context.outbox());
-        Shared shared = new Shared(clock, log, announcer, engine, claims, new SharedScans(numbers));
+        Shared shared = new Shared(clock, log, announcer, engine, claims, quota);
         for (BoundJob each : bound) {
             stripes.add(new Stripe(
                     site, each, tallies.all().get(each.stripe()), VoteLog.ofStripe(record, each.stripe()), shared));
@@ -102,9 +103,6 @@ final class Job {
         Map<Integer, Committed> certificates = new HashMap<>();
         for (VotingMessage entry : entries) {
             intake.fromJournal(entry);
-            entry.getDisclosuresList()
-                    .forEach(each ->
-                            stripes.get(numbers.stripeOf(each.getTask())).recall(each));
             tallies.all().forEach(Tally::compact);
             if (entry.hasCertificate()) {
                 certificates.put(entry.getStripe(), entry.getCertificate());
@@ -131,6 +129,7 @@ final class Job {
         }
         exchange.received(from, message);
         intake.fromPeer(from, message);
+        exchange.takeConfirmations(from, message);
         stripes.forEach(Stripe::followTally);
         message.getDisputedList().stream()
                 .filter(numbers::contains)
@@ -203,6 +202,7 @@ final class Job {
     void advance(long nowMillis, boolean engineAttached) {
         clock.advanceTo(nowMillis);
         stripes.forEach(Stripe::advance);
+        quota.renew();
         takeovers.advance();
         stripes.forEach(Stripe::followTakeover);
         boolean mayAsk = engineAttached && stripes.stream().anyMatch(Stripe::wantsAnything) && hasWhatTasksRead();

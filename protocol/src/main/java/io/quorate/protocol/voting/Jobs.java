@@ -90,19 +90,9 @@ public final class Jobs {
         queue = new JobQueue(context.federation().witnesses(), limits);
         late = new LateJobs(context, host);
         history = new History(context.archive());
-        site = new Surroundings(context, presence, trust, history, new Exposure(context.outbox(), journal), host);
+        site = new Surroundings(context, presence, trust, history, host);
         votes = new Recovered(
                 new TreeMap<>(journal.entries().subMap(VoteLog.PREFIX, VoteLog.PREFIX + Character.MAX_VALUE)));
-    }
-
-    /** Peers may have been told results that this site no longer knows it has told. */
-    public void journalLost() {
-        site.exposure().journalLost();
-    }
-
-    /** Every job that was bound before a loss of the journal has been passed to {@link #begin} or {@link #end}. */
-    public void caughtUp() {
-        site.exposure().caughtUp(specificationBytes.keySet());
     }
 
     /** The blobs that a site must have before it supports the job's binding. */
@@ -181,12 +171,6 @@ public final class Jobs {
         job.ifPresent(ended -> history.keepChart(bound.id(), ended.chart()));
         job.ifPresent(Job::blameTheSilent);
         site.trust().jobEnded(bound.id());
-        if (job.isEmpty()) {
-            new VoteLog(context.outbox(), bound.id())
-                    .readEntries(votes)
-                    .forEach(entry -> site.exposure().recall(bound.id(), entry));
-        }
-        site.exposure().jobEnded(bound.id());
         recoveredVotes(bound.id()).clear();
         queue.remove(bound.id());
         specificationBytes.remove(bound.id());

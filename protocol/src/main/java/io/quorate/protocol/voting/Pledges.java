@@ -1,51 +1,73 @@
 package io.quorate.protocol.voting;
 
+import com.google.common.collect.Iterables;
 import com.google.protobuf.ByteString;
+import io.quorate.protocol.wire.TaskResult;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 
-/** The pledges on one open task, this site's own among them, and to whom it has opened those. */
+/** The pledges on one open task, this site's own among them, and what has come of comparing them. */
 final class Pledges {
-    /** @param nonce empty until the pledge is opened to this site */
-    record Entry(String site, ByteString digest, ByteString nonce) {
-        boolean isOpened() {
-            return !nonce.isEmpty();
+    sealed interface Entry {
+        String site();
+
+        ByteString share();
+    }
+
+    record OfPeer(String site, ByteString share) implements Entry {}
+
+    record Own(String site, ByteString share, ByteString secret, TaskResult result) implements Entry {}
+
+    /** Of one of this site's pledges with one of a peer's. Either site may be the first to confirm its key. */
+    private static final class Comparison {
+        private final String peer;
+        private final int pair;
+
+        /** Null until this site has computed its key. */
+        private Own own;
+
+        private long sent;
+        private long expected;
+        private long received;
+        private boolean isReceived;
+
+        private Comparison(String peer, int pair) {
+            this.peer = peer;
+            this.pair = pair;
+        }
+
+        private boolean isOf(TaskResult result) {
+            return own != null && own.result().equals(result);
+        }
+
+        private boolean isDecided() {
+            return own != null && isReceived;
+        }
+
+        private boolean isEqual() {
+            return isDecided() && expected == received;
         }
     }
 
-    /**
-     * This site has given the peer the nonce of one of its pledges, so the peer can test guesses at that result.
-     *
-     * @param held the peer's pledges and seals that this site had by then
-     * @param earlier what had been disclosed elsewhere by then, and could tell the peer this result
-     */
-    record Disclosure(ByteString pledge, String peer, List<ByteString> held, List<Exposure.Mark> earlier) {}
-
     private final List<Entry> entries = new ArrayList<>(2);
+    private final List<Comparison> comparisons = new ArrayList<>(1);
 
-    /** None is dropped while the task is open: a peer does not forget. */
-    private final List<Disclosure> disclosures = new ArrayList<>(1);
-
-    /** False unless the pledge, or its nonce, is new. */
+    /** False if the pledge was known. */
     boolean add(Entry entry) {
         List<Entry> earlier = of(entry.site());
-        for (Entry old : earlier) {
-            if (old.digest().equals(entry.digest())) {
-                boolean opens = entry.isOpened() && !old.isOpened();
-                if (opens) {
-                    entries.set(entries.indexOf(old), entry);
-                }
-                return opens;
-            }
+        if (earlier.stream().anyMatch(old -> old.share().equals(entry.share()))) {
+            return false;
         }
         if (earlier.size() == Ballot.MAX_VOTES_PER_SITE) {
-            entries.remove(earlier.get(0));
+            Entry oldest = earlier.get(0);
+            entries.remove(oldest);
+            comparisons.removeIf(each -> oldest.equals(each.own));
         }
         return entries.add(entry);
     }
 
-    /** Oldest first, like the next. Not a copy. */
+    /** Oldest first, like the next two. Not a copy. */
     List<Entry> all() {
         return entries;
     }
@@ -60,22 +82,126 @@ final class Pledges {
         return ofSite;
     }
 
-    void disclose(Disclosure disclosure) {
-        disclosures.add(disclosure);
-    }
-
-    Optional<Disclosure> disclosure(ByteString pledge, String peer) {
-        for (Disclosure disclosure : disclosures) {
-            if (disclosure.peer().equals(peer) && disclosure.pledge().equals(pledge)) {
-                return Optional.of(disclosure);
+    List<Own> own() {
+        List<Own> own = new ArrayList<>(1);
+        for (Entry entry : entries) {
+            if (entry instanceof Own each) {
+                own.add(each);
             }
         }
-        return Optional.empty();
+        return own;
     }
 
-    /** Whether this site has opened any pledge of its own in answer to this pledge or seal of the peer. */
-    boolean hasAnswered(String peer, ByteString digest) {
-        return disclosures.stream()
-                .anyMatch(each -> each.peer().equals(peer) && each.held().contains(digest));
+    Optional<Own> own(TaskResult result) {
+        return own().stream().filter(each -> each.result().equals(result)).findFirst();
+    }
+
+    /** Each comparison lets the peer test one guess at the result, so it gets only a few. */
+    boolean isToCompare(Own own, Entry other) {
+        if (other instanceof Own || hasUsedItsTries(other.site(), own.result())) {
+            return false;
+        }
+        return find(other.site(), Confirmation.pair(own.share(), other.share()))
+                .map(begun -> begun.own == null)
+                .orElse(!isStale(other));
+    }
+
+    /** The old results of a site that has long been wrong would use up all its tries, and leave none for when it is mended. */
+    private boolean isStale(Entry pledge) {
+        List<Entry> ofSite = of(pledge.site());
+        return ofSite.size() == Ballot.MAX_VOTES_PER_SITE && !pledge.equals(Iterables.getLast(ofSite));
+    }
+
+    /** Whether the result is not pledged yet, or a peer's confirmation may still show it equal. */
+    boolean awaitsConfirmation(TaskResult result) {
+        return own(result).isEmpty() || comparisons.stream().anyMatch(each -> each.isOf(result) && !each.isReceived);
+    }
+
+    private boolean hasUsedItsTries(String peer, TaskResult result) {
+        return comparisons.stream()
+                        .filter(each -> each.peer.equals(peer) && each.isOf(result))
+                        .count()
+                >= Ballot.MAX_VOTES_PER_SITE;
+    }
+
+    /** This site has computed its key, and sends one confirmation of it and expects the other. */
+    void compared(Own own, Entry other, long sent, long expected) {
+        int pair = Confirmation.pair(own.share(), other.share());
+        Comparison comparison = find(other.site(), pair).orElseGet(() -> start(other.site(), pair));
+        comparison.own = own;
+        comparison.sent = sent;
+        comparison.expected = expected;
+    }
+
+    /** False unless it is the peer's first confirmation for the pair. Of those that come early, the newest few are kept. */
+    boolean confirmed(String peer, Confirmation confirmation) {
+        Comparison comparison = find(peer, confirmation.pair()).orElseGet(() -> start(peer, confirmation.pair()));
+        if (comparison.isReceived) {
+            return false;
+        }
+        comparison.isReceived = true;
+        comparison.received = confirmation.tag();
+        List<Comparison> early = comparisons.stream()
+                .filter(each -> each.peer.equals(peer) && each.own == null)
+                .toList();
+        if (early.size() > Ballot.MAX_VOTES_PER_SITE) {
+            comparisons.remove(early.get(0));
+        }
+        return true;
+    }
+
+    private Comparison start(String peer, int pair) {
+        Comparison comparison = new Comparison(peer, pair);
+        comparisons.add(comparison);
+        return comparison;
+    }
+
+    private Optional<Comparison> find(String peer, int pair) {
+        return comparisons.stream()
+                .filter(each -> each.pair == pair && each.peer.equals(peer))
+                .findFirst();
+    }
+
+    /** Whether this site holds both pledges of the pair. */
+    boolean holds(String peer, int pair) {
+        return own().stream()
+                .anyMatch(own ->
+                        of(peer).stream().anyMatch(other -> Confirmation.pair(own.share(), other.share()) == pair));
+    }
+
+    List<Confirmation> sentTo(String peer, int jobTask) {
+        return comparisons.stream()
+                .filter(each -> each.peer.equals(peer) && each.own != null)
+                .map(each -> new Confirmation(jobTask, each.pair, each.sent))
+                .toList();
+    }
+
+    /** The sites of whose results something is known: this one, and the peers with which a comparison has ended. */
+    List<String> compared() {
+        List<String> sites = new ArrayList<>();
+        own().forEach(own -> sites.add(own.site()));
+        for (Comparison each : comparisons) {
+            if (each.isDecided() || (each.own != null && hasUsedItsTries(each.peer, each.own.result()))) {
+                sites.add(each.peer);
+            }
+        }
+        return sites;
+    }
+
+    /** Whether the site is known to have pledged the result. */
+    boolean matches(String site, TaskResult result) {
+        return own(result).filter(own -> own.site().equals(site)).isPresent()
+                || comparisons.stream().anyMatch(each -> each.peer.equals(site) && each.isEqual() && each.isOf(result));
+    }
+
+    /** Whether the site is known to have pledged another result. One that has used its tries has had several. */
+    boolean contradicts(String site, TaskResult result) {
+        return own().stream()
+                        .anyMatch(
+                                own -> own.site().equals(site) && !own.result().equals(result))
+                || hasUsedItsTries(site, result)
+                || comparisons.stream()
+                        .anyMatch(each ->
+                                each.peer.equals(site) && each.isDecided() && each.isEqual() != each.isOf(result));
     }
 }

@@ -44,10 +44,9 @@ final class Recovery {
     /** The tasks that were run again because of a dispute, until they are agreed and the engine has answered. */
     private final BitSet redone = new BitSet();
 
-    /** The open tasks whose result f peers had blindly. No dispute can show it wrong. */
+    /** The open tasks whose result f peers have too, or may be about to confirm. They are not run again. */
     private final BitSet supported = new BitSet();
 
-    private final BitSet toReproduce = new BitSet();
     private final BitSet failed = new BitSet();
     private final BitSet awaitingTieBreak = new BitSet();
     private final BitSet paused = new BitSet();
@@ -141,17 +140,11 @@ final class Recovery {
         awaitingTieBreak.set(task, task < layout.maps());
     }
 
-    void supported(int task, boolean blindly) {
-        if (supported.get(task) && !blindly) {
+    void supported(int task, boolean isSupported) {
+        if (supported.get(task) && !isSupported) {
             review(task);
         }
-        supported.set(task, blindly);
-    }
-
-    /** Enough peers have this site's result, but they may have learned it here, so it must be computed again. */
-    void reproduce(int task) {
-        toReproduce.set(task);
-        review(task);
+        supported.set(task, isSupported);
     }
 
     /** The stripe is stuck, so perhaps no standby can break the ties. */
@@ -162,7 +155,6 @@ final class Recovery {
 
     void agreed(int task) {
         disputed.clear(task);
-        toReproduce.clear(task);
         redone.set(task, redone.get(task) && engine.isUnanswered(task));
         if (stuck.get(task) && results.matches(task)) {
             if (changedByProbe.get(task)) {
@@ -261,11 +253,9 @@ final class Recovery {
         if (disputed.get(task)) {
             // After the same result twice, it is the other site's turn to change its mind,
             // unless a probe has just shown that this site is mended.
-            // A third site's opening comes just before the agreement that it leads to, so that run is no sign yet.
+            // A third site's confirmation comes just before the agreement that it leads to, so that run is no sign yet.
             redone.set(task, !awaitingTieBreak.get(task) || state.redos() > 0);
             redo(task, state.timesAlike() < 2 || state.redos() == 0);
-        } else if (toReproduce.get(task) && !state.isReproduced(trust)) {
-            redo(task, true);
         }
     }
 

@@ -1,6 +1,5 @@
 package io.quorate.protocol.voting;
 
-import com.google.protobuf.ByteString;
 import io.quorate.protocol.core.Context;
 import io.quorate.protocol.voting.VoteBatches.Sealed;
 import io.quorate.protocol.wire.Resend;
@@ -27,12 +26,15 @@ final class Resender {
     private static final int MAX_BACKING_BYTES_PER_ANSWER = 16 << 20;
 
     private static final int MAX_TASKS_PER_PAGE = VoteBatches.MAX_VOTES_PER_BATCH / Ballot.MAX_VOTES_PER_SITE;
+    private static final int MAX_CONFIRMATIONS_PER_TASK = Ballot.MAX_VOTES_PER_SITE * Ballot.MAX_VOTES_PER_SITE;
 
     private final Context context;
     private final BoundJob job;
     private final Tallies tallies;
     private final List<VotingMessage.Builder> pages = new ArrayList<>();
     private final List<Sealed> votes = new ArrayList<>();
+    private final List<Pledge> pledges = new ArrayList<>();
+    private final List<Confirmation> confirmations = new ArrayList<>();
     private final Set<Signed> backing = new HashSet<>();
     private VotingMessage.Builder page = VotingMessage.newBuilder();
     private int backingBytes;
@@ -78,6 +80,7 @@ final class Resender {
     /** One more task may bring a batch of every site. */
     private boolean isPageFull() {
         return tasksOnPage == MAX_TASKS_PER_PAGE
+                || confirmations.size() + MAX_CONFIRMATIONS_PER_TASK > VoteBatches.MAX_VOTES_PER_BATCH
                 || backingBytes > MAX_BACKING_BYTES_PER_PAGE
                 || backing.size() + context.federation().size() > VoteBatches.MAX_BATCHES_PER_MESSAGE;
     }
@@ -86,20 +89,14 @@ final class Resender {
         Ballot ballot = tallies.ballot(task);
         List<Ballot.Vote> own = ballot.votesOf(context.self());
         own.forEach(vote -> votes.add(new Sealed(task, vote.seal())));
-        List<Pledges.Entry> pledges = ballot.pledges().of(context.self());
-        for (Pledges.Entry pledge : pledges) {
-            boolean wasOpened =
-                    ballot.pledges().disclosure(pledge.digest(), peer).isPresent();
-            page.addPledgesBuilder()
-                    .setTask(task)
-                    .setDigest(pledge.digest())
-                    .setNonce(wasOpened ? pledge.nonce() : ByteString.EMPTY);
-        }
+        List<Pledges.Own> pledged = ballot.pledges().own();
+        pledged.forEach(pledge -> pledges.add(new Pledge(task, pledge.share())));
+        confirmations.addAll(ballot.pledges().sentTo(peer, task));
         if (disputed && tallies.agreed(task).isEmpty()) {
             page.addDisputed(task);
         }
         if (!own.isEmpty()
-                || !pledges.isEmpty()
+                || !pledged.isEmpty()
                 || (withBacking && tallies.settled(task).isPresent())) {
             tasksOnPage++;
             tallies.settled(task).ifPresent(result -> reveal(task, ballot, result, withBacking));
@@ -124,9 +121,14 @@ final class Resender {
         if (!votes.isEmpty()) {
             page.addBatches(new VoteBatches(context, job).sign(votes));
         }
+        if (!pledges.isEmpty()) {
+            page.setPledges(Pledge.pack(pledges)).setConfirmations(Confirmation.pack(confirmations));
+        }
         pages.add(page);
         page = VotingMessage.newBuilder();
         votes.clear();
+        pledges.clear();
+        confirmations.clear();
         backing.clear();
         earlierBackingBytes += backingBytes;
         backingBytes = 0;

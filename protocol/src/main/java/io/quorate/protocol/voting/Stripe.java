@@ -4,7 +4,6 @@ import io.quorate.protocol.core.Context;
 import io.quorate.protocol.model.TaskLayout;
 import io.quorate.protocol.wire.Attempt;
 import io.quorate.protocol.wire.Committed;
-import io.quorate.protocol.wire.Disclosure;
 import io.quorate.protocol.wire.Failed;
 import io.quorate.protocol.wire.JobChart;
 import io.quorate.protocol.wire.JobProgress;
@@ -77,20 +76,16 @@ final class Stripe {
         recovery = new Recovery(job, context.federation(), clock, tally, results, engine, findings, site.trust());
         statements = new StatementBook(context, job);
         parts = new PartCheck(job, clock, site.host());
-        pledger = new Pledger(context, job, tally, site.exposure(), shared.scans(), announcer, log);
+        pledger = new Pledger(context, job, tally, shared.quota(), announcer, log);
         voter = new Voter(site, job, clock, tally, results, statements, announcer, parts, pledger);
         lineup = new Lineup(job, site.presence());
         standby = new Standby(context, job, record.getRunning(), clock, tally, lineup, recovery, statements, findings);
         progress = standby.progress();
         diagnosis = new Diagnosis(context, job, clock, tally, site.presence(), lineup, progress, findings, site.host());
-        disputes = new Disputes(context, job, tally, lineup, voter, recovery, standby, findings);
+        disputes = new Disputes(context, job, clock, tally, lineup, voter, recovery, standby, findings);
         claims = new Claims(site, record, clock, announcer, recovery, standby, shared.claims());
         shared.claims().add(claims);
         chart = new Chart(self, job, clock, tally, lineup, findings);
-    }
-
-    void recall(Disclosure journaled) {
-        pledger.recall(job.stripes().taskInStripe(journaled.getTask()), journaled);
     }
 
     /** Called once the tally has the journal's votes again. */
@@ -162,6 +157,7 @@ final class Stripe {
             if (!attempt.getRepeated()) {
                 parts.computed(task);
                 results.computedAnew(attempt);
+                disputes.computed(task);
             }
             takeStance(task);
         }
@@ -276,8 +272,7 @@ final class Stripe {
         if (change instanceof Tally.Voted voted) {
             standby.voted(voted.site(), voted.task());
             chart.voted(voted.site(), voted.task(), voted.isAnother());
-        } else if (change instanceof Tally.Settled settled) {
-            tally.agreed(settled.task()).ifPresent(result -> pledger.agreed(settled.task(), result));
+        } else if (change instanceof Tally.Settled) {
             progress.moved();
         } else if (change instanceof Tally.RoundAgreed && tally.isAllAgreed()) {
             statements.allAgreed(tally.result(), tally.hasCounters());
@@ -351,7 +346,7 @@ final class Stripe {
     /** The first of the three parts of a step. Every stripe of the job takes each part before any takes the next. */
     void advance() {
         parts.takeAnswer().ifPresent(this::onPartsChecked);
-        pledger.takeReleased().forEach(this::takeStance);
+        pledger.resume(this::takeStance);
         followTally();
         chart.watchSites();
         if (!hasTooManyCounters

@@ -3,5 +3,4 @@ package io.quorate.protocol.voting;
 import io.quorate.protocol.core.Context;
 
 /** What all of a site's jobs share. */
-record Surroundings(
-        Context context, Presence presence, Trust trust, History history, Exposure exposure, Jobs.Host host) {}
+record Surroundings(Context context, Presence presence, Trust trust, History history, Jobs.Host host) {}

@@ -1,7 +1,6 @@
 package io.quorate.protocol.voting;
 
 import io.quorate.protocol.model.Stripes;
-import io.quorate.protocol.wire.Pledge;
 import io.quorate.protocol.wire.TaskResult;
 import java.util.BitSet;
 import java.util.List;
@@ -26,9 +25,13 @@ record Tallies(Stripes stripes, List<Tally> all) {
         return of(task).add(stripes.taskInStripe(task), vote);
     }
 
-    void addPledge(String site, Pledge pledge) {
-        int task = pledge.getTask();
-        of(task).addPledge(stripes.taskInStripe(task), new Pledges.Entry(site, pledge.getDigest(), pledge.getNonce()));
+    void addPledge(int task, Pledges.Entry pledge) {
+        of(task).addPledge(stripes.taskInStripe(task), pledge);
+    }
+
+    boolean addConfirmation(String peer, Confirmation confirmation) {
+        int task = confirmation.task();
+        return of(task).addConfirmation(stripes.taskInStripe(task), peer, confirmation);
     }
 
     void propose(String site, int task, TaskResult result) {

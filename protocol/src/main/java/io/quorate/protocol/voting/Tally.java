@@ -33,7 +33,7 @@ final class Tally {
     sealed interface Change {}
 
     /**
-     * The site has pledged, opened a pledge, or voted.
+     * The site has pledged, confirmed a key, or voted.
      *
      * @param isAnother it has had another result before
      */
@@ -147,11 +147,17 @@ final class Tally {
         return true;
     }
 
-    void disclose(int task, Pledges.Disclosure disclosure) {
-        if (agreed[task] == null) {
-            ballots[task] = ballot(task);
-            ballots[task].pledges().disclose(disclosure);
+    /** False unless it is new. It is kept only beside a pledge, so that no ballot is kept for its sake. */
+    boolean addConfirmation(int task, String peer, Confirmation confirmation) {
+        Ballot ballot = ballot(task);
+        Pledges pledges = ballot.pledges();
+        if (agreed[task] != null
+                || (pledges.own().isEmpty() && pledges.of(peer).isEmpty())
+                || !pledges.confirmed(peer, confirmation)) {
+            return false;
         }
+        changes.add(new Voted(peer, task, ballot.resultsOf(peer) > 1));
+        return true;
     }
 
     /** Tries a result that this site computed, or that a peer revealed, against the votes. */

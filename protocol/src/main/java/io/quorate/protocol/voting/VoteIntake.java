@@ -4,7 +4,6 @@ import io.quorate.protocol.core.Context;
 import io.quorate.protocol.model.Digests;
 import io.quorate.protocol.voting.VoteBatches.Sealed;
 import io.quorate.protocol.wire.FailureKind;
-import io.quorate.protocol.wire.Pledge;
 import io.quorate.protocol.wire.Reveal;
 import io.quorate.protocol.wire.Signed;
 import io.quorate.protocol.wire.TaskResult;
@@ -89,11 +88,9 @@ final class VoteIntake {
                                                     signer, job.key(), vote.task(), reveals.get(vote.task())))));
         }
         boolean hasRoom = hasRoom(from);
-        for (Pledge pledge : message.getPledgesList()) {
-            if (job.stripes().contains(pledge.getTask())
-                    && pledge.getDigest().size() == Digests.PLEDGE_BYTES
-                    && (hasRoom || isBacked(pledge.getTask()))) {
-                tallies.addPledge(from, pledge);
+        for (Pledge pledge : Pledge.unpack(message.getPledges())) {
+            if (job.stripes().contains(pledge.task()) && (hasRoom || isBacked(pledge.task()))) {
+                tallies.addPledge(pledge.task(), new Pledges.OfPeer(from, pledge.share()));
             }
         }
         reveals.forEach((task, result) -> {
@@ -105,7 +102,9 @@ final class VoteIntake {
 
     /** The journal has this site's own pledges only. Peers are asked for theirs again. */
     void fromJournal(VotingMessage entry) {
-        entry.getPledgesList().forEach(pledge -> tallies.addPledge(self, pledge));
+        entry.getOwnPledgesList()
+                .forEach(own -> tallies.addPledge(
+                        own.getTask(), new Pledges.Own(self, own.getShare(), own.getSecret(), own.getResult())));
         entry.getBatchesList().forEach(batch -> add(batch, vote -> true));
         revealsOf(entry).forEach((task, result) -> tallies.propose(self, task, result));
     }

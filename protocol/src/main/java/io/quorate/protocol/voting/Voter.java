@@ -4,7 +4,6 @@ import com.google.protobuf.ByteString;
 import io.quorate.protocol.core.Backoff;
 import io.quorate.protocol.model.Digests;
 import io.quorate.protocol.model.TaskLayout;
-import io.quorate.protocol.voting.Pledger.Support;
 import io.quorate.protocol.voting.VoteBatches.Sealed;
 import io.quorate.protocol.wire.Attempt;
 import io.quorate.protocol.wire.Signed;
@@ -32,10 +31,9 @@ final class Voter {
     private final PartCheck parts;
     private final Pledger pledger;
     private final Trust trust;
-    private final Exposure exposure;
 
-    /** The tasks with a pledge that is opened to nobody, and those with a pledge and no vote. */
-    private final BitSet unopened = new BitSet();
+    /** The tasks with a pledge that is compared with no other, and those with a pledge and no vote. */
+    private final BitSet uncompared = new BitSet();
 
     private final BitSet unvoted = new BitSet();
     private final Backoff partialStatements = new Backoff(2_000, 30_000);
@@ -53,7 +51,6 @@ final class Voter {
             Pledger pledger) {
         this.self = site.context().self();
         this.trust = site.trust();
-        this.exposure = site.exposure();
         this.pledger = pledger;
         this.job = job;
         this.clock = clock;
@@ -66,7 +63,7 @@ final class Voter {
 
     /**
      * Pledges this site's result, and votes for it once a liar can no longer turn an error into an agreement: when f peers
-     * had the result blindly, or this site has reproduced it, or it is agreed. A failure is voted at once, since it has
+     * have the result too, or this site has reproduced it, or it is agreed. A failure is voted at once, since it has
      * been reproduced and anyone can guess it.
      */
     Said vote(int task) {
@@ -81,22 +78,19 @@ final class Voter {
         Said said = Said.NOTHING;
         if (agreed.isEmpty() && !Tally.isFailure(result)) {
             if (pledger.pledge(task, result)) {
-                unopened.set(task);
+                uncompared.set(task);
                 unvoted.set(task);
                 said = Said.SOMETHING;
             }
+            if (pledger.confirm(task, result)) {
+                said = finish(uncompared, task);
+            }
             isSure = hasVotedFor(task, result)
                     || results.state(task).isReproduced(trust)
-                    || pledger.supportFor(task, result) == Support.BLIND;
-            if (pledger.open(task, result, isSure)) {
-                said = finish(unopened, task);
-            }
+                    || pledger.isSupported(task, result);
         }
-        if (isSure) {
-            exposure.provedRight(result);
-            if (cast(task, job.seal(self, task, result))) {
-                said = finish(unvoted, task);
-            }
+        if (isSure && cast(task, job.seal(self, task, result))) {
+            said = finish(unvoted, task);
         }
         tally.propose(self, task, result);
         return said;
@@ -124,26 +118,33 @@ final class Voter {
         return isNew;
     }
 
-    /** The task is agreed. Standbys cannot open pledges, so a site that pledged another result tells them that it lost. */
+    /** The task is agreed. Standbys cannot compare pledges, so a site that pledged another result tells them that it lost. */
     void agreed(int task, TaskResult result) {
-        unopened.clear(task);
+        uncompared.clear(task);
         unvoted.clear(task);
         Ballot ballot = tally.ballot(task);
-        if (ballot.votesOf(self).isEmpty()
-                && !ballot.pledges().of(self).isEmpty()
-                && ballot.matchesOf(self, result).isEmpty()) {
+        if (ballot.votesOf(self).isEmpty() && !ballot.pledges().of(self).isEmpty() && !ballot.matches(self, result)) {
             cast(task, Digests.concession(self, job.key(), job.jobTask(task)));
         }
         vote(task);
     }
 
-    /** What the peers say of this site's result for an unsettled task. */
-    Support support(int task) {
+    /** Whether f peers have this site's result for an unsettled task. */
+    boolean isSupported(int task) {
+        return openResult(task).filter(own -> pledger.isSupported(task, own)).isPresent();
+    }
+
+    /** Whether a comparison that is under way may still show that a peer has it. */
+    boolean awaitsConfirmation(int task) {
+        return openResult(task)
+                .filter(own -> tally.ballot(task).pledges().awaitsConfirmation(own))
+                .isPresent();
+    }
+
+    private Optional<TaskResult> openResult(int task) {
         return results.votable(task)
                 .map(Attempt::getResult)
-                .filter(result -> tally.settled(task).isEmpty() && !Tally.isFailure(result))
-                .map(result -> pledger.supportFor(task, result))
-                .orElse(Support.TOO_LITTLE);
+                .filter(result -> tally.settled(task).isEmpty() && !Tally.isFailure(result));
     }
 
     /**
@@ -158,7 +159,7 @@ final class Voter {
         Ballot ballot = tally.ballot(task);
         return ballot.comparable().stream()
                 .filter(site -> !site.equals(self) && ballot.contradicts(site, own.get()))
-                .filter(site -> ballot.matchesOf(site, own.get()).isEmpty() || !hasVotedFor(task, own.get()))
+                .filter(site -> !ballot.matches(site, own.get()) || !hasVotedFor(task, own.get()))
                 .toList();
     }
 

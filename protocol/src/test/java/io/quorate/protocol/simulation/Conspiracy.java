@@ -37,7 +37,7 @@ final class Conspiracy {
                 liar.guesses = true;
                 liar.guesser.sparesRepeatedErrors = true;
                 liar.onlyPledges = dice.chance(0.2);
-                liar.onlyOpens = dice.chance(0.2);
+                liar.onlyConfirms = dice.chance(0.2);
             } else if (world.federation().faults() > 0) {
                 for (Machine machine : node.engine().machines()) {
                     int residue = dice.below(5);

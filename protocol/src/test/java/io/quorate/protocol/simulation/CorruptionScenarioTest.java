@@ -39,7 +39,7 @@ class CorruptionScenarioTest {
                 .contains("Map 1", "disputed", "sites b, c", machines.get(0), "run again");
     }
 
-    /** A short map is run again between the tie-breaker's opening and its vote. */
+    /** A short map is run again between the tie-breaker's confirmation and its vote. */
     @ParameterizedTest
     @ValueSource(ints = {1, 10, 30})
     void theLoserOfATieBreakIsNamedHoweverSoonItCorrectsItself(int taskMillis) {

@@ -6,8 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.quorate.protocol.model.Digests;
 import io.quorate.protocol.simulation.Machine.Defect;
+import io.quorate.protocol.voting.Pledge;
 import io.quorate.protocol.wire.PeerMessage;
-import io.quorate.protocol.wire.Pledge;
 import io.quorate.protocol.wire.ResultStatement;
 import io.quorate.protocol.wire.Reveal;
 import io.quorate.protocol.wire.Signed;
@@ -91,7 +91,7 @@ class CunningLiarScenarioTest {
         scenario.world.oracle().onPledging = (node, pledges) -> {
             if (node.site().equals("b")) {
                 List<Integer> tasks =
-                        pledges.stream().map(Pledge::getTask).filter(seen::add).toList();
+                        pledges.stream().map(Pledge::task).filter(seen::add).toList();
                 if (!tasks.isEmpty()) {
                     action.accept(tasks);
                 }

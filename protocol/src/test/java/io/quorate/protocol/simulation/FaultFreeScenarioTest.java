@@ -51,14 +51,20 @@ class FaultFreeScenarioTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value =
-                    "with four replicas, pledges and votes on tasks that write almost nothing pass the floor of 1 KB a task",
-            withExceptions = AssertionError.class)
     void trafficKeepsToTheBoundWithEverySiteAsAReplica() {
         Scenario large = new Scenario(World.Shape.of(1, 2), 2_000);
 
         large.run(large.job("night").writing(1_000, 1_000).taking(10).withReplicas(4));
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "with four replicas, tasks that write almost nothing cost a little more than the floor of 1 KB each",
+            withExceptions = AssertionError.class)
+    void trafficKeepsToTheBoundWithEverySiteAsAReplicaOfSlowerTasks() {
+        Scenario large = new Scenario(World.Shape.of(1, 2), 2_000);
+
+        large.run(large.job("night").writing(1_000, 1_000).taking(100).withReplicas(4));
     }
 
     @Test

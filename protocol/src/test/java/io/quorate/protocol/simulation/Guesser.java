@@ -2,24 +2,40 @@ package io.quorate.protocol.simulation;
 
 import com.google.protobuf.ByteString;
 import io.quorate.protocol.model.Digests;
+import io.quorate.protocol.model.Hasher;
+import io.quorate.protocol.voting.Confirmation;
+import io.quorate.protocol.voting.Pledge;
 import io.quorate.protocol.wire.Attempt;
 import io.quorate.protocol.wire.PeerMessage;
-import io.quorate.protocol.wire.Pledge;
 import io.quorate.protocol.wire.Reveal;
 import io.quorate.protocol.wire.Signed;
 import io.quorate.protocol.wire.TaskResult;
 import io.quorate.protocol.wire.VoteBatch;
 import io.quorate.protocol.wire.VotingMessage;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 
 /**
- * A liar whose guesses include every error that a correct site makes. It learns an error only from a seal or an opened
- * pledge that confirms the guess. From then on it seconds the error, to every site, whenever that site speaks of the task.
+ * A liar whose guesses include every error that a correct site makes, though none is among its first few. It learns an
+ * error from a seal, which confirms any number of guesses, or from a site that compares more than a few of its pledges with
+ * one result. From then on it seconds the error, to every site, whenever that site speaks of the task.
  */
 final class Guesser {
-    private static final ByteString NONCE = ByteString.copyFrom(new byte[Digests.PLEDGE_BYTES]);
+    /** So many of its guesses at one result are wrong. */
+    private static final int WRONG_GUESSES = 4;
+
+    /** A site that starts again has forgotten how many guesses it answered. */
+    private record Target(String site, long incarnation, String jobId, int task) {}
+
+    /** For each pledge that hides an error, the comparisons that its site has answered. */
+    private final Map<Target, Map<ByteString, Set<Integer>>> answered = new HashMap<>();
+
+    private final Map<Target, List<ByteString>> tried = new HashMap<>();
+    private boolean hasTried;
 
     private final World world;
     private final Node node;
@@ -47,22 +63,32 @@ final class Guesser {
         return !learned.isEmpty();
     }
 
+    /** Whether a site has answered a guess at an error. */
+    boolean hasTriedAnError() {
+        return hasTried;
+    }
+
     void received(Node from, VotingMessage message) {
         FakeJob job = world.oracle().boundJob(message.getJobId());
         if (job == null || job.isNondeterministic()) {
             return;
         }
         ByteString key = Digests.jobKey(job.id(), job.specificationDigest());
-        for (Pledge pledge : message.getPledgesList()) {
-            for (TaskResult guess : guesses(from, job, pledge.getTask())) {
-                ByteString seal = Digests.seal(from.site(), key, pledge.getTask(), guess);
-                act(
-                        from,
-                        job,
-                        key,
-                        pledge.getTask(),
-                        guess,
-                        Digests.pledge(pledge.getNonce(), seal).equals(pledge.getDigest()));
+        for (Pledge pledge : Pledge.unpack(message.getPledges())) {
+            Target target = new Target(from.site(), message.getIncarnation(), job.id(), pledge.task());
+            for (TaskResult error : guesses(from, job, pledge.task())) {
+                answered.computeIfAbsent(target, any -> new HashMap<>()).putIfAbsent(pledge.share(), new HashSet<>());
+                tryAgain(target);
+                act(from, job, key, pledge.task(), error, false);
+            }
+        }
+        for (Confirmation confirmation : Confirmation.unpack(message.getConfirmations())) {
+            Target target = new Target(from.site(), message.getIncarnation(), job.id(), confirmation.task());
+            if (answered.containsKey(target) && isNewAnswer(target, confirmation)) {
+                hasTried = true;
+                boolean isFound = answered.get(target).values().stream().anyMatch(each -> each.size() > WRONG_GUESSES);
+                guesses(from, job, target.task()).forEach(error -> act(from, job, key, target.task(), error, isFound));
+                tryAgain(target);
             }
         }
         for (Signed signed : message.getBatchesList()) {
@@ -83,6 +109,32 @@ final class Guesser {
                 }
             }
         }
+    }
+
+    private void tryAgain(Target target) {
+        List<ByteString> shares = tried.computeIfAbsent(target, any -> new ArrayList<>());
+        if (shares.size() <= WRONG_GUESSES) {
+            ByteString share = new Hasher("wrong guess").add(shares.size()).finish();
+            shares.add(share);
+            VotingMessage.Builder message = VotingMessage.newBuilder()
+                    .setJobId(target.jobId())
+                    .setPledges(Pledge.pack(List.of(new Pledge(target.task(), share))));
+            world.network()
+                    .send(
+                            node,
+                            target.site(),
+                            PeerMessage.newBuilder().setVoting(message).build());
+        }
+    }
+
+    private boolean isNewAnswer(Target target, Confirmation confirmation) {
+        for (var pledge : answered.get(target).entrySet()) {
+            if (tried.get(target).stream()
+                    .anyMatch(share -> Confirmation.pair(pledge.getKey(), share) == confirmation.pair())) {
+                return pledge.getValue().add(confirmation.pair());
+            }
+        }
+        return false;
     }
 
     private List<TaskResult> guesses(Node site, FakeJob job, int task) {
@@ -141,10 +193,6 @@ final class Guesser {
         PeerMessage message = PeerMessage.newBuilder()
                 .setVoting(VotingMessage.newBuilder()
                         .setJobId(job.id())
-                        .addPledges(Pledge.newBuilder()
-                                .setTask(task)
-                                .setDigest(Digests.pledge(NONCE, seal))
-                                .setNonce(NONCE))
                         .addBatches(world.keys().sign(node.site(), vote))
                         .addReveals(Reveal.newBuilder().setTask(task).setResult(error)))
                 .build();

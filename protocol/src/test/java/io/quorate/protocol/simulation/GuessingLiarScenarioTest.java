@@ -7,18 +7,22 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import io.quorate.protocol.model.Digests;
+import io.quorate.protocol.model.KeyExchange;
 import io.quorate.protocol.simulation.Machine.Defect;
+import io.quorate.protocol.voting.Pledge;
 import io.quorate.protocol.wire.Attempt;
 import io.quorate.protocol.wire.PeerMessage;
+import io.quorate.protocol.wire.TaskResult;
+import io.quorate.protocol.wire.VoteBatch;
 import java.util.List;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** Correct site a errs, and site b lies: it finds the error by guessing, and seconds it to every site. */
+/** Correct site a errs, and site b lies: it tries to find the error by guessing, to second it to every site. */
 class GuessingLiarScenarioTest {
     private Scenario scenario = new Scenario();
 
@@ -31,7 +35,7 @@ class GuessingLiarScenarioTest {
         scenario.strikeOnce("a", task, Defect.FLIPS_BITS);
 
         assertThat(scenario.run(scenario.job("night"))).isLessThanOrEqualTo(faultFreeMillis * 5 / 2 + 10_000);
-        assertThat(guesser.hasLearnedAnError()).isTrue();
+        assertThatItTriedInVain(guesser);
     }
 
     @ParameterizedTest
@@ -41,7 +45,7 @@ class GuessingLiarScenarioTest {
         breakTheMachineThatFirstRuns(task);
         scenario.run(scenario.job("night"));
 
-        assertThat(guesser.hasLearnedAnError()).isTrue();
+        assertThatItTriedInVain(guesser);
     }
 
     @Test
@@ -53,7 +57,7 @@ class GuessingLiarScenarioTest {
         scenario.strikeOnce("a", FIRST_FINAL, Defect.FLIPS_BITS);
         scenario.run(scenario.job("night"));
 
-        assertThat(guessers).allMatch(Guesser::hasLearnedAnError);
+        guessers.forEach(GuessingLiarScenarioTest::assertThatItTriedInVain);
     }
 
     @Test
@@ -64,7 +68,7 @@ class GuessingLiarScenarioTest {
         scenario.strikeOnce("a", job.stripes().jobTask(2, MAPS), Defect.FLIPS_BITS);
         scenario.run(job);
 
-        assertThat(guesser.hasLearnedAnError()).isTrue();
+        assertThatItTriedInVain(guesser);
     }
 
     /** One flip moves a line from stripe 0, which a shares with b, to stripe 2, which it shares with the slow c. */
@@ -78,14 +82,14 @@ class GuessingLiarScenarioTest {
         scenario.engine("a").kept.put(job.stripes().jobTask(2, 1), 99L);
         scenario.submit(job);
         if (restarts) {
-            learnInSilence(guesser);
+            guessInSilence(guesser);
             scenario.site("a").crash();
             scenario.site("a").start();
             guesser.seconds = true;
         }
         scenario.awaitCommit(job);
 
-        assertThat(guesser.hasLearnedAnError()).isTrue();
+        assertThatItTriedInVain(guesser);
     }
 
     /** The engine outlives its coordinator and reports the same error, which the liar now pledges before it is asked. */
@@ -95,7 +99,7 @@ class GuessingLiarScenarioTest {
         Guesser guesser = guessAt("b");
         breakTheMachineThatFirstRuns(task);
         FakeJob job = scenario.submit(scenario.job("night").taking(10_000));
-        learnInSilence(guesser);
+        guessInSilence(guesser);
         Node site = scenario.site("a");
         site.crash();
         // Otherwise a second run of the task, asked for before the crash, would replace the error.
@@ -129,7 +133,7 @@ class GuessingLiarScenarioTest {
         List.of("c", "d").forEach(standby -> scenario.engine(standby).pacePercent = 2_000);
         scenario.engine("a").kept.put(1, 99L);
         FakeJob first = scenario.submit(sameJob("first"));
-        learnInSilence(guesser);
+        guessInSilence(guesser);
         if (firstEnds) {
             scenario.world.client().cancel(first.id(), false);
             scenario.outcome(first);
@@ -180,11 +184,12 @@ class GuessingLiarScenarioTest {
         liar.turnByzantine();
         for (String job : List.of("first", "second")) {
             PeerMessage.Builder message = PeerMessage.newBuilder();
-            Scenario.ALL_TASKS.forEach(task -> message.getVotingBuilder()
+            ByteString share = ByteString.copyFrom(new byte[KeyExchange.SHARE_BYTES]);
+            message.getVotingBuilder()
                     .setJobId(job)
-                    .addPledgesBuilder()
-                    .setTask(task)
-                    .setDigest(ByteString.copyFrom(new byte[Digests.PLEDGE_BYTES])));
+                    .setPledges(Pledge.pack(Scenario.ALL_TASKS.stream()
+                            .map(task -> new Pledge(task, share))
+                            .toList()));
             scenario.world.network().send(liar, "a", message.build());
         }
 
@@ -204,10 +209,6 @@ class GuessingLiarScenarioTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value =
-                    "a result that was opened just before its job was cancelled is computed twice in the next equal job",
-            withExceptions = AssertionError.class)
     void aJobRunsNoTaskTwiceAfterAnEqualOneWasCancelled() {
         int mostAttempts = 0;
         for (int cancelAtMillis = 800; cancelAtMillis <= 1_600; cancelAtMillis += 40) {
@@ -226,26 +227,63 @@ class GuessingLiarScenarioTest {
 
     /** One bit has flipped in a table that machine a1 keeps for the job. Machine a2 is sound. */
     @Test
-    @ExpectedToFail(
-            value =
-                    "a liar that has found a machine's error in one task can second what the same cause does to the next",
-            withExceptions = AssertionError.class)
     void anErrorThatALiarFindsInOneTaskIsNoUseInTheMachinesNext() {
-        guessAt("b").foreseesMachines = true;
+        Guesser guesser = guessAt("b");
+        guesser.foreseesMachines = true;
         scenario.engine("b").pacePercent = 150;
         scenario.engine("a").machines().get(0).afflict(Defect.REPEATS_ERROR);
-
         scenario.run(scenario.job("night"));
+
+        assertThatItTriedInVain(guesser);
+    }
+
+    /** Whatever a site drops of a liar's many votes, it must remember that they were many. */
+    @Test
+    void aFifthVoteSupportsNothingThoughTheLiarHasCastFourOnEveryMap() {
+        int maps = 1_000;
+        scenario = new Scenario(World.Shape.of(1, 50), maps);
+        List.of("b", "c", "d").forEach(site -> scenario.engine(site).pacePercent = 2_000);
+        scenario.site("b").turnByzantine();
+        scenario.strikeOnce("a", maps - 1, Defect.FLIPS_BITS);
+        FakeJob job = scenario.submit(scenario.job("night"));
+        scenario.awaitAttempts("a", maps);
+        TaskResult error = scenario.engine("a").reportedErrors().get(0).getResult();
+
+        for (int guess = 1; guess <= 4; guess++) {
+            voteAsB(job, maps, error.toBuilder().setOutputBytes(guess).build());
+        }
+        voteAsB(job, maps, error);
+
+        scenario.awaitCommit(job);
+    }
+
+    private void voteAsB(FakeJob job, int maps, TaskResult result) {
+        ByteString key = Digests.jobKey(job.id(), job.specificationDigest());
+        List<Integer> tasks = IntStream.range(0, maps).boxed().toList();
+        VoteBatch votes = VoteBatch.newBuilder()
+                .setJobKey(key)
+                .addAllTasks(tasks)
+                .setSeals(ByteString.copyFrom(tasks.stream()
+                        .map(task -> Digests.seal("b", key, task, result))
+                        .toList()))
+                .build();
+        PeerMessage.Builder message = PeerMessage.newBuilder();
+        message.getVotingBuilder()
+                .setJobId(job.id())
+                .addBatches(scenario.world.keys().sign("b", votes));
+        scenario.world.network().send(scenario.site("b"), "a", message.build());
+        scenario.pass(50);
     }
 
     @ParameterizedTest
     @CsvSource({"true, 1000", "false, 1000", "true, 100000", "false, 100000"})
-    void withholdingOpeningsOrOnlyVotesCostsNoMoreThanTrickling(boolean withholdsOpenings, int millisPerTask) {
+    void withholdingConfirmationsOrOnlyVotesCostsNoMoreThanTrickling(
+            boolean withholdsConfirmations, int millisPerTask) {
         Scenario plain = new Scenario();
         long faultFreeMillis = plain.run(plain.job("night").taking(millisPerTask));
         Liar liar = scenario.site("b").turnByzantine();
-        liar.onlyPledges = withholdsOpenings;
-        liar.onlyOpens = !withholdsOpenings;
+        liar.onlyPledges = withholdsConfirmations;
+        liar.onlyConfirms = !withholdsConfirmations;
 
         assertThat(scenario.run(scenario.job("night").taking(millisPerTask)))
                 .isLessThanOrEqualTo(faultFreeMillis * 5 / 2 + 10_000);
@@ -269,15 +307,20 @@ class GuessingLiarScenarioTest {
         return plain.run(plain.job("night"));
     }
 
+    private static void assertThatItTriedInVain(Guesser guesser) {
+        assertThat(guesser.hasTriedAnError()).as("has tried").isTrue();
+        assertThat(guesser.hasLearnedAnError()).as("has learned").isFalse();
+    }
+
     private Guesser guessAt(String site) {
         Liar liar = scenario.site(site).turnByzantine();
         liar.guesses = true;
         return liar.guesser;
     }
 
-    private void learnInSilence(Guesser guesser) {
+    private void guessInSilence(Guesser guesser) {
         guesser.seconds = false;
-        scenario.await(guesser::hasLearnedAnError);
+        scenario.await(guesser::hasTriedAnError);
     }
 
     private FakeJob sameJob(String id) {

@@ -8,6 +8,7 @@ import io.quorate.protocol.core.Timing;
 import io.quorate.protocol.model.Digests;
 import io.quorate.protocol.model.Names;
 import io.quorate.protocol.site.SiteCore;
+import io.quorate.protocol.voting.Pledge;
 import io.quorate.protocol.voting.QueueLimits;
 import io.quorate.protocol.wire.Announcements;
 import io.quorate.protocol.wire.Heartbeat;
@@ -121,13 +122,14 @@ class HeapScenarioTest {
         VotingMessage.Builder message = VotingMessage.newBuilder().setJobId(job.id());
         VoteBatch.Builder votes = VoteBatch.newBuilder().setJobKey(Digests.jobKey(job.id(), job.specificationDigest()));
         List<ByteString> seals = new ArrayList<>();
+        List<Pledge> pledges = new ArrayList<>();
         for (int task = 0; task < job.layout().maps(); task++) {
             ByteString seal = Digests.sha256(ByteString.copyFromUtf8(lie + " " + task));
-            ByteString nonce = Digests.nonce(seal, seal);
-            message.addPledgesBuilder().setTask(task).setNonce(nonce).setDigest(Digests.pledge(nonce, seal));
+            pledges.add(new Pledge(task, seal));
             votes.addTasks(task);
             seals.add(seal);
         }
+        message.setPledges(Pledge.pack(pledges));
         message.addBatches(scenario.world
                 .keys()
                 .sign("b", votes.setSeals(ByteString.copyFrom(seals)).build()));

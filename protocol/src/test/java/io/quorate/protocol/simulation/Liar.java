@@ -1,8 +1,8 @@
 package io.quorate.protocol.simulation;
 
 import io.quorate.protocol.wire.Heartbeat;
+import io.quorate.protocol.wire.Packed;
 import io.quorate.protocol.wire.PeerMessage;
-import io.quorate.protocol.wire.Pledge;
 import io.quorate.protocol.wire.Signed;
 import io.quorate.protocol.wire.VoteBatch;
 import io.quorate.protocol.wire.VotingMessage;
@@ -44,10 +44,10 @@ final class Liar {
     /** Those from whom it withholds. */
     List<String> victims;
 
-    /** It pledges to its victims, and never opens a pledge to them or votes. */
+    /** It pledges to its victims, and never confirms a key to them or votes. */
     boolean onlyPledges;
-    /** It pledges to its victims and opens its pledges, and never votes. */
-    boolean onlyOpens;
+    /** It pledges to its victims and confirms its keys, and never votes. */
+    boolean onlyConfirms;
 
     /** Whether it withholds from this site in this stripe, if the site is a victim. */
     BiPredicate<String, Integer> withholdsIn = (site, stripe) -> true;
@@ -109,7 +109,7 @@ final class Liar {
         if (boasts && message.hasHeartbeat()) {
             message = boast(message.getHeartbeat());
         }
-        if ((!withheld.isEmpty() || onlyPledges || onlyOpens)
+        if ((!withheld.isEmpty() || onlyPledges || onlyConfirms)
                 && victims.contains(to)
                 && (!message.hasVoting() || withholdsIn.test(to, stripeOf(message.getVoting())))) {
             message = withhold(message);
@@ -146,7 +146,11 @@ final class Liar {
         Stream<Integer> voted = message.getBatchesList().stream()
                 .flatMap(batch -> world.keys().contentOf(batch, VoteBatch.class).stream())
                 .flatMap(batch -> batch.getTasksList().stream());
-        return Stream.concat(voted, message.getPledgesList().stream().map(Pledge::getTask))
+        return Stream.of(
+                        voted,
+                        message.getPledges().getTasksList().stream(),
+                        message.getConfirmations().getTasksList().stream())
+                .flatMap(tasks -> tasks)
                 .filter(task -> job != null && job.stripes().contains(task))
                 .map(task -> job.stripes().stripeOf(task))
                 .findFirst()
@@ -166,7 +170,11 @@ final class Liar {
                 task -> (task + shift * job.layout().tasks()) % job.stripes().tasks();
         VotingMessage.Builder copy = genuine.toBuilder().setStripe((genuine.getStripe() + shift) % stripes);
         copy.getRevealsBuilderList().forEach(reveal -> reveal.setTask(moved.applyAsInt(reveal.getTask())));
-        copy.getPledgesBuilderList().forEach(pledge -> pledge.setTask(moved.applyAsInt(pledge.getTask())));
+        for (Packed.Builder packed : List.of(copy.getPledgesBuilder(), copy.getConfirmationsBuilder())) {
+            for (int index = 0; index < packed.getTasksCount(); index++) {
+                packed.setTasks(index, moved.applyAsInt(packed.getTasks(index)));
+            }
+        }
         for (Signed signed : genuine.getBatchesList()) {
             world.keys().contentOf(signed, VoteBatch.class).ifPresent(batch -> {
                 VoteBatch.Builder votes = batch.toBuilder().clearTasks();
@@ -205,8 +213,8 @@ final class Liar {
                     .contentOf(batch, VoteBatch.class)
                     .ifPresent(votes -> echo.addBatches(world.keys().sign(node.site(), votes)));
         }
-        echo.addAllPledges(heard.getPledgesList());
-        if (echo.getBatchesCount() + echo.getPledgesCount() > 0) {
+        echo.setPledges(heard.getPledges()).setConfirmations(heard.getConfirmations());
+        if (echo.getBatchesCount() > 0 || heard.hasPledges() || heard.hasConfirmations()) {
             PeerMessage message = PeerMessage.newBuilder().setVoting(echo).build();
             world.correctNodes().forEach(peer -> world.network().send(node, peer.site(), message));
         }
@@ -239,13 +247,13 @@ final class Liar {
     private VotingMessage withhold(VotingMessage honest) {
         VotingMessage.Builder message = honest.toBuilder();
         if (withheld.contains(Withheld.VOTES)) {
-            message.clearBatches().clearPledges();
+            message.clearBatches().clearPledges().clearConfirmations();
         }
-        if (onlyPledges || onlyOpens) {
+        if (onlyPledges || onlyConfirms) {
             message.clearBatches();
         }
         if (onlyPledges) {
-            message.getPledgesBuilderList().forEach(Pledge.Builder::clearNonce);
+            message.clearConfirmations();
         }
         if (withheld.contains(Withheld.REVEALS)) {
             message.clearReveals();

@@ -129,7 +129,14 @@ final class Node {
         Recovered recovered =
                 new Recovered(new TreeMap<>(Maps.filterKeys(journal, key -> !JournalKeys.isArchived(key))));
         Context context = new Context(
-                site, world.dice().anyLong(), world.keys().notary(), this::sign, world.timing(), new Outbox(), disk);
+                        site,
+                        world.dice().anyLong(),
+                        world.keys().notary(),
+                        this::sign,
+                        world.timing(),
+                        new Outbox(),
+                        disk)
+                .with(PlainKeyExchange.INSTANCE);
         world.oracle().starting(this);
         try {
             core = new Site(context, world.queueLimits, world.recentJobs, recovered, nowMillis());

@@ -13,13 +13,13 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Message;
 import io.quorate.protocol.evidence.Receipts;
 import io.quorate.protocol.model.Names;
+import io.quorate.protocol.voting.Pledge;
 import io.quorate.protocol.wire.Attempt;
 import io.quorate.protocol.wire.Decision;
 import io.quorate.protocol.wire.FailureStatement;
 import io.quorate.protocol.wire.JobProgress;
 import io.quorate.protocol.wire.NonceSeed;
 import io.quorate.protocol.wire.PeerMessage;
-import io.quorate.protocol.wire.Pledge;
 import io.quorate.protocol.wire.Precommit;
 import io.quorate.protocol.wire.Prevote;
 import io.quorate.protocol.wire.Proposal;
@@ -164,10 +164,11 @@ final class Oracle {
 
     void sent(Node node, String to, PeerMessage message) {
         resources.sent(node, message);
-        if (message.getVoting().getPledgesCount() > 0) {
+        if (message.getVoting().hasPledges()) {
             WorkAudit audit = auditOf(node, message.getVoting().getJobId());
-            message.getVoting().getPledgesList().forEach(pledge -> audit.pledged(node, pledge));
-            onPledging.accept(node, message.getVoting().getPledgesList());
+            List<Pledge> pledges = Pledge.unpack(message.getVoting().getPledges());
+            pledges.forEach(pledge -> audit.pledged(node, pledge));
+            onPledging.accept(node, pledges);
         }
         if (message.getVoting().getRevealsCount() > 0) {
             WorkAudit audit = auditOf(node, message.getVoting().getJobId());

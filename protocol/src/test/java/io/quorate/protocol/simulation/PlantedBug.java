@@ -41,6 +41,7 @@ enum PlantedBug {
             new Edit("register/CatchUp", "private int needed() {", "private int needed() { if (true) return 0;")),
     VOTES_THAT_CAN_BE_ECHOED(
             NO_WRONG_RESULT,
+            new Edit("model/Digests", ".add(sender).add(sendersShare).add(receiver)", ".add(sendersShare)"),
             new Edit("model/Digests", "Hasher(\"quorate seal\").add(site)", "Hasher(\"quorate seal\")"),
             new Edit("simulation/WorkAudit", "Hasher(\"quorate seal\").add(site)", "Hasher(\"quorate seal\")")),
     STATEMENTS_OF_F_SITES_SUFFICE(

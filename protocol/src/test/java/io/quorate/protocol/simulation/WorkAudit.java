@@ -17,12 +17,13 @@ import io.quorate.protocol.model.Hasher;
 import io.quorate.protocol.model.Names;
 import io.quorate.protocol.model.Stripes;
 import io.quorate.protocol.model.TaskLayout;
+import io.quorate.protocol.voting.Pledge;
 import io.quorate.protocol.wire.Attempt;
 import io.quorate.protocol.wire.Committed;
 import io.quorate.protocol.wire.FailureKind;
 import io.quorate.protocol.wire.FailureStatement;
 import io.quorate.protocol.wire.JobResult;
-import io.quorate.protocol.wire.Pledge;
+import io.quorate.protocol.wire.NonceSeed;
 import io.quorate.protocol.wire.ResultStatement;
 import io.quorate.protocol.wire.Reveal;
 import io.quorate.protocol.wire.RunTasks;
@@ -94,14 +95,16 @@ final class WorkAudit {
         }
     }
 
-    /** Only an opened pledge can be checked. */
     void pledged(Node node, Pledge pledge) {
-        int task = pledge.getTask();
+        int task = pledge.task();
+        ByteString seed = world.keys()
+                .sign(node.site(), NonceSeed.newBuilder().setJobKey(key).build())
+                .getSignature();
         require(
                 attemptsOf(node, task).stream()
-                        .anyMatch(attempt -> pledge.getNonce().isEmpty()
-                                || Digests.pledge(pledge.getNonce(), seal(node.site(), task, attempt.getResult()))
-                                        .equals(pledge.getDigest())),
+                        .map(attempt -> Digests.password(key, task, attempt.getResult()))
+                        .map(password -> PlainKeyExchange.INSTANCE.share(Digests.secret(seed, password), password))
+                        .anyMatch(pledge.share()::equals),
                 VOTES_ONLY_FOR_OWN_WORK,
                 "%s pledged something for task %s of %s that it never computed",
                 node,

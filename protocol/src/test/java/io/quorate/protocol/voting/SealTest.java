@@ -4,26 +4,29 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import io.quorate.protocol.core.Context;
-import io.quorate.protocol.core.Recovered;
 import io.quorate.protocol.core.Timing;
+import io.quorate.protocol.model.CPace;
 import io.quorate.protocol.model.Digests;
-import io.quorate.protocol.voting.Pledger.Support;
+import io.quorate.protocol.model.KeyExchange;
 import io.quorate.protocol.wire.FailureKind;
-import io.quorate.protocol.wire.Pledge;
 import io.quorate.protocol.wire.Resend;
 import io.quorate.protocol.wire.TaskResult;
+import io.quorate.protocol.wire.VotingMessage;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Optional;
-import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What a seal and a pledge give. Site a has computed a part, perhaps a wrong one, and b may lie. */
 class SealTest {
     private static final byte[] RIGHT = "bank-07,EUR,1250000\n".getBytes(StandardCharsets.UTF_8);
 
-    private final BoundJob job = Fixtures.job("night");
+    private static final KeyExchange EXCHANGE = new CPace();
+    private static final ByteString SECRET_OF_B = Fixtures.digest("secret");
+
+    private final BoundJob job = Fixtures.job("night", RIGHT.length * Byte.SIZE);
     private final Context context = Fixtures.context("a");
     private final Tally tally = new Tally(job, Fixtures.FEDERATION);
     private final Pledger pledger = pledgerAtA();
@@ -51,90 +54,166 @@ class SealTest {
     }
 
     @Test
-    void aPledgeConfirmsNoGuessUntilItIsOpened() {
+    void aPeerWithTheSameResultSupportsItOnceItHasConfirmedItsKey() {
+        TaskResult right = resultOf(RIGHT);
+        pledger.pledge(0, right);
+        ByteString share = pledgeOfB(right);
+        pledger.confirm(0, right);
+        assertThat(pledger.isSupported(0, right)).isFalse();
+
+        confirmationOfB(share);
+        assertThat(pledger.isSupported(0, right)).isTrue();
+        assertThat(tagsSentTo("b")).containsExactly(tagThatBExpects(share));
+    }
+
+    /** With the seal of a, one of these guesses would fit. */
+    @Test
+    void nothingThatASiteSendsOfAnErrorConfirmsAGuessThatWasNotPledged() {
         TaskResult wrong = resultOf(flip(RIGHT, 100));
         pledger.pledge(0, wrong);
-        assertThat(pledger.open(0, wrong, false)).isFalse();
-        assertThat(sentTo("b")).singleElement().extracting(Pledge::getNonce).isEqualTo(ByteString.EMPTY);
-        assertThat(tryEachSingleBit(sentTo("b").get(0))).isEmpty();
+        ByteString share = pledgeOfB(resultOf(RIGHT));
+        pledger.confirm(0, wrong);
+        confirmationOfB(share);
 
-        pledgeOfB(resultOf(RIGHT));
-        pledger.open(0, wrong, false);
-        assertThat(tryEachSingleBit(sentTo("b").get(0))).contains(wrong);
-        assertThat(tryEachSingleBit(sentTo("c").get(0))).isEmpty();
+        assertThat(sentTo("b").getBatchesList()).isEmpty();
+        assertThat(sentTo("b").getRevealsList()).isEmpty();
+        assertThat(tagsSentTo("c")).isEmpty();
+        assertThat(tagsSentTo("b")).hasSize(1).doesNotContain(tagThatBExpects(share));
+        assertThat(eachSingleFlip())
+                .contains(wrong)
+                .map(guess -> tagThatBExpects(shareOfB(guess)))
+                .doesNotContainAnyElementsOf(tagsSentTo("b"));
+        assertThat(tally.ballot(0).contradicts("b", wrong)).isTrue();
     }
 
     @Test
-    void aLiarThatGuessesAnErrorCannotSecondIt() {
+    void aLiarThatPledgesEveryGuessInTurnGetsFourAnswers() {
         TaskResult wrong = resultOf(flip(RIGHT, 100));
         pledger.pledge(0, wrong);
-        pledgeOfB(resultOf(RIGHT));
-        pledger.open(0, wrong, false);
+        for (TaskResult guess : eachSingleFlip()) {
+            ByteString share = pledgeOfB(guess);
+            pledger.confirm(0, wrong);
+            confirmationOfB(share);
+            assertThat(pledger.isSupported(0, wrong)).isFalse();
+        }
 
-        TaskResult guess = tryEachSingleBit(sentTo("b").get(0)).orElseThrow();
-        pledgeOfB(guess);
-        tally.add(0, new Ballot.Vote("b", job.seal("b", 0, guess), Optional.empty()));
-        tally.propose("b", 0, guess);
+        assertThat(tagsSentTo("b")).hasSize(4);
+    }
 
-        assertThat(pledger.open(0, wrong, false)).isFalse();
-        assertThat(pledger.supportFor(0, wrong)).isEqualTo(Support.INFORMED);
+    @Test
+    void aLiarThatVotesForEveryGuessInTurnCannotTellWhichWasRight() {
+        TaskResult wrong = resultOf(flip(RIGHT, 100));
+        pledger.pledge(0, wrong);
+        for (TaskResult guess : eachSingleFlip()) {
+            tally.add(0, new Ballot.Vote("b", job.seal("b", 0, guess), Optional.empty()));
+            tally.propose("b", 0, guess);
+            assertThat(pledger.isSupported(0, wrong)).isFalse();
+            assertThat(tally.ballot(0).contradicts("b", wrong)).isTrue();
+        }
+
         assertThat(tally.agreed(0)).isEmpty();
     }
 
+    /** One fault has flipped the same bit in the part of every task. The liar pledges another bit in each. */
     @Test
-    void aPledgeThatWasMadeBeforeTheOpeningSupportsTheResult() {
-        TaskResult right = resultOf(RIGHT);
-        pledger.pledge(0, right);
-        pledgeOfB(right);
-        pledger.open(0, right, false);
+    @ExpectedToFail(
+            value = "a liar has its few guesses in each task that one fault spoils, and they add up",
+            withExceptions = AssertionError.class)
+    void aLiarThatSpreadsItsGuessesOverManySpoiledTasksHitsNone() {
+        TaskResult wrong = resultOf(flip(RIGHT, 100));
+        List<TaskResult> guesses = eachSingleFlip();
+        for (int task = 0; task < guesses.size(); task++) {
+            pledger.pledge(task, wrong);
+            ByteString ofA = tally.ballot(task).pledges().own().get(0).share();
+            ByteString ofB = EXCHANGE.share(SECRET_OF_B, Digests.password(job.key(), task, guesses.get(task)));
+            tally.addPledge(task, new Pledges.OfPeer("b", ofB));
+            pledger.confirm(task, wrong);
+            long tag = Digests.confirmation(EXCHANGE.key(SECRET_OF_B, ofA), "b", ofB, "a", ofA);
+            tally.addConfirmation(task, "b", new Confirmation(task, Confirmation.pair(ofA, ofB), tag));
 
-        assertThat(pledger.supportFor(0, right)).isEqualTo(Support.BLIND);
+            assertThat(pledger.isSupported(task, wrong)).isFalse();
+        }
     }
 
     @Test
-    void aNonceServesNoOtherResult() {
-        for (TaskResult result : List.of(resultOf(RIGHT), resultOf(flip(RIGHT, 100)))) {
-            pledger.pledge(0, result);
-            pledgeOfB(result);
-            pledger.open(0, result, false);
-        }
+    void aSitesOwnPledgeAndConfirmationSupportNothingWhenTheyAreSentBack() {
+        TaskResult wrong = resultOf(flip(RIGHT, 100));
+        pledger.pledge(0, wrong);
+        tally.addPledge(0, new Pledges.OfPeer("b", shareOfA()));
+        pledger.confirm(0, wrong);
+        tally.addConfirmation(
+                0, "b", Confirmation.unpack(sentTo("b").getConfirmations()).get(0));
 
-        assertThat(sentTo("b")).map(Pledge::getNonce).hasSize(2).doesNotHaveDuplicates();
+        assertThat(pledger.isSupported(0, wrong)).isFalse();
+    }
+
+    @Test
+    void aShareOfSmallOrderGivesNoKeyThatALiarCanKnow() {
+        TaskResult wrong = resultOf(flip(RIGHT, 100));
+        ByteString zero = ByteString.copyFrom(new byte[KeyExchange.SHARE_BYTES]);
+        pledger.pledge(0, wrong);
+        tally.addPledge(0, new Pledges.OfPeer("b", zero));
+        pledger.confirm(0, wrong);
+        long tag = Digests.confirmation(zero, "b", zero, "a", shareOfA());
+        tally.addConfirmation(0, "b", new Confirmation(0, Confirmation.pair(zero, shareOfA()), tag));
+
+        assertThat(pledger.isSupported(0, wrong)).isFalse();
     }
 
     private Pledger pledgerAtA() {
-        Exposure exposure = new Exposure(context.outbox(), new Recovered(new TreeMap<>()));
         VoteLog log = new VoteLog(context.outbox(), job.id());
         Announcer announcer = new Announcer(context, job, new JobClock(Timing.DEFAULT, 0, 0), tallies(), log);
-        return new Pledger(context, job, tally, exposure, new SharedScans(job.stripes()), announcer, log);
+        return new Pledger(context, job, tally, new Pledger.Quota(), announcer, log);
     }
 
     private Tallies tallies() {
         return new Tallies(job.stripes(), List.of(tally));
     }
 
-    private void pledgeOfB(TaskResult result) {
-        ByteString nonce = Fixtures.digest("nonce").substring(0, Digests.PLEDGE_BYTES);
-        tally.addPledge(0, new Pledges.Entry("b", Digests.pledge(nonce, job.seal("b", 0, result)), nonce));
+    private ByteString shareOfB(TaskResult result) {
+        return EXCHANGE.share(SECRET_OF_B, Digests.password(job.key(), 0, result));
+    }
+
+    private ByteString pledgeOfB(TaskResult result) {
+        ByteString share = shareOfB(result);
+        tally.addPledge(0, new Pledges.OfPeer("b", share));
+        return share;
+    }
+
+    private void confirmationOfB(ByteString share) {
+        long tag = Digests.confirmation(EXCHANGE.key(SECRET_OF_B, shareOfA()), "b", share, "a", shareOfA());
+        tally.addConfirmation(0, "b", new Confirmation(0, Confirmation.pair(share, shareOfA()), tag));
+    }
+
+    private long tagThatBExpects(ByteString share) {
+        return Digests.confirmation(EXCHANGE.key(SECRET_OF_B, shareOfA()), "a", shareOfA(), "b", share);
+    }
+
+    private ByteString shareOfA() {
+        return Pledge.unpack(sentTo("b").getPledges()).get(0).share();
+    }
+
+    private List<Long> tagsSentTo(String peer) {
+        return Confirmation.unpack(sentTo(peer).getConfirmations()).stream()
+                .map(Confirmation::tag)
+                .toList();
     }
 
     /** All that the peer can get by asking. */
-    private List<Pledge> sentTo(String peer) {
+    private VotingMessage sentTo(String peer) {
         Resend request = Resend.newBuilder()
                 .setTasks(ByteString.copyFrom(tally.unagreed().toByteArray()))
                 .build();
         return new Resender(context, job, tallies())
                 .answer(peer, request, task -> false, List.of())
                 .get(0)
-                .getPledgesList();
+                .build();
     }
 
-    private Optional<TaskResult> tryEachSingleBit(Pledge pledge) {
+    private static List<TaskResult> eachSingleFlip() {
         return IntStream.range(0, RIGHT.length * Byte.SIZE)
                 .mapToObj(bit -> resultOf(flip(RIGHT, bit)))
-                .filter(each -> Digests.pledge(pledge.getNonce(), job.seal("a", 0, each))
-                        .equals(pledge.getDigest()))
-                .findFirst();
+                .toList();
     }
 
     private static TaskResult resultOf(byte[] part) {

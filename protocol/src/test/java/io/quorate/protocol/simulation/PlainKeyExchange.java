@@ -1,0 +1,25 @@
+package io.quorate.protocol.simulation;
+
+import com.google.protobuf.ByteString;
+import io.quorate.protocol.model.KeyExchange;
+import java.nio.ByteBuffer;
+
+/** Diffie-Hellman among the odd numbers modulo 2^64: as long as the real one, and no simulated liar divides. */
+final class PlainKeyExchange implements KeyExchange {
+    static final KeyExchange INSTANCE = new PlainKeyExchange();
+
+    private PlainKeyExchange() {}
+
+    @Override
+    public ByteString share(ByteString secret, ByteString password) {
+        return key(secret, password);
+    }
+
+    @Override
+    public ByteString key(ByteString secret, ByteString peersShare) {
+        long product = (secret.asReadOnlyByteBuffer().getLong() | 1)
+                * (peersShare.asReadOnlyByteBuffer().getLong() | 1);
+        return ByteString.copyFrom(
+                ByteBuffer.allocate(SHARE_BYTES).putLong(product).array());
+    }
+}
