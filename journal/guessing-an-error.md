@@ -1,5 +1,7 @@
 # A liar seconded a peer's flipped bit
 
+The pledges described here were later replaced by a private equality test: see [a-machines-next-error](a-machines-next-error.md).
+
 ## How it showed
 
 One bit flipped once at a correct site. Its peer, a liar, tried each single bit of its own part against the site's seal, found the error in 0.3 s,
@@ -53,7 +55,7 @@ a rollback of the journal that no peer can expose; and an error that was opened 
 
 ### A machine's next error
 
-This one is open. A bit that flips in something that a machine keeps, such as a table of rates, spoils many tasks. A liar finds it in the first opened
+This one stayed open at first. A bit that flips in something that a machine keeps, such as a table of rates, spoils many tasks. A liar finds it in the first opened
 result, and pledges the next wrong result blindly. The same goes for two stripes of one kept map, if two open jobs each disclose one of them.
 
 We tried the rule of `SharedScans` for whole machines: no pledge is blind until all that the peer was told of the machine's earlier results has proved right.
