@@ -205,7 +205,9 @@ final class Submission {
     /** The uploads go on beside the offer: a site that still lacks the code would have to fetch it from a peer. */
     private SubmitJob offer(
             Signer signer, SubmitJob job, Program program, List<String> through, Canvass<Set<ByteString>> missing) {
-        Signed signed = signer.sign(Request.newBuilder().setSubmitJob(job).build());
+        Signed signed = signer.sign(Request.newBuilder()
+                .setSubmitJob(job.toBuilder().setSubmittedAtMillis(System.currentTimeMillis()))
+                .build());
         Proposal proposal = Proposal.newBuilder()
                 .setName(Names.JOB + request.id)
                 .setJob(JobBinding.newBuilder().setRequest(signed))

@@ -46,6 +46,7 @@ public final class MessageLimits {
             .put("Signed.payload", SIGNED_PAYLOAD)
             .put("Signed.signature", SIGNATURE)
             .put("Heartbeat.impediment", TEXT)
+            .put("Deferral.job_id", NAME)
             .put("JobProgress.job_id", NAME)
             .put("JobProgress.stepped_aside", TEXT)
             .put("VotingMessage.job_id", NAME)
@@ -93,6 +94,7 @@ public final class MessageLimits {
     private static final Map<String, Integer> COUNTS = ImmutableMap.<String, Integer>builder()
             // More open stripes than a site's heap holds.
             .put("Heartbeat.jobs", 16_384)
+            .put("Heartbeat.deferrals", 16_384)
             .put("JobProgress.insists_on", 1)
             .put("VotingMessage.batches", 128)
             // The certificate of one stripe.

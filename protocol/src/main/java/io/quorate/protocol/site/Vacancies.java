@@ -61,7 +61,7 @@ final class Vacancies {
 
     private Optional<SiteCore.Answer> holdJob(String name, Specification specification, long nowMillis) {
         Stripes stripes = new Stripes(specification);
-        if (limits.weightOf(stripes) > limits.tasks()) {
+        if (QueueLimits.weightOf(stripes) > limits.tasksOfOneJob()) {
             return Optional.of(
                     new SiteCore.Refused("the job has " + stripes.tasks() + " tasks, and the site has memory for "
                             + limits.tasksOfOneJob() + "; use larger splits or fewer files, or " + LARGER_HEAP));

@@ -6,8 +6,8 @@ import io.quorate.protocol.wire.Signed;
 import io.quorate.protocol.wire.TaskResult;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
-import java.util.SortedMap;
 import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -24,7 +24,10 @@ final class Ballot {
     private final BoundJob job;
     private final int task;
     private final List<Vote> votes = new ArrayList<>(2);
-    private final SortedMap<String, TaskResult> candidates = new TreeMap<>();
+
+    /** Immutable, since a map of one entry then takes a quarter of the memory. */
+    private Map<String, TaskResult> candidates = Map.of();
+
     private Pledges pledges = new Pledges();
 
     Ballot(BoundJob job, int task) {
@@ -56,6 +59,16 @@ final class Ballot {
     /** Oldest first. */
     List<Vote> votesOf(String site) {
         return votes.stream().filter(vote -> vote.site().equals(site)).toList();
+    }
+
+    /** Leaves the site its newest vote and its newest pledge. */
+    void dropOlderResultsOf(String site) {
+        votes.removeAll(allButLast(votesOf(site)));
+        pledges.all().removeAll(allButLast(pledges.of(site)));
+    }
+
+    private static <T> List<T> allButLast(List<T> list) {
+        return list.subList(0, Math.max(0, list.size() - 1));
     }
 
     Pledges pledges() {
@@ -163,14 +176,16 @@ final class Ballot {
 
     /** A reveal can arrive before the votes behind it, so each site's latest is kept. */
     void propose(String site, TaskResult result) {
-        candidates.put(site, result);
+        Map<String, TaskResult> next = new TreeMap<>(candidates);
+        next.put(site, result);
+        candidates = Map.copyOf(next);
     }
 
     List<TaskResult> candidates() {
-        return List.copyOf(candidates.values());
+        return List.copyOf(new TreeMap<>(candidates).values());
     }
 
     void dropCandidates() {
-        candidates.clear();
+        candidates = Map.of();
     }
 }

@@ -151,6 +151,14 @@ final class Exposure {
     }
 
     void jobEnded(String jobId) {
+        jobSuspended(jobId);
+        if (forgottenJobs.remove(jobId)) {
+            save();
+        }
+    }
+
+    /** The job's journal will not be read again soon, not even after a restart. */
+    void jobSuspended(String jobId) {
         List<Long> left = ofOpenJobs.keySet().stream()
                 .filter(result -> ofOpenJobs.get(result).told.stream()
                         .anyMatch(told -> told.jobId().equals(jobId)))
@@ -160,7 +168,7 @@ final class Exposure {
         ofEndedJobs.addAll(left);
         int excess = Math.max(0, ofEndedJobs.size() - MAX_RESULTS_OF_ENDED_JOBS);
         Iterables.removeIf(Iterables.limit(ofEndedJobs, excess), oldest -> true);
-        if (forgottenJobs.remove(jobId) || !left.isEmpty()) {
+        if (!left.isEmpty()) {
             save();
         }
     }

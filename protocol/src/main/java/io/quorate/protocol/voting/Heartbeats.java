@@ -39,7 +39,7 @@ public final class Heartbeats {
             ableAtMillis = nowMillis;
         }
         dueAtMillis = nowMillis + context.timing().heartbeatMillis();
-        Heartbeat.Builder heartbeat = Heartbeat.newBuilder();
+        Heartbeat.Builder heartbeat = Heartbeat.newBuilder().addAllDeferrals(jobs.deferrals());
         if (nowMillis - ableAtMillis > context.timing().silenceMillis() / 2) {
             heartbeat.setImpediment(Texts.fromPeer(impediment.orElseThrow()));
         }

@@ -106,6 +106,7 @@ final class Job {
                     .forEach(each ->
                             stripes.get(numbers.stripeOf(each.getTask())).recall(each));
             tallies.all().forEach(Tally::compact);
+            intake.compact();
             if (entry.hasCertificate()) {
                 certificates.put(entry.getStripe(), entry.getCertificate());
             }
@@ -136,6 +137,7 @@ final class Job {
                 .filter(numbers::contains)
                 .forEach(task -> stripes.get(numbers.stripeOf(task)).onDispute(from, numbers.taskInStripe(task)));
         stripe(message.getStripe()).ifPresent(stripe -> stripe.onStatements(from, message));
+        intake.compact();
     }
 
     void onProgress(String from, JobProgress claim) {
@@ -268,6 +270,11 @@ final class Job {
     /** Whether no stripe can move. A job with one stripe that is stuck keeps its place until the others are certified. */
     boolean isStalled() {
         return unfinished().stream().allMatch(stripe -> stripe.stallReason().isPresent());
+    }
+
+    /** How long the job may stand still before it is worth giving up what the engine has computed. */
+    long patienceMillis() {
+        return clock.allowanceMillis();
     }
 
     /** When all are certified, only the register can hold the job up, and each of them can tell why. */

@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 
 /**
  * The jobs that are bound and have not begun at this site. Such a job has no clock yet, so nobody is blamed for its wait.
@@ -23,7 +24,8 @@ import java.util.Set;
  * two can wait for each other.
  *
  * <p>A running job takes memory for each of its tasks, and a liar could claim to have begun them all. So one peer's word
- * begins jobs only up to a number of tasks. The rest wait until those end, or until f+1 peers have begun them.
+ * begins jobs only up to a number of tasks. The rest wait until those end, or until f+1 peers have begun them. No job
+ * begins, on anyone's word, unless the {@link JobOrder} has memory for it.
  */
 final class JobQueue {
     /** One job more than this many tasks. At about a kilobyte each, they take 64 MiB once they have all run. */
@@ -52,7 +54,9 @@ final class JobQueue {
         this.witnesses = witnesses;
     }
 
+    /** The job is new, or has been suspended. */
     void add(Waiting job) {
+        remove(job.job().id());
         waiting.put(job.job().id(), job);
     }
 
@@ -80,16 +84,16 @@ final class JobQueue {
      * The jobs to begin now, if the site has room for so many more, with so many tasks. Those that peers run use it up
      * first. A job that has too many tasks lets later ones pass.
      */
-    List<Waiting> takeDue(long room, long roomForTasks) {
+    List<Waiting> takeDue(long room, long roomForTasks, Predicate<String> hasMemory) {
         Set<String> due = new LinkedHashSet<>();
         for (String id : claimants.keySet()) {
-            if (claimants.get(id).size() >= witnesses || chargeAClaimant(id)) {
+            if (hasMemory.test(id) && (claimants.get(id).size() >= witnesses || chargeAClaimant(id))) {
                 due.add(id);
             }
         }
         long tasksLeft = roomForTasks - due.stream().mapToLong(this::tasksOf).sum();
         for (String id : ids()) {
-            if (due.size() < room && tasksOf(id) <= tasksLeft && due.add(id)) {
+            if (due.size() < room && tasksOf(id) <= tasksLeft && hasMemory.test(id) && due.add(id)) {
                 tasksLeft -= tasksOf(id);
             }
         }
@@ -111,7 +115,7 @@ final class JobQueue {
     }
 
     private int tasksOf(String jobId) {
-        return limits.weightOf(waiting.get(jobId).job().stripes());
+        return limits.shareOf(waiting.get(jobId).job().stripes());
     }
 
     Optional<JobView.Builder> view(String jobId) {

@@ -9,6 +9,7 @@ import io.quorate.protocol.model.Federation;
 import io.quorate.protocol.wire.Attempt;
 import io.quorate.protocol.wire.BindDataset;
 import io.quorate.protocol.wire.DamagedInput;
+import io.quorate.protocol.wire.Deferral;
 import io.quorate.protocol.wire.EngineCommand;
 import io.quorate.protocol.wire.Heartbeat;
 import io.quorate.protocol.wire.JobBinding;
@@ -22,6 +23,7 @@ import io.quorate.protocol.wire.Proposal;
 import io.quorate.protocol.wire.Scrub;
 import io.quorate.protocol.wire.Signed;
 import io.quorate.protocol.wire.Specification;
+import io.quorate.protocol.wire.Suspension;
 import io.quorate.protocol.wire.VotingMessage;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -47,6 +49,14 @@ public final class Jobs {
     private final JobQueue queue;
     private final QueueLimits limits;
     private final LateJobs late;
+    private final JobOrder order;
+    private final SuspendedJobs suspended;
+
+    /** What the open jobs were begun from, by ID. */
+    private final Map<String, JobQueue.Waiting> begun = new HashMap<>();
+
+    /** The parts that {@link #recomputeSigned} has promised, which a suspension must not forget. */
+    private final Map<String, BitSet> owed = new HashMap<>();
 
     /** Of the jobs that are bound and have no outcome, by ID. */
     private final Map<String, Long> specificationBytes = new HashMap<>();
@@ -89,6 +99,8 @@ public final class Jobs {
         this.limits = limits;
         queue = new JobQueue(context.federation().witnesses(), limits);
         late = new LateJobs(context, host);
+        order = new JobOrder(context, limits, journal);
+        suspended = new SuspendedJobs(context, journal);
         history = new History(context.archive());
         site = new Surroundings(context, presence, trust, history, new Exposure(context.outbox(), journal), host);
         votes = new Recovered(
@@ -119,29 +131,52 @@ public final class Jobs {
         BoundJob bound = stripes.get(0);
         late.bound(bound.id(), bound.specification());
         specificationBytes.put(bound.id(), Requests.heapBytesOf(bound.specification()));
+        order.add(bound, Requests.submitOf(binding).getSubmittedAtMillis());
+        if (suspended.find(bound.id()).isPresent()) {
+            recoveredVotes(bound.id()).clear();
+        }
+        JobQueue.Waiting job = new JobQueue.Waiting(stripes, command);
         if (!recoveredVotes(bound.id()).isEmpty()
                 || (bound.deadlineMillis() > 0
-                        && limits.weightOf(bound.stripes()) <= roomForTasks(List.copyOf(open.values())))) {
-            start(stripes, command, nowMillis);
+                        && order.isAdmitted(bound.id())
+                        && suspended.find(bound.id()).isEmpty()
+                        && limits.shareOf(bound.stripes()) <= roomForTasks(List.copyOf(open.values())))) {
+            start(job, nowMillis);
         } else {
-            queue.add(new JobQueue.Waiting(stripes, command));
+            queue.add(job);
             early.sendersOn(bound.id()).forEach(peer -> queue.heardOf(bound.id(), peer));
         }
     }
 
-    private void start(List<BoundJob> stripes, OpenJob command, long nowMillis) {
-        BoundJob bound = stripes.get(0);
+    private void start(JobQueue.Waiting due, long nowMillis) {
+        String id = due.job().id();
+        boolean resumes = suspended.find(id).isPresent();
         Job job = new Job(
-                site,
-                stripes,
-                command,
-                votes,
-                peer -> pendingBytesBeside(bound.id(), peer),
-                name -> jobsBeside(bound.id(), name),
+                resumes ? site.with(suspended.nextIncarnation()) : site,
+                due.stripes(),
+                due.open(),
+                resumes ? suspended.votesOf(id) : votes,
+                peer -> pendingBytesBeside(id, peer),
+                name -> jobsBeside(id, name),
                 nowMillis);
-        recoveredVotes(bound.id()).clear();
-        open.put(bound.id(), job);
-        early.deliver(bound.id(), (from, message) -> job.onMessage(from, message, nowMillis));
+        recoveredVotes(id).clear();
+        suspended.remove(id);
+        open.put(id, job);
+        begun.put(id, due);
+        job.recomputeSigned(owed.getOrDefault(id, new BitSet()));
+        early.deliver(id, (from, message) -> job.onMessage(from, message, nowMillis));
+    }
+
+    /** A last step journals all that the job has taken in. */
+    private void suspend(String id, long nowMillis) {
+        open.get(id).advance(nowMillis, false);
+        Job job = open.remove(id);
+        job.note("Site " + context.self() + " suspends the job: it is stalled or was submitted later than another, and"
+                + " there is no memory for both. Its intermediate data will be computed again.");
+        suspended.add(id, job);
+        site.exposure().jobSuspended(id);
+        queue.add(begun.remove(id));
+        context.outbox().command(EngineCommand.newBuilder().setCloseJob(id).build());
     }
 
     private int jobsBeside(String jobId, String name) {
@@ -189,6 +224,10 @@ public final class Jobs {
         site.exposure().jobEnded(bound.id());
         recoveredVotes(bound.id()).clear();
         queue.remove(bound.id());
+        order.remove(bound.id());
+        suspended.remove(bound.id());
+        begun.remove(bound.id());
+        owed.remove(bound.id());
         specificationBytes.remove(bound.id());
         late.ended(bound.id());
         job.ifPresent(ended -> ended.keepOutputs(outcome.hasCommitted(), binding));
@@ -229,6 +268,7 @@ public final class Jobs {
 
     public void onHeartbeat(String from, Heartbeat heartbeat) {
         site.presence().claimed(from, heartbeat.getImpediment());
+        heartbeat.getDeferralsList().forEach(deferral -> order.heard(from, deferral));
         heartbeat.getJobsList().forEach(claim -> queue.heardOf(claim.getJobId(), from));
         heartbeat.getJobsList().forEach(claim -> find(claim.getJobId()).ifPresent(job -> job.onProgress(from, claim)));
     }
@@ -247,17 +287,20 @@ public final class Jobs {
 
     /** Every statement on the job's result that this site has. Those for a job in the queue are not checked yet. */
     public List<Signed> statementsOn(String jobId) {
-        return find(jobId).map(Job::statements).orElseGet(() -> early.statementsOn(jobId));
+        return find(jobId).map(Job::statements).or(() -> suspended.find(jobId).map(Suspension::getStatementsList)).orElseGet(() -> early.statementsOn(jobId));
     }
 
     /** A bit for each stripe whose last task this site has voted on, or knows to be agreed. */
     public long stripesVotedToTheEnd(String jobId) {
-        return find(jobId).map(Job::stripesVotedToTheEnd).orElse(0L);
+        return find(jobId).map(Job::stripesVotedToTheEnd).or(() -> suspended.find(jobId).map(Suspension::getVotedStripes)).orElse(0L);
     }
 
     /** The site has signed for these parts and lost them. False if the job has not begun here. */
     public boolean recomputeSigned(String jobId, BitSet parts) {
-        find(jobId).ifPresent(job -> job.recomputeSigned(parts));
+        find(jobId).ifPresent(job -> {
+            owed.computeIfAbsent(jobId, any -> new BitSet()).or(parts);
+            job.recomputeSigned(parts);
+        });
         return isOpen(jobId);
     }
 
@@ -285,12 +328,23 @@ public final class Jobs {
 
     public void advance(long nowMillis, boolean engineAttached) {
         late.advance(nowMillis);
+        suspended.advance();
+        followOrder(nowMillis);
         if (!queue.ids().isEmpty()) {
             List<Job> placed = jobsWithAPlace();
-            queue.takeDue(limits.running() - placed.size(), roomForTasks(placed))
-                    .forEach(due -> start(due.stripes(), due.open(), nowMillis));
+            queue.takeDue(
+                            limits.running() - placed.size(),
+                            roomForTasks(placed),
+                            id -> order.isAdmitted(id) && suspended.isSynced(id))
+                    .forEach(due -> start(due, nowMillis));
         }
         open.values().forEach(job -> job.advance(nowMillis, engineAttached));
+    }
+
+    private void followOrder(long nowMillis) {
+        boolean couldAnotherRun = order.isAnyKeptOut() && obstacleToEveryJob().isEmpty();
+        open.forEach((id, job) -> order.watch(id, couldAnotherRun && job.isStalled(), job.patienceMillis(), nowMillis));
+        open.keySet().stream().filter(id -> !order.isAdmitted(id)).toList().forEach(id -> suspend(id, nowMillis));
     }
 
     /** A stalled job may stay so for ever, and gives up its place, unless the next would stall for the same reason. */
@@ -307,7 +361,7 @@ public final class Jobs {
     }
 
     private long tasksOf(Collection<Job> jobs) {
-        return jobs.stream().mapToLong(job -> limits.weightOf(job.numbers())).sum();
+        return jobs.stream().mapToLong(job -> limits.shareOf(job.numbers())).sum();
     }
 
     private Optional<String> obstacleToEveryJob() {
@@ -334,6 +388,10 @@ public final class Jobs {
 
     boolean hasUrgentProgress() {
         return open.values().stream().flatMap(job -> job.claims().stream()).anyMatch(Claims::areUrgent);
+    }
+
+    List<Deferral> deferrals() {
+        return order.requests();
     }
 
     List<JobProgress> progress() {

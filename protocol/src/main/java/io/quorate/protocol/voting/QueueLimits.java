@@ -15,7 +15,10 @@ public record QueueLimits(int running, int waiting, long heapBytes) {
     /** Tiny jobs spend their time on round trips, so dozens at once cost nothing. Large ones only share the cores. */
     public static final QueueLimits DEFAULT = new QueueLimits(32, 256);
 
-    /** The heap that a task may take: its votes, its result and this site's attempt. Once agreed, most take a quarter. */
+    /**
+     * The heap that an open task may take: this site's attempt and pledge, and the pledge and vote of a peer that
+     * contradicts it. Once agreed, most take a quarter.
+     */
     private static final int TASK_BYTES = 1 << 10;
 
     /** However small a stripe is, the statements that a peer can make on it take as much memory as this many tasks. */
@@ -31,9 +34,13 @@ public record QueueLimits(int running, int waiting, long heapBytes) {
     }
 
     /** The memory that a running job takes, counted in tasks. The limit on the number of jobs covers its first stripe. */
-    public int weightOf(Stripes stripes) {
-        int weight = stripes.tasks() + (stripes.count() - 1) * TASKS_PER_STRIPE;
-        // A very large job counts so that small jobs may run beside it, and no second one like it.
+    public static int weightOf(Stripes stripes) {
+        return stripes.tasks() + (stripes.count() - 1) * TASKS_PER_STRIPE;
+    }
+
+    /** What a job counts towards {@link #tasks}. A very large one leaves room to start small jobs beside it. */
+    int shareOf(Stripes stripes) {
+        int weight = weightOf(stripes);
         return weight > tasks() && weight <= tasksOfOneJob() ? (int) (tasks() * 3 / 4) : weight;
     }
 
@@ -41,15 +48,15 @@ public record QueueLimits(int running, int waiting, long heapBytes) {
         return (long) running + waiting;
     }
 
-    /**
-     * The most tasks of all jobs that the site starts of its own accord. It is only a sixth of the heap,
-     * because a site also follows the jobs that its peers start, and at worst each of four starts other ones.
-     */
+    /** The most tasks of all jobs that the site starts of its own accord. It also follows those that its peers start. */
     public long tasks() {
         return heapBytes / 6 / TASK_BYTES;
     }
 
-    /** The most tasks of a single job. They take a sixth of the heap when they are agreed, and about two thirds before. */
+    /**
+     * The most tasks of a single job, and the most that all jobs in memory weigh together, whoever began them. They take a
+     * sixth of the heap when they are agreed, and about two thirds before.
+     */
     public long tasksOfOneJob() {
         return 4 * tasks();
     }

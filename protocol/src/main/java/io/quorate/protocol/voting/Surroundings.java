@@ -4,4 +4,8 @@ import io.quorate.protocol.core.Context;
 
 /** What all of a site's jobs share. */
 record Surroundings(
-        Context context, Presence presence, Trust trust, History history, Exposure exposure, Jobs.Host host) {}
+        Context context, Presence presence, Trust trust, History history, Exposure exposure, Jobs.Host host) {
+    Surroundings with(Context other) {
+        return new Surroundings(other, presence, trust, history, exposure, host);
+    }
+}

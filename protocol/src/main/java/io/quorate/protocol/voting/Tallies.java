@@ -35,6 +35,14 @@ record Tallies(Stripes stripes, List<Tally> all) {
         of(task).propose(site, stripes.taskInStripe(task), result);
     }
 
+    void count(int task, TaskResult result) {
+        of(task).count(stripes.taskInStripe(task), result);
+    }
+
+    void dropOlderResultsOf(String site, int task) {
+        of(task).dropOlderResultsOf(site, stripes.taskInStripe(task));
+    }
+
     BitSet unagreed() {
         BitSet tasks = new BitSet();
         for (int stripe = 0; stripe < all.size(); stripe++) {

@@ -174,7 +174,15 @@ final class Tally {
         }
     }
 
-    private void count(int task, TaskResult result) {
+    /** The task must be open. */
+    void dropOlderResultsOf(String site, int task) {
+        int before = ballots[task].entriesOf(site);
+        ballots[task].dropOlderResultsOf(site);
+        pendingEntries.remove(site, before - ballots[task].entriesOf(site));
+    }
+
+    /** Like {@link #propose}, but the result is not kept for votes that come later. */
+    void count(int task, TaskResult result) {
         boolean failure = isFailure(result);
         int needed = failure ? Evidence.witnessesFor(result.getFailure(), federation) : federation.witnesses();
         if (result.equals(agreed[task]) || ballot(task).openedBy(result).size() < needed) {

@@ -20,8 +20,9 @@ import java.util.function.ToLongFunction;
  * Carries the genuine votes, the pledges and the plausible reveals of a message into the tally and the journal.
  *
  * <p>Votes cost a liar nothing, so each peer has a budget, over all open jobs, for what is kept on its word alone. When
- * it is used up, the peer is heard only on tasks that are agreed or that this site has voted on. A correct peer that is
- * so far ahead loses only time, because this site asks again for whatever it has not seen agreed.
+ * it is used up, the peer is heard only on tasks that are agreed or that this site has run. There it keeps one pledge and
+ * one vote, which are part of {@linkplain QueueLimits what a task weighs}. A correct peer that is so far ahead loses only
+ * time, because this site asks again for whatever it has not seen agreed.
  */
 final class VoteIntake {
     /** Room for about 200,000 votes that are not agreed yet, which is twice the tasks of the largest job planned for. */
@@ -48,6 +49,7 @@ final class VoteIntake {
     private final VoteLog log;
     private final ToLongFunction<String> pendingElsewhere;
     private final Map<String, Long> keptBytes = new HashMap<>();
+    private final OlderResults older;
 
     /** @param pendingElsewhere the sum of {@link #pendingBytesOf} over the other open jobs */
     VoteIntake(Context context, BoundJob job, Tallies tallies, VoteLog log, ToLongFunction<String> pendingElsewhere) {
@@ -57,6 +59,7 @@ final class VoteIntake {
         this.batches = new VoteBatches(context, job);
         this.tallies = tallies;
         this.log = log;
+        older = new OlderResults(self, tallies);
     }
 
     /** What is kept for the site that no agreement accounts for. */
@@ -94,13 +97,21 @@ final class VoteIntake {
                     && pledge.getDigest().size() == Digests.PLEDGE_BYTES
                     && (hasRoom || isBacked(pledge.getTask()))) {
                 tallies.addPledge(from, pledge);
+                older.added(from, pledge.getTask());
             }
         }
         reveals.forEach((task, result) -> {
-            if (hasRoom || isBacked(task)) {
+            if (hasRoom) {
                 tallies.propose(from, task, result);
+            } else {
+                tallies.count(task, result);
             }
         });
+    }
+
+    /** Call it once the job has acted on a message, or on an entry of its journal. */
+    void compact() {
+        older.drop();
     }
 
     /** The journal has this site's own pledges only. Peers are asked for theirs again. */
@@ -126,6 +137,7 @@ final class VoteIntake {
                     && (hasRoom || isBacked(vote.task()))
                     && counts.test(vote)
                     && tallies.add(vote.task(), new Ballot.Vote(batch.getSigner(), vote.seal(), proof));
+            older.added(batch.getSigner(), vote.task());
         }
         if (news && proof.isPresent()) {
             keptBytes.merge(batch.getSigner(), (long) batch.getSerializedSize() + BATCH_BYTES, Long::sum);

@@ -167,6 +167,11 @@ final class FakeJob {
         return this;
     }
 
+    FakeJob submittedAt(long millis) {
+        request.setSubmittedAtMillis(millis);
+        return this;
+    }
+
     FakeJob withReplicas(int replicas) {
         request.setReplicas(replicas);
         return this;

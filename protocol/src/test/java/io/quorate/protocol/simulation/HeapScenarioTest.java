@@ -23,7 +23,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Neither what clients ask for, nor a loss of all output, fills a site's heap. */
 class HeapScenarioTest {
@@ -74,9 +73,6 @@ class HeapScenarioTest {
 
     /** Each of these jobs may take two thirds of the heap before it is agreed, and a liar's votes see to it that it does. */
     @Test
-    @ExpectedToFail(
-            value = "one liar's word makes a site begin a second job of the target's size, and two do not fit its heap",
-            withExceptions = AssertionError.class)
     void aLiarCannotMakeASiteBeginASecondJobOfTheTargetsSize() {
         scenario = scenarioOf(TARGET_MAPS);
         bind(scenario.stripedJob("first", 6, List.of(667)).taking(HOUR_MILLIS));
@@ -97,12 +93,8 @@ class HeapScenarioTest {
         assertThat(waits(second)).as("the second job still waits").isTrue();
     }
 
-    /** The peers' budgets do not cover tasks that the site has run itself, so the cost of a few shows that of all. */
+    /** A peer is heard on the tasks that the site has run even beyond its budget, so the cost of a few shows that of all. */
     @Test
-    @ExpectedToFail(
-            value =
-                    "a liar's pledges and votes on tasks that no other site has run can fill the heap in a job of 500,000 tasks",
-            withExceptions = AssertionError.class)
     void theLargestJobFitsTheHeapBesideALiarThatFillsEveryBallot() {
         int maps = 2_000;
         scenario = new Scenario(World.Shape.of(1, 50), maps);

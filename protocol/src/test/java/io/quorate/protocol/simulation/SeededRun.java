@@ -60,6 +60,13 @@ final class SeededRun {
         return this;
     }
 
+    /** Sites have memory for one job, and a job that is bound later usually takes it from the one that runs. */
+    SeededRun withLittleMemory() {
+        world.hasLittleMemory = true;
+        world.queueLimits = new QueueLimits(32, 256, 3 << 20);
+        return this;
+    }
+
     /** Most inputs are then large enough for a standby's head start. */
     SeededRun withLargeInput() {
         world.sizeFactor = 250;

@@ -52,6 +52,13 @@ public final class Seeds {
         return new Seeds(seed -> new SeededRun(seed).withDiskReplacements());
     }
 
+    static Seeds withLittleMemory() {
+        return new Seeds(seed -> {
+            SeededRun run = new SeededRun(seed).withLittleMemory();
+            return seed % 4 == 0 ? run.withDiskReplacements() : run;
+        });
+    }
+
     static SeededRun guessingRun(long seed) {
         SeededRun run = new SeededRun(seed).withGuessers();
         return seed % 3 == 0 ? run.withKeptMaps(seed) : run;
@@ -62,6 +69,7 @@ public final class Seeds {
         Seeds seeds = switch (words[0]) {
             case "--full" -> new Seeds(Seeds::fullRun);
             case "--disks" -> replacingDisks();
+            case "--memory" -> withLittleMemory();
             case "--guessing" -> new Seeds(Seeds::guessingRun);
             default -> new Seeds();
         };

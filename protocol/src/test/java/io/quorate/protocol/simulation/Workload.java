@@ -33,7 +33,7 @@ final class Workload {
         if (dice.chance(0.1)) {
             raceForADatasetName();
         }
-        for (int count = dice.anyScale(1, 3), index = 1; index <= count; index++) {
+        for (int count = world.hasLittleMemory ? 3 : dice.anyScale(1, 3), index = 1; index <= count; index++) {
             plan("job-" + index);
         }
     }
@@ -80,7 +80,7 @@ final class Workload {
     }
 
     private void submit(FakeJob job, int atMillis) {
-        jobs.add(job);
+        jobs.add(world.hasLittleMemory ? job.submittedAt(withinMillis - atMillis) : job);
         boolean viaOneSite = dice.chance(0.4);
         world.timeline().note("client", () -> "will submit " + job + " in " + atMillis + " ms");
         world.timeline().after(atMillis, () -> world.client().submit(job, viaOneSite));
@@ -93,6 +93,7 @@ final class Workload {
             partitions.add(dice.between(1, 3));
         }
         int stripes = world.drawsStripes ? dice.pick(List.of(0, 2, 3, 4, 6, 6, 7)) : 0;
+        stripes = world.hasLittleMemory ? 6 : stripes;
         Specification extras = Specification.newBuilder().setStripes(stripes).build();
         FakeJob job = new FakeJob(id, id + "-" + code, dataset, partitions, dataset.splitBytes(), extras)
                 .taking(dice.anyScale(10, Math.min(4_000, withinMillis / 2)))

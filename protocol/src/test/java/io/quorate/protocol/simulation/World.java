@@ -43,6 +43,10 @@ final class World {
     /** Read by each site as it starts. */
     QueueLimits queueLimits = QueueLimits.DEFAULT;
 
+    /** Every seed then has three jobs, of which a site's memory holds one. */
+    boolean hasLittleMemory;
+
+
     /** Read by each site as it starts. With none, every job that has ended rests whenever it can. */
     int recentJobs;
 

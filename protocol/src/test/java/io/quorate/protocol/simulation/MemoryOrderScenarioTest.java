@@ -1,0 +1,125 @@
+package io.quorate.protocol.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.quorate.protocol.core.Timing;
+import io.quorate.protocol.model.Names;
+import io.quorate.protocol.voting.QueueLimits;
+import io.quorate.protocol.wire.Attempt;
+import io.quorate.protocol.wire.Heartbeat;
+import io.quorate.protocol.wire.PeerMessage;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** The sites have memory for one of these jobs, and not for two. */
+class MemoryOrderScenarioTest {
+    private static final QueueLimits LIMITS = new QueueLimits(32, 256, 3 << 20);
+
+    private final Scenario scenario = new Scenario(new World.Shape(4, 1, 2, Timing.DEFAULT, 250), 4, LIMITS);
+
+    @Test
+    void everyPromiseHoldsWhileJobsTakeEachOthersMemory() {
+        assertThat(Seeds.withLittleMemory().run(SeededRun.FIRST_STRIPED_SEED, 150, failure -> true))
+                .as("replay one with `scripts/simulate --memory SEED`")
+                .isEmpty();
+    }
+
+    @Test
+    void jobsThatAreBoundTogetherAreNeverInMemoryTogetherAndAllCommit() {
+        List<FakeJob> jobs = List.of(job("x", 3), job("y", 2), job("z", 1));
+        jobs.forEach(scenario::submit);
+
+        scenario.await(() -> {
+            for (String site : scenario.world.federation().sites()) {
+                assertThat(jobs.stream().filter(job -> runsAt(site, job))).hasSizeLessThan(2);
+            }
+            return jobs.stream().allMatch(scenario::hasEnded);
+        });
+        jobs.forEach(scenario::awaitCommit);
+    }
+
+    @Test
+    void aJobThatWasSubmittedLaterWaitsWhateverItsId() {
+        FakeJob night = bind(job("night", 1));
+        FakeJob later = bind(job("a-later-one", 2));
+
+        scenario.awaitCommit(later);
+
+        assertThat(endOf(night)).isLessThan(endOf(later));
+        assertThat(scenario.explanation("a", night)).doesNotContain("suspends");
+    }
+
+    @Test
+    void aSuspendedJobResumesWithItsVotesAlsoAfterARestart() {
+        FakeJob later = bind(job("later", 2));
+        scenario.await(() -> scenario.view("a", later).getMapsAgreed() > 4);
+        FakeJob earlier = bind(job("earlier", 1));
+        assertThat(runsAt("a", later)).isFalse();
+        scenario.site("a").crash();
+        scenario.site("a").start();
+        scenario.await(scenario.site("a")::isCaughtUp);
+        scenario.pass(500);
+        assertThat(runsAt("a", later)).isFalse();
+
+        scenario.await(() -> runsAt("a", later));
+
+        assertThat(scenario.hasEnded(earlier)).isTrue();
+        assertThat(scenario.view("a", later).getMapsAgreed()).isGreaterThan(4);
+        scenario.awaitCommit(later);
+    }
+
+    @Test
+    void aJobThatIsStalledForEverLeavesItsMemoryToTheNextThoughASiteIsDark() {
+        scenario.site("d").crash();
+        FakeJob stalled = bind(job("stalled", 1).nondeterministicAt(0));
+
+        scenario.run(job("sound", 2));
+
+        scenario.await(() -> !scenario.view("a", stalled).getStallReason().isEmpty());
+    }
+
+    @Test
+    void aLiarCannotHaveARunningJobDeferred() {
+        FakeJob night = bind(job("night", 1));
+        FakeJob later = bind(job("later", 2));
+        scenario.site("d").turnByzantine();
+        Heartbeat.Builder lie = Heartbeat.newBuilder();
+        lie.addDeferralsBuilder().setJobId(night.id()).setAsked(9);
+        lie.addJobsBuilder().setJobId(later.id()).setRunning(true);
+        for (String site : List.of("a", "b", "c")) {
+            scenario.world
+                    .network()
+                    .send(
+                            scenario.site("d"),
+                            site,
+                            PeerMessage.newBuilder().setHeartbeat(lie).build());
+        }
+
+        scenario.await(() -> scenario.hasEnded(night));
+
+        assertThat(scenario.attempts("a")).extracting(Attempt::getJobId).containsOnly(night.id());
+    }
+
+    private FakeJob job(String id, long submittedAtMillis) {
+        return scenario.stripedJob(id, 6, List.of(2)).taking(5_000).submittedAt(submittedAtMillis);
+    }
+
+    private FakeJob bind(FakeJob job) {
+        scenario.submit(job);
+        scenario.await(() -> scenario.world.oracle().knows(scenario.site("a"), Names.JOB + job.id()));
+        scenario.pass(1_000);
+        return job;
+    }
+
+    private boolean runsAt(String site, FakeJob job) {
+        return scenario.site(site)
+                .core()
+                .jobView(job.id(), false)
+                .filter(view -> !view.getEnded() && !view.getAttemptsMap().isEmpty())
+                .isPresent();
+    }
+
+    private long endOf(FakeJob job) {
+        return scenario.world.oracle().boundAtMillis(Names.OUTCOME + job.id());
+    }
+}
