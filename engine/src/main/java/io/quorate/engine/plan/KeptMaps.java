@@ -11,7 +11,6 @@ import io.quorate.protocol.evidence.Limits;
 import io.quorate.protocol.model.Digests;
 import io.quorate.protocol.model.Hasher;
 import io.quorate.protocol.model.Manifests;
-import io.quorate.protocol.wire.Attempt;
 import io.quorate.protocol.wire.Kept;
 import io.quorate.protocol.wire.KeptOutputs;
 import io.quorate.protocol.wire.Manifest;
@@ -54,7 +53,7 @@ public final class KeptMaps {
      * @param attempts one for each of the stripes
      * @param shuffleBytes of its whole shuffle, which stays on the disks as long as any of its outputs is kept
      */
-    record Output(List<Integer> stripes, List<Attempt> attempts, RoundState.Place place, long shuffleBytes) {}
+    record Output(List<Integer> stripes, List<KeptAttempt> attempts, RoundState.Place place, long shuffleBytes) {}
 
     /** The outputs are listed under the digests of their splits. */
     private record Group(KeptOutputs.Builder summary, ListMultimap<ByteString, Output> outputs) {}

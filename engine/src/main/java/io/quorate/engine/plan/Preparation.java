@@ -218,8 +218,12 @@ public final class Preparation {
         ListMultimap<ByteString, KeptMaps.Output> added = ArrayListMultimap.create();
         firstRuns.forEach((map, run) -> {
             RoundState scan = job.reuse().rounds().of(0, stripes.get(0));
+            if (scan.output(map).filter(output -> !output.canBeReported()).isPresent()) {
+                whyMissing = "the job " + Limits.TOO_MANY_COUNTERS;
+            }
             scan.output(map)
                     .filter(output -> output.run() == run
+                            && output.canBeReported()
                             && isHashed(splits.get(map).get(0).file()))
                     .ifPresent(output -> added.put(maps.get(map), job.reuse().toKeep(scan, output)));
         });

@@ -12,7 +12,6 @@ import io.quorate.engine.model.MapBasis;
 import io.quorate.engine.model.ShuffleId;
 import io.quorate.protocol.evidence.Limits;
 import io.quorate.protocol.model.Manifests;
-import io.quorate.protocol.wire.Attempt;
 import io.quorate.protocol.wire.KeepOutputs;
 import io.quorate.protocol.wire.KeptOutputs;
 import io.quorate.protocol.wire.Manifest;
@@ -50,6 +49,7 @@ public final class Reuse {
 
     private final Map<ShuffleId, Long> writtenBytes = new HashMap<>();
     private final Interner<Optional<List<ByteString>>> starts = Interners.newStrongInterner();
+    private final CounterNames counterNames = new CounterNames();
     private final List<Mapped> mapped = new ArrayList<>();
 
     /** By map, the digest of its splits. Empty until the manifest is known. */
@@ -137,12 +137,10 @@ public final class Reuse {
         }
         Optional<KeptMaps.Output> found = find(map, scan.stripes());
         found.ifPresent(output -> {
-            List<Attempt> attempts = scan.stripes().stream()
-                    .map(stripe -> output.attempts().get(output.stripes().indexOf(stripe)).toBuilder()
-                            .setJobId(job.id())
-                            .setTask(map)
-                            .setReused(true)
-                            .build())
+            List<KeptAttempt> attempts = scan.stripes().stream()
+                    .map(stripe -> output.attempts()
+                            .get(output.stripes().indexOf(stripe))
+                            .reusedAs(job.id(), map))
                     .toList();
             inUse.add(output.place().shuffle());
             scan.put(map, new RoundState.Output(attempts, output.place(), unknownSums, 0, Optional.empty()));
@@ -166,7 +164,9 @@ public final class Reuse {
             mapped.add(new Mapped(task, run.id, basis));
         }
         return new RoundState.Output(
-                computed.attempts(),
+                computed.attempts().stream()
+                        .map(each -> KeptAttempt.of(each, counterNames))
+                        .toList(),
                 new RoundState.Place(shuffle, run.id, task, run.machine),
                 computed.fingerprints(),
                 run.inputFingerprint,
@@ -221,11 +221,11 @@ public final class Reuse {
                     continue;
                 }
                 RoundState.Output output = scan.output(map).orElseThrow();
-                if (output.attempts().get(0).getReused()) {
+                if (output.attempts().get(0).withoutCounters().getReused()) {
                     find(map, scan.stripes())
                             .ifPresent(same -> with.apply(job.specification().getStripeStartsList())
                                     .put(maps.get(map), same));
-                } else {
+                } else if (output.canBeReported()) {
                     output.reusableWith().ifPresent(cuts -> with.apply(cuts).put(maps.get(map), toKeep(scan, output)));
                 }
             }

@@ -36,11 +36,19 @@ final class RoundState {
      * @param reusableWith the starts of the stripes, if a later job could use this map's output
      */
     record Output(
-            List<Attempt> attempts,
+            List<KeptAttempt> attempts,
             Place place,
             SegmentSums fingerprints,
             long inputFingerprint,
             Optional<List<ByteString>> reusableWith) {
+        boolean canBeReported() {
+            return attempts.stream().allMatch(KeptAttempt::isWhole);
+        }
+
+        List<Attempt> toReport() {
+            return attempts.stream().map(KeptAttempt::unpack).toList();
+        }
+
         long run() {
             return place.run();
         }
@@ -246,6 +254,7 @@ final class RoundState {
             List<ByteString> digests = outputs.values().stream()
                     .map(output -> output.attempts()
                             .get(stripes.indexOf(stripe))
+                            .withoutCounters()
                             .getResult()
                             .getDigest())
                     .toList();

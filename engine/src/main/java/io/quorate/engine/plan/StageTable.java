@@ -127,11 +127,12 @@ final class StageTable {
         }
         state.takeWaiting(placeable).forEach((task, request) -> {
             Optional<RoundState.Output> good = state.output(task)
-                    .filter(output -> !request.again() && output.inputFingerprint() == inputFingerprint(state, task));
+                    .filter(output -> !request.again() && output.inputFingerprint() == inputFingerprint(state, task))
+                    .filter(RoundState.Output::canBeReported);
             if (good.isPresent()) {
-                reporter.report(state, good.get().attempts(), input, true);
+                reporter.report(state, good.get().toReport(), input, true);
             } else if (round == 0 && reuse.takeKept(state, task, request.again())) {
-                reporter.report(state, state.output(task).orElseThrow().attempts(), input, false);
+                reporter.report(state, state.output(task).orElseThrow().toReport(), input, false);
             } else {
                 alike.computeIfAbsent(request, key -> new ArrayList<>()).add(task);
             }

@@ -19,6 +19,7 @@ import io.quorate.protocol.model.Digests;
 import io.quorate.protocol.model.Hasher;
 import io.quorate.protocol.model.TaskLayout;
 import io.quorate.protocol.wire.Attempt;
+import io.quorate.protocol.wire.Counter;
 import io.quorate.protocol.wire.EngineEvent;
 import io.quorate.protocol.wire.OpenJob;
 import io.quorate.protocol.wire.RunTasks;
@@ -36,6 +37,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.IntFunction;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
@@ -157,6 +159,7 @@ final class FakeSpark {
                     .setDetail(spoiled ? SPOILED : "")
                     .setInput("run " + id)
                     .setResult(TaskResult.newBuilder().setDigest(digestOf(task, wrong)))
+                    .addAllCounters(counters.apply(task))
                     .build();
             lineagesRead.put(attempt.getInput(), reallyRead);
             TaskReport report = new TaskReport.Computed(
@@ -240,6 +243,8 @@ final class FakeSpark {
     final Map<Integer, Integer> spoiling = new HashMap<>();
     /** By task, the successful attempt that was reported last. */
     final Map<Integer, Attempt> latest = new HashMap<>();
+
+    IntFunction<List<Counter>> counters = task -> List.of();
 
     /** Whether the empty task that probes the scheduler is started. */
     boolean startsProbes = true;

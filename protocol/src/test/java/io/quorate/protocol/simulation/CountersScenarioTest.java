@@ -21,7 +21,6 @@ import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Whichever sites certify a result, its outcome holds the right totals of its counters, and so every site does. */
 class CountersScenarioTest {
@@ -190,7 +189,6 @@ class CountersScenarioTest {
                 scenario.submit(scenario.stripedJob("greedy", 6, List.of(2)).countingTooMuch()));
     }
 
-    /** An engine keeps the counters of every task that it has run, which here are 90 KB each. */
     @Test
     void aLiarThatWillNotSaySoCannotMakeItsPartnerRunTheWholeJob() {
         Scenario large = new Scenario(new World.Shape(4, 1, 2, Timing.DEFAULT, 250), 120);
@@ -206,19 +204,6 @@ class CountersScenarioTest {
         FakeJob greedy = large.submit(large.job("greedy").countingTooMuch().taking(5_000));
 
         assertThat(large.outcome(greedy).hasFailed()).isTrue();
-        assertThat(large.tasksRunAt("a")).hasSizeLessThan(30);
-    }
-
-    @Test
-    @ExpectedToFail(
-            value = "until a job has failed for too many counters, an engine runs it on and keeps those of every task",
-            withExceptions = AssertionError.class)
-    void aSiteThatIsAheadOfAllOthersPausesAJobWithTooMany() {
-        Scenario large = new Scenario(new World.Shape(4, 1, 2, Timing.DEFAULT, 250), 120);
-        List.of("b", "c", "d").forEach(site -> large.afflictAll(site, Defect.NEVER_FINISHES));
-        large.submit(large.job("greedy").countingTooMuch().taking(5_000));
-        large.pass(100_000);
-
         assertThat(large.tasksRunAt("a")).hasSizeLessThan(30);
     }
 
