@@ -127,6 +127,6 @@ final class JobQueue {
                                 .addWarnings(
                                         tasksOf(jobId) <= limits.tasks()
                                                 ? "the job waits in the queue until others have ended"
-                                                : "the job waits in the queue, since it has more tasks than this site has memory for; cancel it"));
+                                                : "the job waits in the queue, since it has more tasks than this site has memory for; cancel it, or give every coordinator a larger heap"));
     }
 }

@@ -287,12 +287,18 @@ public final class Jobs {
 
     /** Every statement on the job's result that this site has. Those for a job in the queue are not checked yet. */
     public List<Signed> statementsOn(String jobId) {
-        return find(jobId).map(Job::statements).or(() -> suspended.find(jobId).map(Suspension::getStatementsList)).orElseGet(() -> early.statementsOn(jobId));
+        return find(jobId)
+                .map(Job::statements)
+                .or(() -> suspended.find(jobId).map(Suspension::getStatementsList))
+                .orElseGet(() -> early.statementsOn(jobId));
     }
 
     /** A bit for each stripe whose last task this site has voted on, or knows to be agreed. */
     public long stripesVotedToTheEnd(String jobId) {
-        return find(jobId).map(Job::stripesVotedToTheEnd).or(() -> suspended.find(jobId).map(Suspension::getVotedStripes)).orElse(0L);
+        return find(jobId)
+                .map(Job::stripesVotedToTheEnd)
+                .or(() -> suspended.find(jobId).map(Suspension::getVotedStripes))
+                .orElse(0L);
     }
 
     /** The site has signed for these parts and lost them. False if the job has not begun here. */

@@ -109,6 +109,21 @@ class HeapScenarioTest {
                 .isLessThan(QueueLimits.DEFAULT.heapBytes());
     }
 
+    /** Only a few hundred open tasks keep a peer's older results, so on the others the newest must do. */
+    @Test
+    void aSiteThatWasWrongOnAThousandTasksIsHeardOnceItIsMended() {
+        scenario = new Scenario(World.Shape.of(1, 50), 1_000);
+        scenario.site("d").crash();
+        List.of("b", "c").forEach(site -> scenario.afflictAll(site, Machine.Defect.FLIPS_BITS));
+        FakeJob job = bind(scenario.job("night"));
+        scenario.awaitAttempts("b", 2_000);
+        scenario.awaitAttempts("c", 2_000);
+
+        scenario.engine("b").machines().forEach(Machine::repair);
+
+        scenario.awaitCommit(job);
+    }
+
     private void pledgeAndVoteOnEveryMap(FakeJob job, int lie) {
         VotingMessage.Builder message = VotingMessage.newBuilder().setJobId(job.id());
         VoteBatch.Builder votes = VoteBatch.newBuilder().setJobKey(Digests.jobKey(job.id(), job.specificationDigest()));

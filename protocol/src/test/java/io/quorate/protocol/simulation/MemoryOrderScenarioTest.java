@@ -63,7 +63,7 @@ class MemoryOrderScenarioTest {
 
         scenario.await(() -> runsAt("a", later));
 
-        assertThat(scenario.hasEnded(earlier)).isTrue();
+        assertThat(scenario.view("a", earlier).getEnded()).isTrue();
         assertThat(scenario.view("a", later).getMapsAgreed()).isGreaterThan(4);
         scenario.awaitCommit(later);
     }

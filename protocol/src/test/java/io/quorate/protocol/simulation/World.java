@@ -46,7 +46,6 @@ final class World {
     /** Every seed then has three jobs, of which a site's memory holds one. */
     boolean hasLittleMemory;
 
-
     /** Read by each site as it starts. With none, every job that has ended rests whenever it can. */
     int recentJobs;
 
