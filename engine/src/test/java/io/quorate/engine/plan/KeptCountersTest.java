@@ -3,13 +3,21 @@ package io.quorate.engine.plan;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.base.Strings;
+import com.google.common.collect.Sets;
 import io.quorate.protocol.wire.Attempt;
 import io.quorate.protocol.wire.Counter;
+import java.util.Collection;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
-import org.apache.spark.util.SizeEstimator;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.platform.commons.support.HierarchyTraversalMode;
+import org.junit.platform.commons.support.ModifierSupport;
+import org.junit.platform.commons.support.ReflectionSupport;
 
 /** An engine runs a job until it is closed, however far ahead of all other sites it is. Counters must not fill its heap. */
 class KeptCountersTest {
@@ -62,7 +70,41 @@ class KeptCountersTest {
     private static long bytesOfPlanner(int maps, IntFunction<List<Counter>> counters) {
         FakeSpark spark = new FakeSpark();
         run(spark, maps, counters);
-        return SizeEstimator.estimate(spark.planner);
+        return bytesOf(spark.planner, Sets.newIdentityHashSet());
+    }
+
+    /** Roughly, and the same on every run. The JDK's own fields are closed, so its classes are measured from outside. */
+    private static long bytesOf(Object object, Set<Object> seen) {
+        if (object == null || !seen.add(object)) {
+            return 0;
+        }
+        if (object instanceof String text) {
+            return 40 + text.length();
+        } else if (object instanceof byte[] bytes) {
+            return 16 + bytes.length;
+        }
+        return 16
+                + referencesOf(object)
+                        .mapToLong(next -> 4 + bytesOf(next, seen))
+                        .sum();
+    }
+
+    private static Stream<?> referencesOf(Object object) {
+        if (object instanceof Collection<?> collection) {
+            return collection.stream();
+        } else if (object instanceof Map<?, ?> map) {
+            return Stream.concat(map.keySet().stream(), map.values().stream());
+        } else if (object instanceof Optional<?> optional) {
+            return optional.stream();
+        }
+        return ReflectionSupport.streamFields(
+                        object.getClass(),
+                        field -> ModifierSupport.isNotStatic(field)
+                                && !field.getType().isPrimitive()
+                                && field.trySetAccessible(),
+                        HierarchyTraversalMode.TOP_DOWN)
+                .map(field ->
+                        ReflectionSupport.tryToReadFieldValue(field, object).getOrThrow(IllegalStateException::new));
     }
 
     private static void run(FakeSpark spark, int maps, IntFunction<List<Counter>> counters) {
