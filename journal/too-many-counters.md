@@ -26,6 +26,4 @@ engine kept the counters of every task. Now a site that finds too many says that
 ## What it costs
 
 A job with more than about 5,000 short names fails, or 850 in each of six stripes, or 80 in each of 64. Hadoop allows a job 120.
-The engine still keeps each task's counters beside its output, at about 80 bytes and the name for each: 1.3 GB for 90,000 maps with 120 names of 40 characters,
-and at most 87 KB a task with ASCII names. It also runs a job on until that has failed, so an engine that is far ahead of all others can fill its heap
-(`aSiteThatIsAheadOfAllOthersPausesAJobWithTooMany`, which is expected to fail).
+The engine still kept each task's counters, which [was mended later](counters-in-the-engine.md).

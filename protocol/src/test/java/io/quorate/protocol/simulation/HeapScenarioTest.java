@@ -23,6 +23,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Neither what clients ask for, nor a loss of all output, fills a site's heap. */
 class HeapScenarioTest {
@@ -184,6 +185,23 @@ class HeapScenarioTest {
 
         assertThat(victim().core().decidedNames(Names.DATASET)).hasSize(8);
         assertThat(offer(scenario.job("late")).toString()).contains("Refused", "larger heap");
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "every name stays in memory for good, so in the end a site refuses all new ones",
+            withExceptions = AssertionError.class)
+    void datasetsThatWereRemovedLeaveRoomForNewOnes() {
+        scenario.world.queueLimits = new QueueLimits(32, 256, 256 << 10);
+        scenario.world.nodes().forEach(this::restart);
+        for (int number = 0; number < 20; number++) {
+            FakeDataset dataset = FakeDataset.of("night-" + number, "payments-" + number, 2);
+            scenario.world.client().adopt(dataset, scenario.world.federation().sites());
+            scenario.pass(1_000);
+            assertThat(victim().core().decidedNames(Names.DATASET)).contains(Names.DATASET + dataset.name());
+            scenario.world.client().remove(dataset);
+            scenario.pass(60_000);
+        }
     }
 
     /** Every site restores what it can meanwhile, and the slow engines keep that from ending. */
