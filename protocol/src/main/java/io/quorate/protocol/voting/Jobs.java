@@ -335,22 +335,20 @@ public final class Jobs {
     public void advance(long nowMillis, boolean engineAttached) {
         late.advance(nowMillis);
         suspended.advance();
-        followOrder(nowMillis);
-        if (!queue.ids().isEmpty()) {
-            List<Job> placed = jobsWithAPlace();
-            queue.takeDue(
-                            limits.running() - placed.size(),
-                            roomForTasks(placed),
-                            id -> order.isAdmitted(id) && suspended.isSynced(id))
-                    .forEach(due -> start(due, nowMillis));
-        }
+        open.keySet().stream().filter(id -> !order.isAdmitted(id)).toList().forEach(id -> suspend(id, nowMillis));
+        followQueue(nowMillis);
         open.values().forEach(job -> job.advance(nowMillis, engineAttached));
     }
 
-    private void followOrder(long nowMillis) {
-        boolean couldAnotherRun = order.isAnyKeptOut() && obstacleToEveryJob().isEmpty();
-        open.forEach((id, job) -> order.watch(id, couldAnotherRun && job.isStalled(), job.patienceMillis(), nowMillis));
-        open.keySet().stream().filter(id -> !order.isAdmitted(id)).toList().forEach(id -> suspend(id, nowMillis));
+    private void followQueue(long nowMillis) {
+        List<Job> placed = queue.ids().isEmpty() ? List.copyOf(open.values()) : jobsWithAPlace();
+        List<JobQueue.Waiting> due = queue.takeDue(
+                limits.running() - placed.size(),
+                roomForTasks(placed),
+                id -> order.isAdmitted(id) && suspended.isSynced(id));
+        open.forEach((id, job) ->
+                order.watch(id, order.isAnyKeptOut() && !placed.contains(job), job.patienceMillis(), nowMillis));
+        due.forEach(each -> start(each, nowMillis));
     }
 
     /** A stalled job may stay so for ever, and gives up its place, unless the next would stall for the same reason. */
