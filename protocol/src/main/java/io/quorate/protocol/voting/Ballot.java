@@ -6,9 +6,9 @@ import io.quorate.protocol.wire.Signed;
 import io.quorate.protocol.wire.TaskResult;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.SortedMap;
 import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -24,7 +24,10 @@ final class Ballot {
     private final BoundJob job;
     private final int task;
     private final List<Vote> votes = new ArrayList<>(2);
-    private final SortedMap<String, TaskResult> candidates = new TreeMap<>();
+
+    /** Immutable, since a map of one entry then takes a quarter of the memory. */
+    private Map<String, TaskResult> candidates = Map.of();
+
     private Pledges pledges = new Pledges();
 
     /** The sites that have cast more votes than are kept. */
@@ -42,13 +45,17 @@ final class Ballot {
         }
         List<Vote> earlier = votesOf(vote.site());
         if (earlier.size() == MAX_VOTES_PER_SITE) {
-            votes.remove(earlier.get(0));
-            overflowed = ImmutableSet.<String>builder()
-                    .addAll(overflowed)
-                    .add(vote.site())
-                    .build();
+            drop(earlier.get(0));
         }
         return votes.add(vote);
+    }
+
+    private void drop(Vote vote) {
+        votes.remove(vote);
+        overflowed = ImmutableSet.<String>builder()
+                .addAll(overflowed)
+                .add(vote.site())
+                .build();
     }
 
     private boolean has(String site, ByteString seal) {
@@ -63,6 +70,16 @@ final class Ballot {
     /** Oldest first. */
     List<Vote> votesOf(String site) {
         return votes.stream().filter(vote -> vote.site().equals(site)).toList();
+    }
+
+    /** Leaves the site its newest vote and its newest pledge. */
+    void dropOlderResultsOf(String site) {
+        allButLast(votesOf(site)).forEach(this::drop);
+        pledges.all().removeAll(allButLast(pledges.of(site)));
+    }
+
+    private static <T> List<T> allButLast(List<T> list) {
+        return list.subList(0, Math.max(0, list.size() - 1));
     }
 
     Pledges pledges() {
@@ -153,14 +170,16 @@ final class Ballot {
 
     /** A reveal can arrive before the votes behind it, so each site's latest is kept. */
     void propose(String site, TaskResult result) {
-        candidates.put(site, result);
+        Map<String, TaskResult> next = new TreeMap<>(candidates);
+        next.put(site, result);
+        candidates = Map.copyOf(next);
     }
 
     List<TaskResult> candidates() {
-        return List.copyOf(candidates.values());
+        return List.copyOf(new TreeMap<>(candidates).values());
     }
 
     void dropCandidates() {
-        candidates.clear();
+        candidates = Map.of();
     }
 }

@@ -8,6 +8,7 @@ import io.quorate.protocol.core.Timing;
 import io.quorate.protocol.model.Digests;
 import io.quorate.protocol.model.Names;
 import io.quorate.protocol.site.SiteCore;
+import io.quorate.protocol.voting.Confirmation;
 import io.quorate.protocol.voting.Pledge;
 import io.quorate.protocol.voting.QueueLimits;
 import io.quorate.protocol.wire.Announcements;
@@ -75,9 +76,6 @@ class HeapScenarioTest {
 
     /** Each of these jobs may take two thirds of the heap before it is agreed, and a liar's votes see to it that it does. */
     @Test
-    @ExpectedToFail(
-            value = "one liar's word makes a site begin a second job of the target's size, and two do not fit its heap",
-            withExceptions = AssertionError.class)
     void aLiarCannotMakeASiteBeginASecondJobOfTheTargetsSize() {
         scenario = scenarioOf(TARGET_MAPS);
         bind(scenario.stripedJob("first", 6, List.of(667)).taking(HOUR_MILLIS));
@@ -98,12 +96,8 @@ class HeapScenarioTest {
         assertThat(waits(second)).as("the second job still waits").isTrue();
     }
 
-    /** The peers' budgets do not cover tasks that the site has run itself, so the cost of a few shows that of all. */
+    /** A peer is heard on the tasks that the site has run even beyond its budget, so the cost of a few shows that of all. */
     @Test
-    @ExpectedToFail(
-            value =
-                    "a liar's pledges and votes on tasks that no other site has run can fill the heap in a job of 500,000 tasks",
-            withExceptions = AssertionError.class)
     void theLargestJobFitsTheHeapBesideALiarThatFillsEveryBallot() {
         int maps = 2_000;
         scenario = new Scenario(World.Shape.of(1, 50), maps);
@@ -118,6 +112,21 @@ class HeapScenarioTest {
                 .isLessThan(QueueLimits.DEFAULT.heapBytes());
     }
 
+    /** Only a few hundred open tasks keep a peer's older results, so on the others the newest must do. */
+    @Test
+    void aSiteThatWasWrongOnAThousandTasksIsHeardOnceItIsMended() {
+        scenario = new Scenario(World.Shape.of(1, 50), 1_000);
+        scenario.site("d").crash();
+        List.of("b", "c").forEach(site -> scenario.afflictAll(site, Machine.Defect.FLIPS_BITS));
+        FakeJob job = bind(scenario.job("night"));
+        scenario.awaitAttempts("b", 2_000);
+        scenario.awaitAttempts("c", 2_000);
+
+        scenario.engine("b").machines().forEach(Machine::repair);
+
+        scenario.awaitCommit(job);
+    }
+
     private void pledgeAndVoteOnEveryMap(FakeJob job, int lie) {
         VotingMessage.Builder message = VotingMessage.newBuilder().setJobId(job.id());
         VoteBatch.Builder votes = VoteBatch.newBuilder().setJobKey(Digests.jobKey(job.id(), job.specificationDigest()));
@@ -129,7 +138,10 @@ class HeapScenarioTest {
             votes.addTasks(task);
             seals.add(seal);
         }
-        message.setPledges(Pledge.pack(pledges));
+        message.setPledges(Pledge.pack(pledges))
+                .setConfirmations(Confirmation.pack(pledges.stream()
+                        .map(pledge -> new Confirmation(pledge.task(), lie, 0))
+                        .toList()));
         message.addBatches(scenario.world
                 .keys()
                 .sign("b", votes.setSeals(ByteString.copyFrom(seals)).build()));
@@ -179,6 +191,23 @@ class HeapScenarioTest {
 
         assertThat(victim().core().decidedNames(Names.DATASET)).hasSize(8);
         assertThat(offer(scenario.job("late")).toString()).contains("Refused", "larger heap");
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "every name stays in memory for good, so in the end a site refuses all new ones",
+            withExceptions = AssertionError.class)
+    void datasetsThatWereRemovedLeaveRoomForNewOnes() {
+        scenario.world.queueLimits = new QueueLimits(32, 256, 256 << 10);
+        scenario.world.nodes().forEach(this::restart);
+        for (int number = 0; number < 20; number++) {
+            FakeDataset dataset = FakeDataset.of("night-" + number, "payments-" + number, 2);
+            scenario.world.client().adopt(dataset, scenario.world.federation().sites());
+            scenario.pass(1_000);
+            assertThat(victim().core().decidedNames(Names.DATASET)).contains(Names.DATASET + dataset.name());
+            scenario.world.client().remove(dataset);
+            scenario.pass(60_000);
+        }
     }
 
     /** Every site restores what it can meanwhile, and the slow engines keep that from ending. */
