@@ -28,9 +28,12 @@ final class Pledges {
         private Own own;
 
         private long sent;
-        private long expected;
-        private long received;
         private boolean isReceived;
+
+        /** The peer's confirmation or the one that is expected of it, whichever was known first. */
+        private long firstTag;
+
+        private boolean isEqual;
 
         private Comparison(String peer, int pair) {
             this.peer = peer;
@@ -45,8 +48,13 @@ final class Pledges {
             return own != null && isReceived;
         }
 
-        private boolean isEqual() {
-            return isDecided() && expected == received;
+        /** Called once with each of the two. */
+        private void add(long tag) {
+            if (isDecided()) {
+                isEqual = tag == firstTag;
+            } else {
+                firstTag = tag;
+            }
         }
     }
 
@@ -130,23 +138,27 @@ final class Pledges {
         Comparison comparison = find(other.site(), pair).orElseGet(() -> start(other.site(), pair));
         comparison.own = own;
         comparison.sent = sent;
-        comparison.expected = expected;
+        comparison.add(expected);
     }
 
-    /** False unless it is the peer's first confirmation for the pair. Of those that come early, the newest few are kept. */
+    /**
+     * False unless it is the peer's first confirmation for the pair, and may be of use. Of those that come before their
+     * pledges only the newest is kept.
+     */
     boolean confirmed(String peer, Confirmation confirmation) {
-        Comparison comparison = find(peer, confirmation.pair()).orElseGet(() -> start(peer, confirmation.pair()));
+        Optional<Comparison> begun = find(peer, confirmation.pair());
+        if (begun.isEmpty()) {
+            if (!own().isEmpty() && own().stream().allMatch(own -> hasUsedItsTries(peer, own.result()))) {
+                return false;
+            }
+            comparisons.removeIf(each -> each.peer.equals(peer) && each.own == null && !holds(peer, each.pair));
+        }
+        Comparison comparison = begun.orElseGet(() -> start(peer, confirmation.pair()));
         if (comparison.isReceived) {
             return false;
         }
         comparison.isReceived = true;
-        comparison.received = confirmation.tag();
-        List<Comparison> early = comparisons.stream()
-                .filter(each -> each.peer.equals(peer) && each.own == null)
-                .toList();
-        if (early.size() > Ballot.MAX_VOTES_PER_SITE) {
-            comparisons.remove(early.get(0));
-        }
+        comparison.add(confirmation.tag());
         return true;
     }
 
@@ -191,7 +203,7 @@ final class Pledges {
     /** Whether the site is known to have pledged the result. */
     boolean matches(String site, TaskResult result) {
         return own(result).filter(own -> own.site().equals(site)).isPresent()
-                || comparisons.stream().anyMatch(each -> each.peer.equals(site) && each.isEqual() && each.isOf(result));
+                || comparisons.stream().anyMatch(each -> each.peer.equals(site) && each.isEqual && each.isOf(result));
     }
 
     /** Whether the site is known to have pledged another result. One that has used its tries has had several. */
@@ -202,6 +214,6 @@ final class Pledges {
                 || hasUsedItsTries(site, result)
                 || comparisons.stream()
                         .anyMatch(each ->
-                                each.peer.equals(site) && each.isDecided() && each.isEqual() != each.isOf(result));
+                                each.peer.equals(site) && each.isDecided() && each.isEqual != each.isOf(result));
     }
 }

@@ -25,6 +25,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Neither what clients ask for, nor a loss of all output, fills a site's heap. */
@@ -97,15 +99,22 @@ class HeapScenarioTest {
     }
 
     /** A peer is heard on the tasks that the site has run even beyond its budget, so the cost of a few shows that of all. */
-    @Test
-    void theLargestJobFitsTheHeapBesideALiarThatFillsEveryBallot() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void theLargestJobFitsTheHeapBesideALiarThatFillsEveryBallot(boolean awaitsThePledges) {
         int maps = 2_000;
         scenario = new Scenario(World.Shape.of(1, 50), maps);
         List.of("b", "c", "d").forEach(site -> scenario.afflictAll(site, Machine.Defect.NEVER_FINISHES));
         scenario.site("b").turnByzantine();
         long before = victim().bytesInMemory();
         FakeJob job = bind(scenario.job("night").taking(2_000));
-        IntStream.range(0, 4).forEach(lie -> pledgeAndVoteOnEveryMap(job, lie));
+        if (awaitsThePledges) {
+            scenario.awaitAttempts("a", maps);
+        }
+        for (int lie = 0; lie < 6; lie++) {
+            pledgeAndVoteOnEveryMap(job, lie);
+            scenario.pass(500);
+        }
         scenario.awaitAttempts("a", maps);
 
         assertThat((victim().bytesInMemory() - before) / maps * QueueLimits.DEFAULT.tasksOfOneJob())
