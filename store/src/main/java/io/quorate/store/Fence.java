@@ -52,19 +52,39 @@ record Fence(Path base) {
 
     @VisibleForTesting
     Opened open(Path file, Set<OpenOption> options) throws IOException {
-        return inFolderOf(check(file), false, (folder, name) -> {
-            BasicFileAttributes found = folder.attributes(name);
-            // Opening a named pipe waits for its writer.
-            if (!found.isRegularFile()) {
-                throw new FileNotFoundException(file + " is not a file");
-            }
-            return new Opened(folder.file(name, options), found.fileKey());
-        });
+        Path real = check(file);
+        return Opener.USUAL.open(
+                file,
+                () -> inFolderOf(real, false, (folder, name) -> {
+                    BasicFileAttributes found = folder.attributes(name);
+                    if (!found.isRegularFile()) {
+                        throw new FileNotFoundException(file + " is not a file");
+                    }
+                    return new Opened(folder.file(name, options), found.fileKey());
+                }),
+                () -> refusePipe(real));
     }
 
-    long lengthBytes(Path file) throws IOException {
-        return inFolderOf(
-                check(file), false, (folder, name) -> folder.attributes(name).size());
+    private void refusePipe(Path file) throws IOException {
+        boolean isPipe;
+        try {
+            isPipe = inFolderOf(file, false, OpenFolder::releaseReadersIfPipe);
+        } catch (IOException movedOrSlow) {
+            // The open itself may still succeed.
+            return;
+        }
+        if (isPipe) {
+            throw new FileNotFoundException(file + " is not a file");
+        }
+    }
+
+    BasicFileAttributes attributes(Path file) throws IOException {
+        return inFolderOf(check(file), false, OpenFolder::attributes);
+    }
+
+    OpenFolder openFolder(Path folder) throws IOException {
+        Path real = check(folder);
+        return real.equals(withoutLinks(base)) ? OpenFolder.at(real) : inFolderOf(real, false, OpenFolder::folder);
     }
 
     FileChannel create(Path file) throws IOException {
@@ -151,7 +171,7 @@ record Fence(Path base) {
     }
 
     /** An open folder's errors give only the last name. */
-    private static FileSystemException withWholePath(FileSystemException e, Path file) {
+    static FileSystemException withWholePath(FileSystemException e, Path file) {
         FileSystemException whole;
         if (e instanceof NoSuchFileException) {
             whole = new NoSuchFileException(file.toString());
