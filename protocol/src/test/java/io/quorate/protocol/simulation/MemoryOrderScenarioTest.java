@@ -8,7 +8,10 @@ import io.quorate.protocol.voting.QueueLimits;
 import io.quorate.protocol.wire.Attempt;
 import io.quorate.protocol.wire.Heartbeat;
 import io.quorate.protocol.wire.PeerMessage;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalInt;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** The sites have memory for one of these jobs, and not for two. */
@@ -98,6 +101,45 @@ class MemoryOrderScenarioTest {
         scenario.await(() -> scenario.hasEnded(night));
 
         assertThat(scenario.attempts("a")).extracting(Attempt::getJobId).containsOnly(night.id());
+    }
+
+    /** Its sites then say that they cannot compute, which must not pass for a reason that would stall every job. */
+    @Test
+    void aJobThatCanNeverFitTheScratchDisksLeavesItsMemoryToTheNext() {
+        limitScratchTo(60);
+        FakeJob tooLarge =
+                bind(scenario.stripedJob("too-large", 6, List.of(24, 2)).submittedAt(1));
+
+        scenario.run(job("sound", 2));
+
+        assertThat(scenario.hasEnded(tooLarge)).isFalse();
+        scenario.world.nodes().forEach(node -> node.engine().scratchOutputs = OptionalInt.empty());
+        scenario.awaitCommit(tooLarge);
+    }
+
+    @Test
+    void jobsThatTakeTurnsOnTheScratchDisksAllCommitThoughOneIsSuspendedMeanwhile() {
+        limitScratchTo(20);
+        List<FakeJob> jobs = new ArrayList<>(List.of(job("later", 2)));
+        IntStream.range(0, 4)
+                .forEach(index -> jobs.add(scenario.job("small-" + index).submittedAt(3)));
+        jobs.forEach(scenario::submit);
+        scenario.await(() -> scenario.hasEnded(jobs.get(0))
+                || jobs.stream()
+                        .anyMatch(job -> runsAt("a", job)
+                                && scenario.explanation("a", job).contains("scratch disks are full")));
+
+        jobs.add(bind(job("earlier", 1)));
+
+        assertThat(scenario.explanation("a", jobs.get(0))).contains("suspends");
+        jobs.forEach(scenario::awaitCommit);
+    }
+
+    private void limitScratchTo(int outputs) {
+        for (Node node : scenario.world.nodes()) {
+            node.engine().scratchOutputs = OptionalInt.of(outputs);
+            node.engine().sharesFairly = true;
+        }
     }
 
     private FakeJob job(String id, long submittedAtMillis) {
