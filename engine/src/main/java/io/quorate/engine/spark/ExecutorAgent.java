@@ -94,6 +94,10 @@ final class ExecutorAgent implements ExecutorPlugin {
 
     @Override
     public void init(PluginContext driver, Map<String, String> unused) {
+        // The embedded executor has the driver's block manager.
+        if (!driver.executorID().equals("driver")) {
+            SparkPorts.guardBlocks();
+        }
         threads.execute(() -> {
             try {
                 live(driver);
@@ -139,7 +143,7 @@ final class ExecutorAgent implements ExecutorPlugin {
                 services.stoppedRuns().set(reply.stoppedRuns());
                 served.deleteIfUnused(reply.driverStatus(), threads);
                 if (reply.probe()) {
-                    threads.execute(() -> probes.add(probe(services)));
+                    threads.execute(() -> probes.add(welcome.keyProbe().before(() -> probe(services))));
                 }
                 if (reply.admitted() && SERVICES.complete(services)) {
                     threads.execute(() -> warmUp(taskRunner, machine, welcome.warmUpJobs()));
@@ -226,6 +230,9 @@ final class ExecutorAgent implements ExecutorPlugin {
                 Splitter.onPattern("[,:]").splitToStream(disks).map(Path::of).toList();
         List<Path> own = folders.claimUnclaimed(roots);
         List<Path> orphans = ExecutorFolders.orphansBeside(own);
+        // With the shuffle service, finished maps outlive their executor: none of four ran again after a kill. The time
+        // that this saves was not measured. It is off since the provider must run the service, and no probe tests it.
+        // Turn it on with dynamic allocation, or where executors are often killed. See journal/shuffle-service.md.
         if (driver.conf().getBoolean("spark.shuffle.service.enabled", false)) {
             served = new ServedFolders(orphans);
         } else {

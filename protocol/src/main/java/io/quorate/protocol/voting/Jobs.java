@@ -49,6 +49,7 @@ public final class Jobs {
     private final JobQueue queue;
     private final QueueLimits limits;
     private final LateJobs late;
+    private final ScratchTurns scratch = new ScratchTurns();
     private final JobOrder order;
     private final SuspendedJobs suspended;
 
@@ -164,6 +165,7 @@ public final class Jobs {
         job.note("Site " + context.self() + " suspends the job: it is stalled or was submitted later than another, and"
                 + " there is no memory for both. Its intermediate data will be computed again.");
         suspended.add(id, job);
+        scratch.ended(id);
         queue.add(begun.remove(id));
         context.outbox().command(EngineCommand.newBuilder().setCloseJob(id).build());
     }
@@ -213,6 +215,7 @@ public final class Jobs {
         owed.remove(bound.id());
         specificationBytes.remove(bound.id());
         late.ended(bound.id());
+        scratch.ended(bound.id());
         job.ifPresent(ended -> ended.keepOutputs(outcome.hasCommitted(), binding));
         context.outbox().erase(VoteLog.prefixOf(bound.id()));
         context.outbox()
@@ -320,6 +323,11 @@ public final class Jobs {
         suspended.advance();
         open.keySet().stream().filter(id -> !order.isAdmitted(id)).toList().forEach(id -> suspend(id, nowMillis));
         followQueue(nowMillis);
+        if (engineAttached) {
+            boolean isOtherWorkDue =
+                    !queue.ids().isEmpty() || !site.host().recomputingJobs().isEmpty();
+            scratch.advance(open.values(), isOtherWorkDue, nowMillis);
+        }
         open.values().forEach(job -> job.advance(nowMillis, engineAttached));
     }
 
