@@ -446,6 +446,10 @@ final class Stripe {
         return job.stripe();
     }
 
+    Recovery recovery() {
+        return recovery;
+    }
+
     Standby standby() {
         return standby;
     }
