@@ -59,7 +59,8 @@ class FaultFreeScenarioTest {
 
     @Test
     @ExpectedToFail(
-            value = "with four replicas, tasks that write almost nothing cost a little more than the floor of 1 KB each",
+            value =
+                    "with four replicas, tasks that write almost nothing cost a little more than the floor of 1 KB each",
             withExceptions = AssertionError.class)
     void trafficKeepsToTheBoundWithEverySiteAsAReplicaOfSlowerTasks() {
         Scenario large = new Scenario(World.Shape.of(1, 2), 2_000);
