@@ -79,9 +79,9 @@ class KeptCountersTest {
             return 0;
         }
         if (object instanceof String text) {
-            return 40 + text.length();
+            return 40L + text.length();
         } else if (object instanceof byte[] bytes) {
-            return 16 + bytes.length;
+            return 16L + bytes.length;
         }
         return 16
                 + referencesOf(object)
