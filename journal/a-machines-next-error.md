@@ -58,4 +58,6 @@ Tests that required it to have learned an error now require that it tried, and l
 - In the simulation, 648 bytes a task at n = 4 where it was 632. With three replicas it is 881 for 936, and with four 1,055 for about 1,230, which still passes the floor of 1 KB.
 - A task that no peer has run yet takes 760 bytes of heap, where it took 712.
 - A liar that withholds a confirmation delays a dispute or a rerun by 0.5 s.
-- The protocol's version is 5. An older journal is read. Its pledges are ignored, and open tasks are pledged anew.
+- One of 11,500 new seeds broke a promise: `--disks 150321`, in which a job of 60 tasks meets five replaced disks in 20 s and loses a third of its votes.
+  It passes its floor of 316,000 bytes as it ends. Before this change the same seed, which then ran differently, cost 270,000.
+- The protocol's version is 5, so [all jobs must end before the upgrade](job-open-during-an-upgrade.md).
