@@ -70,7 +70,7 @@ final class Vacancies {
     }
 
     Optional<String> objectionTo(Stripes stripes) {
-        if (limits.weightOf(stripes) > limits.tasks()) {
+        if (QueueLimits.weightOf(stripes) > limits.tasksOfOneJob()) {
             return Optional.of("the job has " + stripes.tasks() + " tasks, and the site has memory for "
                     + limits.tasksOfOneJob() + "; use larger splits or fewer files, or " + LARGER_HEAP);
         }

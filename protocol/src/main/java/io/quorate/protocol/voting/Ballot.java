@@ -1,17 +1,17 @@
 package io.quorate.protocol.voting;
 
+import com.google.common.collect.ImmutableSet;
 import com.google.protobuf.ByteString;
-import io.quorate.protocol.model.Digests;
 import io.quorate.protocol.wire.Signed;
 import io.quorate.protocol.wire.TaskResult;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
-import java.util.SortedMap;
+import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.stream.Stream;
 
 /** The votes and pledges on one task, and the results that someone has said might open them. */
 final class Ballot {
@@ -24,8 +24,14 @@ final class Ballot {
     private final BoundJob job;
     private final int task;
     private final List<Vote> votes = new ArrayList<>(2);
-    private final SortedMap<String, TaskResult> candidates = new TreeMap<>();
+
+    /** Immutable, since a map of one entry then takes a quarter of the memory. */
+    private Map<String, TaskResult> candidates = Map.of();
+
     private Pledges pledges = new Pledges();
+
+    /** The sites that have cast more votes than are kept. */
+    private Set<String> overflowed = ImmutableSet.of();
 
     Ballot(BoundJob job, int task) {
         this.job = job;
@@ -39,9 +45,17 @@ final class Ballot {
         }
         List<Vote> earlier = votesOf(vote.site());
         if (earlier.size() == MAX_VOTES_PER_SITE) {
-            votes.remove(earlier.get(0));
+            drop(earlier.get(0));
         }
         return votes.add(vote);
+    }
+
+    private void drop(Vote vote) {
+        votes.remove(vote);
+        overflowed = ImmutableSet.<String>builder()
+                .addAll(overflowed)
+                .add(vote.site())
+                .build();
     }
 
     private boolean has(String site, ByteString seal) {
@@ -56,6 +70,16 @@ final class Ballot {
     /** Oldest first. */
     List<Vote> votesOf(String site) {
         return votes.stream().filter(vote -> vote.site().equals(site)).toList();
+    }
+
+    /** Leaves the site its newest vote and its newest pledge. */
+    void dropOlderResultsOf(String site) {
+        allButLast(votesOf(site)).forEach(this::drop);
+        pledges.all().removeAll(allButLast(pledges.of(site)));
+    }
+
+    private static <T> List<T> allButLast(List<T> list) {
+        return list.subList(0, Math.max(0, list.size() - 1));
     }
 
     Pledges pledges() {
@@ -82,11 +106,11 @@ final class Ballot {
         return sites;
     }
 
-    /** The sites whose result this site can compare with its own: they have voted, or opened a pledge. */
+    /** The sites whose result this site can compare with its own: they have voted, or confirmed a key. */
     SortedSet<String> comparable() {
         SortedSet<String> sites = new TreeSet<>();
         votes.forEach(vote -> sites.add(vote.site()));
-        pledges.all().stream().filter(Pledges.Entry::isOpened).forEach(pledge -> sites.add(pledge.site()));
+        sites.addAll(pledges.compared());
         return sites;
     }
 
@@ -95,38 +119,21 @@ final class Ballot {
         return Math.max(votesOf(site).size(), pledges.of(site).size());
     }
 
-    /** The site's seals and pledges. */
-    List<ByteString> digestsOf(String site) {
-        return Stream.concat(
-                        votesOf(site).stream().map(Vote::seal),
-                        pledges.of(site).stream().map(Pledges.Entry::digest))
-                .toList();
+    /** Whether the site is known to have voted for this result, or pledged it. */
+    boolean matches(String site, TaskResult result) {
+        return pledges.matches(site, result) || has(site, job.seal(site, task, result));
     }
 
-    /** Those of the site's seals and opened pledges that are for this result. */
-    List<ByteString> matchesOf(String site, TaskResult result) {
-        return compare(site, result, true);
+    /** The same, but not by one of many votes: each is a guess, and a liar could send one for every bit. */
+    boolean matchesWithinItsTries(String site, TaskResult result) {
+        return overflowed.contains(site) ? pledges.matches(site, result) : matches(site, result);
     }
 
-    /** Whether the site has a seal or an opened pledge that is not for this result. */
+    /** Whether the site is known to have voted for another result, or pledged one. */
     boolean contradicts(String site, TaskResult result) {
-        return !compare(site, result, false).isEmpty();
-    }
-
-    private List<ByteString> compare(String site, TaskResult result, boolean equal) {
-        ByteString seal = job.seal(site, task, result);
-        List<ByteString> found = new ArrayList<>(2);
-        for (Vote vote : votes) {
-            if (vote.site().equals(site) && vote.seal().equals(seal) == equal) {
-                found.add(vote.seal());
-            }
-        }
-        for (Pledges.Entry pledge : pledges.of(site)) {
-            if (pledge.isOpened() && pledge.digest().equals(Digests.pledge(pledge.nonce(), seal)) == equal) {
-                found.add(pledge.digest());
-            }
-        }
-        return found;
+        return overflowed.contains(site)
+                || pledges.contradicts(site, result)
+                || votesOf(site).stream().anyMatch(vote -> !vote.seal().equals(job.seal(site, task, result)));
     }
 
     /** At most one vote of each site, since a site has one seal for a result and no vote is kept twice. */
@@ -147,30 +154,32 @@ final class Ballot {
         return supporters;
     }
 
-    /** The sites that voted or opened a pledge for this result. */
+    /** The sites that are known to have had this result. */
     SortedSet<String> holdersOf(TaskResult result) {
         SortedSet<String> holders = comparable();
-        holders.removeAll(against(result));
+        holders.removeIf(site -> !matches(site, result));
         return holders;
     }
 
-    /** The sites that voted or opened a pledge, but never for this result. */
+    /** The sites that are known to have had another result, and never this one. */
     SortedSet<String> against(TaskResult result) {
         SortedSet<String> against = comparable();
-        against.removeIf(site -> !matchesOf(site, result).isEmpty());
+        against.removeIf(site -> matches(site, result) || !contradicts(site, result));
         return against;
     }
 
     /** A reveal can arrive before the votes behind it, so each site's latest is kept. */
     void propose(String site, TaskResult result) {
-        candidates.put(site, result);
+        Map<String, TaskResult> next = new TreeMap<>(candidates);
+        next.put(site, result);
+        candidates = Map.copyOf(next);
     }
 
     List<TaskResult> candidates() {
-        return List.copyOf(candidates.values());
+        return List.copyOf(new TreeMap<>(candidates).values());
     }
 
     void dropCandidates() {
-        candidates.clear();
+        candidates = Map.of();
     }
 }

@@ -44,7 +44,7 @@ final class Job {
             Announcer announcer,
             EngineCommands engine,
             List<Claims> claims,
-            SharedScans scans) {}
+            Pledger.Quota quota) {}
 
     private static final long LEAST_BYTES_TO_LEAVE_OUTPUTS = 256 << 20;
 
@@ -61,6 +61,7 @@ final class Job {
     private final List<Stripe> stripes = new ArrayList<>();
     private final List<Claims> claims = new ArrayList<>();
     private final Takeovers takeovers;
+    private final Pledger.Quota quota = new Pledger.Quota();
     private boolean hasBlobs;
     private boolean hasOutcome;
 
@@ -95,7 +96,7 @@ final class Job {
         intake = new VoteIntake(context, job, tallies, log, pendingElsewhere);
         exchange = new Exchange(context, job, clock, tallies, announcer);
         engine = new EngineCommands(open, context.outbox());
-        Shared shared = new Shared(clock, log, announcer, engine, claims, new SharedScans(numbers));
+        Shared shared = new Shared(clock, log, announcer, engine, claims, quota);
         for (BoundJob each : bound) {
             stripes.add(new Stripe(
                     site, each, tallies.all().get(each.stripe()), VoteLog.ofStripe(record, each.stripe()), shared));
@@ -109,10 +110,8 @@ final class Job {
         Map<Integer, Committed> certificates = new HashMap<>();
         for (VotingMessage entry : entries) {
             intake.fromJournal(entry);
-            entry.getDisclosuresList()
-                    .forEach(each ->
-                            stripes.get(numbers.stripeOf(each.getTask())).recall(each));
             tallies.all().forEach(Tally::compact);
+            intake.compact();
             if (entry.hasCertificate()) {
                 certificates.put(entry.getStripe(), entry.getCertificate());
             }
@@ -138,11 +137,13 @@ final class Job {
         }
         exchange.received(from, message);
         intake.fromPeer(from, message);
+        exchange.takeConfirmations(from, message);
         stripes.forEach(Stripe::followTally);
         message.getDisputedList().stream()
                 .filter(numbers::contains)
                 .forEach(task -> stripes.get(numbers.stripeOf(task)).onDispute(from, numbers.taskInStripe(task)));
         stripe(message.getStripe()).ifPresent(stripe -> stripe.onStatements(from, message));
+        intake.compact();
     }
 
     void onProgress(String from, JobProgress claim) {
@@ -265,6 +266,7 @@ final class Job {
     void advance(long nowMillis, boolean engineAttached) {
         clock.advanceTo(nowMillis);
         stripes.forEach(Stripe::advance);
+        quota.renew();
         takeovers.advance();
         stripes.forEach(Stripe::followTakeover);
         boolean mayAsk = engineAttached && stripes.stream().anyMatch(Stripe::wantsAnything) && hasWhatTasksRead();
@@ -332,6 +334,11 @@ final class Job {
     /** Whether no stripe can move. A job with one stripe that is stuck keeps its place until the others are certified. */
     boolean isStalled() {
         return unfinished().stream().allMatch(stripe -> stripe.stallReason().isPresent());
+    }
+
+    /** How long the job may stand still before it is worth giving up what the engine has computed. */
+    long patienceMillis() {
+        return clock.allowanceMillis();
     }
 
     /** When all are certified, only the register can hold the job up, and each of them can tell why. */

@@ -33,7 +33,7 @@ final class Tally {
     sealed interface Change {}
 
     /**
-     * The site has pledged, opened a pledge, or voted.
+     * The site has pledged, confirmed a key, or voted.
      *
      * @param isAnother it has had another result before
      */
@@ -147,11 +147,17 @@ final class Tally {
         return true;
     }
 
-    void disclose(int task, Pledges.Disclosure disclosure) {
-        if (agreed[task] == null) {
-            ballots[task] = ballot(task);
-            ballots[task].pledges().disclose(disclosure);
+    /** False unless it is new. It is kept only beside a pledge, so that no ballot is kept for its sake. */
+    boolean addConfirmation(int task, String peer, Confirmation confirmation) {
+        Ballot ballot = ballot(task);
+        Pledges pledges = ballot.pledges();
+        if (agreed[task] != null
+                || (pledges.own().isEmpty() && pledges.of(peer).isEmpty())
+                || !pledges.confirmed(peer, confirmation)) {
+            return false;
         }
+        changes.add(new Voted(peer, task, ballot.resultsOf(peer) > 1));
+        return true;
     }
 
     /** Tries a result that this site computed, or that a peer revealed, against the votes. */
@@ -174,7 +180,15 @@ final class Tally {
         }
     }
 
-    private void count(int task, TaskResult result) {
+    /** The task must be open. */
+    void dropOlderResultsOf(String site, int task) {
+        int before = ballots[task].entriesOf(site);
+        ballots[task].dropOlderResultsOf(site);
+        pendingEntries.remove(site, before - ballots[task].entriesOf(site));
+    }
+
+    /** Like {@link #propose}, but the result is not kept for votes that come later. */
+    void count(int task, TaskResult result) {
         boolean failure = isFailure(result);
         int needed = failure ? Evidence.witnessesFor(result.getFailure(), federation) : federation.witnesses();
         if (result.equals(agreed[task]) || ballot(task).openedBy(result).size() < needed) {
