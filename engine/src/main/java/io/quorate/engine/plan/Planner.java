@@ -37,6 +37,7 @@ public final class Planner {
     private final ExecutorRegistry executors = new ExecutorRegistry();
     private final MachineHealth health = new MachineHealth();
     private final SchedulerHealth scheduler = new SchedulerHealth();
+    private final WorkingJobs working = new WorkingJobs();
     private final Map<String, JobStages> jobs = new LinkedHashMap<>();
     private final Map<String, Preparation> preparations = new LinkedHashMap<>();
     private final PlannerEffects effects = new PlannerEffects();
@@ -198,6 +199,7 @@ public final class Planner {
         }
         if (beat.progressed()) {
             health.progressed(machine.executor());
+            working.progressed();
         }
         if (health.isJudged(machine)) {
             executors.add(machine);
@@ -257,6 +259,7 @@ public final class Planner {
 
     /** Tells a coordinator that has just connected how the machines are. */
     public void connected() {
+        working.connected();
         announcedProblems = Map.of();
         announceProblems();
         announceMachines();
@@ -311,6 +314,7 @@ public final class Planner {
             workArrived();
         }
         scheduler.tick(hasStage || hashing);
+        working.tick(this::jobsWithWork).ifPresent(effects.events()::add);
         demand.ifPresent(each -> each.tick(executors, needsAnotherMachine()));
         announceChanges();
         announceKept(false);
@@ -320,6 +324,13 @@ public final class Planner {
         preparations.values().forEach(preparation -> preparation.tick(contended));
         stoppedRuns = jobs.values().stream()
                 .flatMap(job -> job.stoppedRuns().stream())
+                .toList();
+    }
+
+    private List<String> jobsWithWork() {
+        return jobs.values().stream()
+                .filter(job -> !job.job().preparing() && job.hasUnfinishedStage())
+                .map(job -> job.job().id())
                 .toList();
     }
 

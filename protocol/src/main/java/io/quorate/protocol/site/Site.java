@@ -93,6 +93,7 @@ public final class Site implements SiteCore {
             trust.machinesAlive(List.of());
             trust.allocation(List.of(), "");
             trust.machineProblems(Map.of());
+            jobs.engineWorksOn(List.of());
         } else if (event instanceof Event.EngineAttached) {
             engineAbsence = Optional.empty();
             if (started) {
@@ -131,6 +132,8 @@ public final class Site implements SiteCore {
                     event.getMachines().getReleasedList(), event.getMachines().getShortage());
         } else if (event.hasMachineProblems()) {
             trust.machineProblems(event.getMachineProblems().getByNameMap());
+        } else if (event.hasWorking()) {
+            jobs.engineWorksOn(event.getWorking().getIdsList());
         } else if (event.hasSurveyed()) {
             custody.surveyed(event.getSurveyed(), clock.millis());
         }

@@ -18,6 +18,7 @@ final class Claims {
     private final Jobs.Host host;
     private JobProgress announced = JobProgress.getDefaultInstance();
     private boolean hasRunLastRound;
+    private boolean engineWorks;
     private int attempts;
     private int reusedMaps;
 
@@ -50,6 +51,15 @@ final class Claims {
         }
     }
 
+    void engineWorks(boolean works) {
+        engineWorks = works;
+    }
+
+    /** Trying a stuck task again does not count. */
+    private boolean isWorking() {
+        return engineWorks && allStripes.stream().anyMatch(each -> each.recovery.awaitsEngine());
+    }
+
     void roundAnswered() {
         hasRunLastRound |= recovery.hasRunLastRound();
     }
@@ -66,6 +76,7 @@ final class Claims {
                 .setRedoing(recovery.isRedoing())
                 .addAllInsistsOn(recovery.insistsOn())
                 .setHasRun(standby.isRunning() && hasRun())
+                .setWorking(isWorking())
                 .build();
         standby.lineup().claimed(self, progress, clock.millis());
         return progress;

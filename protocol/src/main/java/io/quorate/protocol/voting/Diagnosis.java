@@ -91,7 +91,7 @@ final class Diagnosis {
                                     + " numbers, clocks and identity hashes in it. If it has none, every site has bad machines; it is retried meanwhile")
                             .formatted(job.describe(nondeterministicTask().getAsInt())));
         }
-        return progress.millisWithoutProgress() > clock.allowanceMillisAt(0)
+        return !progress.hasEnded() && progress.millisWithoutProgress() > clock.allowanceMillisAt(0)
                 ? disagreement().or(this::missingVotes)
                 : Optional.empty();
     }

@@ -60,6 +60,7 @@ final class Job {
     private final List<Stripe> stripes = new ArrayList<>();
     private final List<Claims> claims = new ArrayList<>();
     private final Takeovers takeovers;
+    private final Standstill standstill;
     private boolean hasBlobs;
     private boolean hasOutcome;
 
@@ -94,8 +95,9 @@ final class Job {
                     site, each, tallies.all().get(each.stripe()), VoteLog.ofStripe(record, each.stripe()), shared));
         }
         replay(log.readEntries(journal), record);
-        takeovers =
-                new Takeovers(site, clock, stripes.stream().map(Stripe::standby).toList(), otherJobsAt);
+        List<Standby> standbys = stripes.stream().map(Stripe::standby).toList();
+        takeovers = new Takeovers(site, clock, standbys, otherJobsAt);
+        standstill = new Standstill(context.federation(), clock, standbys, tallies.all());
     }
 
     private void replay(Collection<VotingMessage> entries, JobRecord record) {
@@ -204,6 +206,7 @@ final class Job {
         clock.advanceTo(nowMillis);
         stripes.forEach(Stripe::advance);
         takeovers.advance();
+        standstill.advance();
         stripes.forEach(Stripe::followTakeover);
         boolean mayAsk = engineAttached && stripes.stream().anyMatch(Stripe::wantsAnything) && hasWhatTasksRead();
         stripes.forEach(stripe -> stripe.act(mayAsk));
@@ -218,6 +221,7 @@ final class Job {
         if (!hasOutcome) {
             outcome().ifPresent(outcome -> {
                 hasOutcome = true;
+                standstill.outcomeOffered();
                 site.host()
                         .offerOutcome(outcome.setName(Names.OUTCOME + job.id()).build());
             });
@@ -267,7 +271,8 @@ final class Job {
 
     /** Whether no stripe can move. A job with one stripe that is stuck keeps its place until the others are certified. */
     boolean isStalled() {
-        return unfinished().stream().allMatch(stripe -> stripe.stallReason().isPresent());
+        return standstill.reason().isPresent()
+                || unfinished().stream().allMatch(stripe -> stripe.stallReason().isPresent());
     }
 
     /** When all are certified, only the register can hold the job up, and each of them can tell why. */
@@ -316,6 +321,7 @@ final class Job {
         unfinished().stream()
                 .flatMap(stripe -> stripe.stallReason().stream())
                 .findFirst()
+                .or(standstill::reason)
                 .ifPresent(view::setStallReason);
         return view.build();
     }

@@ -51,6 +51,8 @@ public final class Jobs {
     /** Of the jobs that are bound and have no outcome, by ID. */
     private final Map<String, Long> specificationBytes = new HashMap<>();
 
+    private Set<String> working = Set.of();
+
     /** What running jobs need from the rest of the site: its files, and the register. */
     public interface Host {
         /** Whether all are in the store. If not, they are fetched meanwhile. */
@@ -241,6 +243,11 @@ public final class Jobs {
         find(mended.getJobId()).ifPresent(job -> job.onMended(mended));
     }
 
+    /** The engine has work of these jobs, and its tasks advance. */
+    public void engineWorksOn(List<String> jobIds) {
+        working = Set.copyOf(jobIds);
+    }
+
     public void inputRepaired(String jobId) {
         find(jobId).ifPresent(Job::inputRepaired);
     }
@@ -290,6 +297,7 @@ public final class Jobs {
             queue.takeDue(limits.running() - placed.size(), roomForTasks(placed))
                     .forEach(due -> start(due.stripes(), due.open(), nowMillis));
         }
+        open.forEach((id, job) -> job.claims().get(0).engineWorks(working.contains(id)));
         open.values().forEach(job -> job.advance(nowMillis, engineAttached));
     }
 

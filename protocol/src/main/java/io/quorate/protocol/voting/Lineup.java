@@ -71,6 +71,10 @@ final class Lineup {
         return job.active().stream().anyMatch(this::isAbsent);
     }
 
+    boolean isSilent(String site) {
+        return presence.isSilent(site);
+    }
+
     boolean isAbsent(String site) {
         return absence(site).isPresent();
     }

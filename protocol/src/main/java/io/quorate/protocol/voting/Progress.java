@@ -14,6 +14,7 @@ final class Progress {
     private final Map<String, BitSet> tasksBySite = new HashMap<>();
     private final Map<String, Integer> counts = new HashMap<>();
     private long movedAtMillis;
+    private long votedAtMillis;
     private boolean hasEnded;
 
     Progress(BoundJob job, JobClock clock, Tally tally) {
@@ -28,6 +29,7 @@ final class Progress {
         boolean isNew = !tasks.get(task);
         counts.merge(site, isNew ? 1 : 0, Integer::sum);
         tasks.set(task);
+        votedAtMillis = isNew ? clock.millis() : votedAtMillis;
         return isNew;
     }
 
@@ -70,6 +72,15 @@ final class Progress {
         TaskLayout layout = job.layout();
         int votes = votesOf(site);
         return votes < layout.tasks() && votes > layout.first(layout.roundOf(votes));
+    }
+
+    long movedAtMillis() {
+        return movedAtMillis;
+    }
+
+    /** When a site last voted on a task for the first time, even on one that was agreed long ago. */
+    long votedAtMillis() {
+        return votedAtMillis;
     }
 
     long millisWithoutProgress() {

@@ -366,6 +366,11 @@ final class Recovery {
         return isRedoing() && engine.isAnsweredBelow(layout.end(layout.roundOf(redone.nextSetBit(0))), redone);
     }
 
+    /** Whether the engine owes an answer for a task that is not stuck. */
+    boolean awaitsEngine() {
+        return !engine.isAnsweredBelow(layout.tasks(), stuck);
+    }
+
     boolean isRedoing() {
         return !redone.isEmpty();
     }

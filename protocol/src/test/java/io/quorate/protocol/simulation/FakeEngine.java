@@ -12,6 +12,7 @@ import io.quorate.protocol.wire.DamagedInput;
 import io.quorate.protocol.wire.EngineCommand;
 import io.quorate.protocol.wire.EngineEvent;
 import io.quorate.protocol.wire.FailureKind;
+import io.quorate.protocol.wire.JobIds;
 import io.quorate.protocol.wire.KeepOutputs;
 import io.quorate.protocol.wire.Machines;
 import io.quorate.protocol.wire.Mended;
@@ -36,6 +37,7 @@ import java.util.function.ToLongBiFunction;
 final class FakeEngine {
     private static final long COLLUDED_ERROR = 666;
     private static final long WAVERED_ERROR = 7;
+    private static final long LOOK_AT_WORK_MILLIS = 30_000;
 
     private final World world;
     private final Node node;
@@ -44,6 +46,10 @@ final class FakeEngine {
     private final List<Attempt> computed = new ArrayList<>();
     private final List<Attempt> reportedErrors = new ArrayList<>();
     private Set<String> quarantined = Set.of();
+    /** The running tasks that do not hang. */
+    private int advancing;
+
+    private boolean looksAtWork;
 
     /** The maps whose outputs are kept from before the job, each with its error, which is 0 if it is right. */
     final Map<Integer, Long> kept = new HashMap<>();
@@ -349,6 +355,8 @@ final class FakeEngine {
         if (hangs) {
             return;
         }
+        advancing++;
+        lookAtWorkLater();
         int life = machine.life;
         int stripes = open.job.stripes().count();
         double share =
@@ -358,6 +366,7 @@ final class FakeEngine {
                 * (100 + world.dice().between(0, jitterPercent))
                 / 10_000;
         world.timeline().after(millis, () -> {
+            advancing--;
             tasks.forEach(open.running::clear);
             if (machine.life != life) {
                 tasks.forEach(open.waiting::set);
@@ -369,6 +378,25 @@ final class FakeEngine {
             }
             startTasks();
         });
+    }
+
+    private void lookAtWorkLater() {
+        if (!looksAtWork) {
+            looksAtWork = true;
+            world.timeline().after(LOOK_AT_WORK_MILLIS, this::announceWork);
+        }
+    }
+
+    private void announceWork() {
+        looksAtWork = false;
+        JobIds.Builder working = JobIds.newBuilder();
+        if (advancing > 0) {
+            lookAtWorkLater();
+            jobs.values().stream()
+                    .filter(open -> !open.running.isEmpty() || !open.waiting.isEmpty())
+                    .forEach(open -> working.addIds(open.id));
+        }
+        node.fromEngine(EngineEvent.newBuilder().setWorking(working).build());
     }
 
     private void finish(OpenedJob open, Attempt.Builder attempt, Machine machine, Defect defect, long inputError) {

@@ -13,7 +13,6 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class StallScenarioTest {
     private static final long TEN_MINUTES_MILLIS = 600_000;
@@ -89,9 +88,6 @@ class StallScenarioTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "a task that has no vote at all starts no standby, and is never given as a reason",
-            withExceptions = AssertionError.class)
     void withTwoSitesThatHangOnOneTaskTheJobEndsOrSaysWhyNot() {
         Stream.of("a", "b")
                 .forEach(site -> Setting.afflict(scenario, site, Defect.NEVER_FINISHES, task -> task == FIRST_FINAL));
