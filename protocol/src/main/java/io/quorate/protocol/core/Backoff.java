@@ -9,11 +9,17 @@ public final class Backoff {
     private final long capMillis;
     private long nextMillis;
     private long dueAtMillis = Long.MIN_VALUE;
+    private long firedAtMillis = Long.MIN_VALUE;
 
     public Backoff(long firstMillis, long capMillis) {
         this.firstMillis = firstMillis;
         this.capMillis = Math.max(firstMillis, capMillis);
         this.nextMillis = firstMillis;
+    }
+
+    /** Its waits double for ever, so all that it ever allows is a few dozen repeats. */
+    public static Backoff withoutCap(long firstMillis) {
+        return new Backoff(firstMillis, Long.MAX_VALUE / 4);
     }
 
     public long nextMillis() {
@@ -43,6 +49,19 @@ public final class Backoff {
         return due;
     }
 
+    /**
+     * Like {@link #fire(long)}, but the cap holds only just after news. Without any the waits go on doubling, so a repeat
+     * that changes nothing costs a bounded sum. The caller must count as news whatever could make a repeat succeed.
+     */
+    public boolean fire(long nowMillis, long newsAtMillis) {
+        boolean isTooSoon = firedAtMillis > newsAtMillis && nowMillis - firedAtMillis < firedAtMillis - newsAtMillis;
+        if (isTooSoon || !fire(nowMillis)) {
+            return false;
+        }
+        firedAtMillis = nowMillis;
+        return true;
+    }
+
     public long dueAtMillis() {
         return dueAtMillis;
     }
@@ -50,6 +69,7 @@ public final class Backoff {
     /** Makes it due at that time, with the shortest wait after it. */
     public void restartAt(long atMillis) {
         dueAtMillis = atMillis;
+        firedAtMillis = Long.MIN_VALUE;
         nextMillis = firstMillis;
     }
 

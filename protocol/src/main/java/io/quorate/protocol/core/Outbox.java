@@ -5,9 +5,12 @@ import io.quorate.protocol.wire.EngineCommand;
 import io.quorate.protocol.wire.PeerMessage;
 import io.quorate.protocol.wire.StoreCommand;
 import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.Map;
 
 /** Collects the {@link Effects} of all of a site's state machines until the shell takes them. */
 public final class Outbox {
+    private final Map<String, Integer> checksums = new HashMap<>();
     private Effects pending = none();
     private long turn;
 
@@ -21,6 +24,12 @@ public final class Outbox {
 
     public void send(String to, PeerMessage message) {
         pending.messages().add(new Effects.Envelope(to, message));
+        checksums.merge(to, Checksums.of(message), Integer::sum);
+    }
+
+    /** Of all messages to the peer since this site started. */
+    public int checksumOfSent(String to) {
+        return checksums.getOrDefault(to, 0);
     }
 
     public void command(EngineCommand command) {

@@ -48,6 +48,7 @@ final class Consensus {
     private int firstSupportedRound;
     private boolean isInDoubt;
     private long proposalDeadlineMillis = NEVER;
+    private long enteredAtMillis = NEVER;
     private long stepDeadlineMillis = NEVER;
     private long roundDeadlineMillis = NEVER;
 
@@ -130,6 +131,7 @@ final class Consensus {
     /** If the site is there already, it takes only a proof that it lacks. */
     void enter(Round later) {
         if (later.number() > round.number()) {
+            enteredAtMillis = NEVER;
             proposalDeadlineMillis = NEVER;
             stepDeadlineMillis = NEVER;
             roundDeadlineMillis = NEVER;
@@ -178,10 +180,15 @@ final class Consensus {
                                 .build()));
     }
 
-    /** Applies the rules until one of them signs a vote, or none applies. */
-    Optional<Vote> nextVote(long nowMillis) {
+    /**
+     * Applies the rules until one of them signs a vote, or none applies.
+     *
+     * @param newsAtMillis when something last changed that may let a round succeed
+     */
+    Optional<Vote> nextVote(long nowMillis, long newsAtMillis) {
         do {
             learnPolkas();
+            enteredAtMillis = Math.min(enteredAtMillis, nowMillis);
             proposalDeadlineMillis = Math.min(proposalDeadlineMillis, nowMillis + timeoutMillis());
             if (!hasPassed(Vote.Step.PREVOTE)) {
                 Optional<ByteString> prevote = choosePrevote(nowMillis);
@@ -195,7 +202,7 @@ final class Consensus {
                     return precommit.map(digest -> sign(Vote.Step.PRECOMMIT, digest));
                 }
             }
-        } while (decision().isEmpty() && maybeLeaveRound(nowMillis));
+        } while (decision().isEmpty() && !isResting(nowMillis, newsAtMillis) && maybeLeaveRound(nowMillis));
         return Optional.empty();
     }
 
@@ -262,6 +269,16 @@ final class Consensus {
      */
     private boolean isRemembered(Polka polka) {
         return polka.round() > 0 || polka.prevotes().stream().noneMatch(site.disk()::isVoid);
+    }
+
+    /**
+     * Once every proposer has had a turn since the last news, each round lasts twice as long as the one before, so a name that
+     * cannot be decided costs a bounded sum. A site with news goes on at once, and its vote wakes the others.
+     */
+    private boolean isResting(long nowMillis, long newsAtMillis) {
+        long inVainMillis = enteredAtMillis - newsAtMillis - site.federation().size() * MAX_TIMEOUT_MILLIS;
+        return nowMillis - enteredAtMillis < inVainMillis
+                && votes.countPassed(round.number() + 1, Vote.Step.PREVOTE) == 0;
     }
 
     private boolean maybeLeaveRound(long nowMillis) {

@@ -1,5 +1,6 @@
 package io.quorate.protocol.register;
 
+import com.google.protobuf.ByteString;
 import io.quorate.protocol.core.Backoff;
 import io.quorate.protocol.core.Recovered;
 import io.quorate.protocol.wire.Decision;
@@ -23,7 +24,7 @@ import java.util.stream.Stream;
  * value, a polka or f+1 sites' votes, none of which liars can make up. It keeps that proof: see {@link OpenNames}.
  */
 final class Instance {
-    /** An instance that is stuck then costs each link one small message in this time. */
+    /** The longest wait for a repeat after news. Without news the waits go on doubling. */
     static final long MAX_REPEAT_MILLIS = 30_000;
 
     /** A value this small is sent unasked to whoever may have to propose it, to save a round trip. */
@@ -36,6 +37,10 @@ final class Instance {
     private final InstanceJournal journal;
     private Backoff repeat;
     private Optional<Doubt> doubt = Optional.empty();
+    private Optional<ByteString> candidate = Optional.empty();
+    private long newsAtMillis;
+    private long votedAtMillis;
+    private boolean hasNews = true;
     private boolean isOpen;
     private boolean hasNewOffer;
 
@@ -89,7 +94,13 @@ final class Instance {
         }
     }
 
+    /** Something has changed that may let the name be decided, so its repeats and rounds come at their usual pace again. */
+    void hasten() {
+        hasNews = true;
+    }
+
     void doubt(Doubt fresh) {
+        hasten();
         doubt = Optional.of(fresh);
         consensus.setInDoubt(true);
         consensus.enter(fresh.horizon());
@@ -172,6 +183,8 @@ final class Instance {
         consensus.values.judge(nowMillis, mayKnowMore);
         consensus.learnPolkas();
         consensus.keepWitnesses();
+        hasNews |= !mayVote;
+        noticeNews(nowMillis);
         if (!isOpen
                 && (consensus.values.candidate().isPresent()
                         || consensus.round().isWitnessed())) {
@@ -187,9 +200,18 @@ final class Instance {
             if (isOpen) {
                 journal.save(consensus);
             }
-            puller.pull(nowMillis);
+            puller.pull(nowMillis, Math.max(newsAtMillis, votedAtMillis));
         }
         return decision;
+    }
+
+    private void noticeNews(long nowMillis) {
+        Optional<ByteString> current = consensus.values.candidate().map(Value::digest);
+        if (hasNews || !current.equals(candidate)) {
+            newsAtMillis = nowMillis;
+        }
+        hasNews = false;
+        candidate = current;
     }
 
     /** Sends this site's standing, with the value unless the peer holds it or would not get it. */
@@ -227,16 +249,16 @@ final class Instance {
     }
 
     private void vote(long nowMillis) {
-        for (Optional<Vote> vote = consensus.nextVote(nowMillis);
+        for (Optional<Vote> vote = consensus.nextVote(nowMillis, newsAtMillis);
                 vote.isPresent();
-                vote = consensus.nextVote(nowMillis)) {
+                vote = consensus.nextVote(nowMillis, newsAtMillis)) {
             boolean isProposal = vote.get().step() == Vote.Step.PREVOTE
                     && consensus.proposer().equals(site.self());
             Optional<Value> proposed = isProposal ? consensus.find(vote.get().digest()) : Optional.empty();
             broadcast(peer -> proposed.or(() -> offerFor(peer)));
             postponeRepeat(nowMillis);
         }
-        boolean isDue = repeat.fire(nowMillis);
+        boolean isDue = repeat.fire(nowMillis, Math.max(newsAtMillis, votedAtMillis));
         if (isDue || hasNewOffer) {
             broadcast(this::offerFor);
         }
@@ -259,6 +281,7 @@ final class Instance {
     }
 
     private void postponeRepeat(long nowMillis) {
+        votedAtMillis = nowMillis;
         repeatAt(nowMillis + consensus.timeoutMillis() / 2);
     }
 
@@ -275,6 +298,7 @@ final class Instance {
                 .isPresent()) {
             doubt = Optional.empty();
             consensus.setInDoubt(false);
+            hasten();
         }
     }
 

@@ -24,7 +24,7 @@ final class Instances {
     /** A correct peer repeats itself, so a rumour that is pushed out is only put off. */
     private static final int MAX_RUMOURS_PER_PEER = 128;
 
-    /** Four of the longest waits between a peer's repeats. */
+    /** Four of the longest waits between a peer's repeats, while a client asks for the name. */
     private static final long RUMOUR_LIFE_MILLIS = 120_000;
 
     private static final long MAX_UNPROVEN_BYTES_PER_PEER = 8L * Limits.MAX_PROPOSAL_BYTES;
@@ -103,6 +103,7 @@ final class Instances {
     void offer(String name, Value value, long nowMillis) {
         Instance instance = obtain(name);
         instance.offer(value);
+        instance.hasten();
         advance(instance, nowMillis);
     }
 
@@ -136,7 +137,13 @@ final class Instances {
 
     /** For a peer that was silent, and need not wait for the next repeat. */
     void repeatTo(String peer) {
+        hasten();
         openAfter("").filter(unused -> mayVote).forEach(instance -> instance.sendTo(peer, Optional.empty()));
+    }
+
+    /** Something has changed that may let the open names be decided. */
+    void hasten() {
+        openAfter("").forEach(Instance::hasten);
     }
 
     void tick(long nowMillis) {

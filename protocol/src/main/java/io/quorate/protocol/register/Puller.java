@@ -51,7 +51,7 @@ final class Puller {
                         .isPresent();
     }
 
-    void pull(long nowMillis) {
+    void pull(long nowMillis, long newsAtMillis) {
         sources.forEach((peer, source) -> {
             Optional<ByteString> wanted = needed(peer, source)
                     .filter(digest ->
@@ -70,8 +70,12 @@ final class Puller {
                 .filter(entry -> entry.getValue().wanted.isPresent())
                 .filter(entry -> !mayArriveUnasked(entry.getKey())
                         || nowMillis >= entry.getValue().wantedSinceMillis + PATIENCE_MILLIS)
-                .min(Comparator.comparingLong(entry -> entry.getValue().backoff.dueAtMillis()))
-                .filter(entry -> entry.getValue().backoff.fire(nowMillis))
+                .sorted(Comparator.comparingLong(
+                        entry -> entry.getValue().backoff.dueAtMillis()))
+                .filter(entry -> entry.getValue()
+                        .backoff
+                        .fire(nowMillis, Math.max(newsAtMillis, entry.getValue().wantedSinceMillis)))
+                .findFirst()
                 .ifPresent(entry -> {
                     Want.Builder want = Want.newBuilder()
                             .setName(name)

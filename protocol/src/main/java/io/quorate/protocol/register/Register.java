@@ -157,6 +157,11 @@ public final class Register {
         finishStep();
     }
 
+    /** Messages were lost, so a repeat may help. */
+    public void repeatSoon() {
+        instances.hasten();
+    }
+
     /** Until this is true the site counts among the f. Once true, it stays so. */
     public boolean isCaughtUp() {
         return isCaughtUp;

@@ -65,7 +65,7 @@ public final class Site implements SiteCore {
         Wiring wiring = new Wiring();
         clock = new SteadyClock(nowMillis);
         presence = new Presence(context, nowMillis);
-        heartbeats = new Heartbeats(context, presence, nowMillis);
+        heartbeats = new Heartbeats(context, presence, this::onLoss, nowMillis);
         trust = new Trust(context, journal);
         register = new Register(context, wiring, journal, nowMillis);
         custody = new Custody(context, wiring, recentJobs, journal, nowMillis);
@@ -110,8 +110,9 @@ public final class Site implements SiteCore {
         if (!MessageLimits.allow(message)) {
             return;
         }
+        heartbeats.received(from, message);
         switch (message.getKindCase()) {
-            case HEARTBEAT -> jobs.onHeartbeat(from, message.getHeartbeat());
+            case HEARTBEAT -> heartbeats.onHeartbeat(from, message.getHeartbeat(), jobs);
             case VOTING -> jobs.onMessage(from, message.getVoting(), clock.millis());
             case REGISTER -> register.onMessage(from, message.getRegister(), clock.millis());
             case CUSTODY -> custody.onMessage(from, message.getCustody(), clock.millis());
@@ -155,6 +156,12 @@ public final class Site implements SiteCore {
         custody.tick(clock.millis());
         heartbeats.advance(clock.millis(), this::impediment, jobs);
         return context.outbox().take();
+    }
+
+    /** What is repeated ever more rarely is repeated soon once messages to the peer or from it were lost. */
+    private void onLoss(String peer, boolean isIncoming) {
+        register.repeatSoon();
+        jobs.onLoss(peer, isIncoming);
     }
 
     private void setTime(long nowMillis) {

@@ -1,5 +1,6 @@
 package io.quorate.protocol.voting;
 
+import io.quorate.protocol.core.Backoff;
 import io.quorate.protocol.wire.Attempt;
 import io.quorate.protocol.wire.JobProgress;
 import io.quorate.protocol.wire.JobRecord;
@@ -16,10 +17,13 @@ final class Claims {
     private final List<Claims> allStripes;
     private final Standby standby;
     private final Jobs.Host host;
+    private final Backoff details = Backoff.withoutCap(30_000);
+    private JobProgress announcedGist = JobProgress.getDefaultInstance();
     private JobProgress announced = JobProgress.getDefaultInstance();
     private boolean hasRunLastRound;
     private boolean engineWorks;
     private int attempts;
+    private int probes;
     private int reusedMaps;
 
     /** @param allStripes this site's claims on every stripe of the job, since one that cannot go on says so in all */
@@ -48,6 +52,7 @@ final class Claims {
             reusedMaps++;
         } else {
             attempts++;
+            probes += recovery.isStuck(attempt.getTask()) ? 1 : 0;
         }
     }
 
@@ -82,9 +87,17 @@ final class Claims {
         return progress;
     }
 
-    /** The same, for a heartbeat. */
+    /** The same, for a heartbeat. That a stuck task was tried again, or failed in other words, is told ever more rarely. */
     JobProgress announce() {
-        announced = current();
+        JobProgress current = current();
+        JobProgress gist = current.toBuilder()
+                .setAttempts(attempts - probes)
+                .setSteppedAside(current.getSteppedAside().isEmpty() ? "" : "for some reason")
+                .build();
+        if (!gist.equals(announcedGist) || (!current.equals(announced) && details.fire(clock.millis()))) {
+            announcedGist = gist;
+            announced = current;
+        }
         return announced;
     }
 

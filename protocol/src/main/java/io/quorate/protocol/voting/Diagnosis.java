@@ -12,7 +12,7 @@ final class Diagnosis {
     private static final int TASKS_NAMED = 3;
 
     /** One wrong attempt and a right one make two votes; a third shows that a site cannot repeat itself. */
-    private static final int VOTES_THAT_SHOW_RANDOMNESS = 3;
+    static final int VOTES_THAT_SHOW_RANDOMNESS = 3;
 
     private final Federation federation;
     private final BoundJob job;

@@ -39,6 +39,10 @@ final class Exchange {
         }
     }
 
+    void onLoss(String peer, boolean isIncoming) {
+        streams.get(peer).onLoss(isIncoming);
+    }
+
     void askForWhatIsMissing(Presence presence, Function<String, JobProgress> claims) {
         streams.forEach((peer, stream) -> {
             if (presence.isSilent(peer)) {

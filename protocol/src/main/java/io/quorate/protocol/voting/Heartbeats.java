@@ -1,5 +1,6 @@
 package io.quorate.protocol.voting;
 
+import io.quorate.protocol.core.Checksums;
 import io.quorate.protocol.core.Context;
 import io.quorate.protocol.wire.Heartbeat;
 import io.quorate.protocol.wire.JobProgress;
@@ -8,29 +9,96 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.function.Supplier;
 
-/** Tells the peers that this site lives, whether it can compute, and how far its jobs are. */
+/**
+ * Tells the peers that this site lives, whether it can compute, and how far its jobs are.
+ *
+ * <p>A claim is sent once, when it changes, so a stalled job adds nothing to a heartbeat. Other messages are repeated ever
+ * more rarely. That is safe because a heartbeat has checksums of all that was sent before it. A site that has missed
+ * something asks for a repeat, and both ends then repeat at their usual pace for as long as the losses go on.
+ */
 public final class Heartbeats {
-    /** Progress that has not changed is repeated only so often, which keeps a stalled job quiet. */
+    /** A liar that keeps asking gets few answers. */
     private static final int BEATS_PER_REPEAT = 8;
+
+    /** A heartbeat may overtake other messages, so a single one that does not match shows no loss. */
+    private static final int MISMATCHES_THAT_SHOW_A_LOSS = 4;
+
+    public interface LossListener {
+        /** @param isIncoming whether the lost messages were the peer's, and not this site's */
+        void onLoss(String peer, boolean isIncoming);
+    }
+
+    private static final class Peer {
+        int claimsSent;
+        int claimsReceived;
+        int messagesReceived;
+        int mismatches;
+        boolean lacksClaims;
+        boolean needsRepeat;
+
+        /** The peer has spoken of a job that had not begun here. */
+        boolean hasSpokenEarly;
+
+        boolean asksForRepeat;
+        long mayRepeatAtMillis = Long.MIN_VALUE;
+    }
 
     private final Context context;
     private final Presence presence;
+    private final LossListener listener;
+    private final SortedMap<String, Peer> peers = new TreeMap<>();
     private Set<JobProgress> lastProgress = Set.of();
     private long dueAtMillis;
     private long ableAtMillis;
-    private long beats;
+    private long jobsArrived;
 
-    public Heartbeats(Context context, Presence presence, long nowMillis) {
+    public Heartbeats(Context context, Presence presence, LossListener listener, long nowMillis) {
         this.context = context;
         this.presence = presence;
+        this.listener = listener;
+        context.peers().forEach(peer -> peers.put(peer, new Peer()));
         dueAtMillis = nowMillis;
         ableAtMillis = nowMillis;
     }
 
+    /** Must be told of every message that this site takes in. */
+    public void received(String from, PeerMessage message) {
+        peers.get(from).messagesReceived += Checksums.of(message);
+    }
+
+    public void onHeartbeat(String from, Heartbeat heartbeat, Jobs jobs) {
+        Peer peer = peers.get(from);
+        if (heartbeat.getComplete()) {
+            peer.claimsReceived = 0;
+            peer.needsRepeat = false;
+            peer.hasSpokenEarly = false;
+        }
+        peer.claimsReceived = Checksums.after(peer.claimsReceived, heartbeat.getJobsList());
+        peer.lacksClaims = peer.claimsReceived != heartbeat.getClaimsChecksum();
+        peer.mismatches = peer.messagesReceived == heartbeat.getMessagesChecksum() ? 0 : peer.mismatches + 1;
+        if (peer.mismatches == MISMATCHES_THAT_SHOW_A_LOSS) {
+            peer.messagesReceived = heartbeat.getMessagesChecksum();
+            peer.mismatches = 0;
+            peer.needsRepeat = true;
+            listener.onLoss(from, true);
+        }
+        peer.asksForRepeat = heartbeat.getAsksForRepeat();
+        peer.hasSpokenEarly |= heartbeat.getJobsList().stream()
+                .map(JobProgress::getJobId)
+                .anyMatch(id -> !jobs.isOpen(id) && !jobs.hasEnded(id));
+        jobs.onHeartbeat(from, heartbeat);
+    }
+
     /** An impediment is announced once it has lasted half the time of a silence: a restart is no reason for a takeover. */
     public void advance(long nowMillis, Supplier<Optional<String>> currentImpediment, Jobs jobs) {
+        if (jobsArrived != jobs.arrivals()) {
+            jobsArrived = jobs.arrivals();
+            peers.values().forEach(peer -> peer.needsRepeat |= peer.hasSpokenEarly);
+        }
         if (nowMillis < dueAtMillis && !jobs.hasUrgentProgress()) {
             return;
         }
@@ -45,10 +113,28 @@ public final class Heartbeats {
         }
         presence.claimed(context.self(), heartbeat.getImpediment());
         List<JobProgress> progress = jobs.progress();
-        boolean repeat = beats++ % BEATS_PER_REPEAT == 0;
-        progress.stream().filter(job -> repeat || !lastProgress.contains(job)).forEach(heartbeat::addJobs);
+        progress.stream().filter(job -> !lastProgress.contains(job)).forEach(heartbeat::addJobs);
         lastProgress = new HashSet<>(progress);
-        PeerMessage message = PeerMessage.newBuilder().setHeartbeat(heartbeat).build();
-        context.peers().forEach(peer -> context.outbox().send(peer, message));
+        peers.keySet().forEach(name -> send(name, heartbeat.clone(), progress, nowMillis));
+    }
+
+    /** Nothing is asked of a silent peer, and its last request has lapsed: the link may be down one way only, and for long. */
+    private void send(String name, Heartbeat.Builder heartbeat, List<JobProgress> progress, long nowMillis) {
+        Peer peer = peers.get(name);
+        boolean isHeard = !presence.isSilent(name);
+        if (isHeard && peer.asksForRepeat && nowMillis >= peer.mayRepeatAtMillis) {
+            peer.mayRepeatAtMillis =
+                    nowMillis + BEATS_PER_REPEAT * context.timing().heartbeatMillis();
+            peer.claimsSent = 0;
+            heartbeat.clearJobs().addAllJobs(progress).setComplete(true);
+            listener.onLoss(name, false);
+        }
+        peer.claimsSent = Checksums.after(peer.claimsSent, heartbeat.getJobsList());
+        heartbeat
+                .setClaimsChecksum(peer.claimsSent)
+                .setMessagesChecksum(context.outbox().checksumOfSent(name))
+                .setAsksForRepeat(isHeard && (peer.lacksClaims || peer.needsRepeat));
+        context.outbox()
+                .send(name, PeerMessage.newBuilder().setHeartbeat(heartbeat).build());
     }
 }

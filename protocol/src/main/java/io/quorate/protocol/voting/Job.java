@@ -43,7 +43,8 @@ final class Job {
             Announcer announcer,
             EngineCommands engine,
             List<Claims> claims,
-            SharedScans scans) {}
+            SharedScans scans,
+            ProbeReports.Allowance probePledges) {}
 
     private static final long LEAST_BYTES_TO_LEAVE_OUTPUTS = 256 << 20;
 
@@ -89,7 +90,8 @@ final class Job {
         intake = new VoteIntake(context, job, tallies, log, pendingElsewhere);
         exchange = new Exchange(context, job, clock, tallies, announcer);
         engine = new EngineCommands(open, context.outbox());
-        Shared shared = new Shared(clock, log, announcer, engine, claims, new SharedScans(numbers));
+        Shared shared = new Shared(
+                clock, log, announcer, engine, claims, new SharedScans(numbers), new ProbeReports.Allowance());
         for (BoundJob each : bound) {
             stripes.add(new Stripe(
                     site, each, tallies.all().get(each.stripe()), VoteLog.ofStripe(record, each.stripe()), shared));
@@ -171,6 +173,10 @@ final class Job {
                     mended.toBuilder().setTask(numbers.taskInStripe(task)).build();
             stripes.get(numbers.stripeOf(task)).onMended(inStripe);
         }
+    }
+
+    void onLoss(String peer, boolean isIncoming) {
+        exchange.onLoss(peer, isIncoming);
     }
 
     void engineReplaced() {

@@ -52,6 +52,7 @@ public final class Jobs {
     private final Map<String, Long> specificationBytes = new HashMap<>();
 
     private Set<String> working = Set.of();
+    private long arrivals;
 
     /** What running jobs need from the rest of the site: its files, and the register. */
     public interface Host {
@@ -120,6 +121,7 @@ public final class Jobs {
         OpenJob command = EngineCommands.toOpen(Requests.submitOf(binding), dataset);
         BoundJob bound = stripes.get(0);
         late.bound(bound.id(), bound.specification());
+        arrivals++;
         specificationBytes.put(bound.id(), Requests.heapBytesOf(bound.specification()));
         if (!recoveredVotes(bound.id()).isEmpty()
                 || (bound.deadlineMillis() > 0
@@ -143,6 +145,7 @@ public final class Jobs {
                 nowMillis);
         recoveredVotes(bound.id()).clear();
         open.put(bound.id(), job);
+        arrivals++;
         early.deliver(bound.id(), (from, message) -> job.onMessage(from, message, nowMillis));
     }
 
@@ -229,7 +232,7 @@ public final class Jobs {
         }
     }
 
-    public void onHeartbeat(String from, Heartbeat heartbeat) {
+    void onHeartbeat(String from, Heartbeat heartbeat) {
         site.presence().claimed(from, heartbeat.getImpediment());
         heartbeat.getJobsList().forEach(claim -> queue.heardOf(claim.getJobId(), from));
         heartbeat.getJobsList().forEach(claim -> find(claim.getJobId()).ifPresent(job -> job.onProgress(from, claim)));
@@ -338,6 +341,16 @@ public final class Jobs {
                                 .map(obstacle -> "the job waits in the queue, and " + obstacle)
                                 .orElse(""))
                         .build());
+    }
+
+    /** Grows whenever a job is bound or begins here, and so has a use for claims that came too early. */
+    long arrivals() {
+        return arrivals;
+    }
+
+    /** Messages from the peer, or else to it, were lost. */
+    public void onLoss(String peer, boolean isIncoming) {
+        open.values().forEach(job -> job.onLoss(peer, isIncoming));
     }
 
     boolean hasUrgentProgress() {

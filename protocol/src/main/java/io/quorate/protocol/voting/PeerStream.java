@@ -22,6 +22,9 @@ final class PeerStream {
     /** The longest answer has a page for about every 60 of a million tasks. */
     private static final int MAX_PAGES = 32_768;
 
+    /** A peer that still speaks of the job is not asked for everything because of a loss that may have hit another job. */
+    private static final long QUIET_MILLIS = 30_000;
+
     private final JobClock clock;
     private final Tallies tallies;
     private final Backoff asks = new Backoff(1_000, 30_000);
@@ -39,6 +42,11 @@ final class PeerStream {
     private long incarnation;
     private JobProgress agedClaim = JobProgress.getDefaultInstance();
     private long checkAtMillis;
+    private long newsAtMillis;
+    private long receivedAtMillis;
+
+    /** Messages of the peer have not arrived whole, which their numbers need not show. */
+    private boolean mayLackSomething;
 
     PeerStream(JobClock clock, Tallies tallies) {
         this.clock = clock;
@@ -50,6 +58,7 @@ final class PeerStream {
             return;
         }
         follow(message.getIncarnation());
+        receivedAtMillis = message.hasResend() ? receivedAtMillis : clock.millis();
         if (message.getPages() == 0) {
             long distance = message.getSequence() - firstMissing;
             if (distance >= 0 && distance < WINDOW_MESSAGES) {
@@ -65,6 +74,7 @@ final class PeerStream {
         answerPages.set(message.getPage());
         if (answerPages.nextClearBit(0) == message.getPages()) {
             receivedAllBefore(answerSequence);
+            mayLackSomething = false;
             answerPages.clear();
         }
     }
@@ -92,16 +102,19 @@ final class PeerStream {
         checkAtMillis = clock.millis() + CHECK_MILLIS;
         JobProgress claim = agedClaim;
         agedClaim = latestClaim;
-        boolean gap = claim.getIncarnation() == latestClaim.getIncarnation()
-                && claim.getMessages() > (claim.getIncarnation() == incarnation ? firstMissing : 0);
+        if (!claim.equals(latestClaim)) {
+            newsAtMillis = clock.millis();
+        }
+        boolean gap = (claim.getIncarnation() == latestClaim.getIncarnation()
+                        && claim.getMessages() > (claim.getIncarnation() == incarnation ? firstMissing : 0))
+                || (mayLackSomething && clock.millis() - receivedAtMillis > QUIET_MILLIS);
         boolean behind = (claim.getCertifiedStripes() & ~certifiedStripes) != 0
                 || claim.getSettled() > tallies.settlements()
                 || (claim.getSettled() == tallies.settlements()
                         && claim.getSettledFingerprint() != tallies.fingerprint());
-        if (!(gap || behind) || !asks.isDue(clock.millis())) {
+        if (!(gap || behind) || !asks.fire(clock.millis(), newsAtMillis)) {
             return Optional.empty();
         }
-        asks.startWait(clock.millis());
         return Optional.of(Resend.newBuilder()
                 .setTasks(ByteString.copyFrom(tallies.unagreed().toByteArray()))
                 .setWithBacking(!gap)
@@ -112,6 +125,12 @@ final class PeerStream {
     /** A peer that was silent has probably missed the requests too. */
     void wasSilent() {
         asks.reset();
+        newsAtMillis = clock.millis();
+    }
+
+    void onLoss(boolean isIncoming) {
+        newsAtMillis = clock.millis();
+        mayLackSomething |= isIncoming;
     }
 
     /** An answer can be far larger than its request, so a liar that keeps asking gets few. */

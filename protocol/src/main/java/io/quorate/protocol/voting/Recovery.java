@@ -15,8 +15,8 @@ import java.util.PriorityQueue;
  * consumed input, differs from the agreed one.
  *
  * <p>A task that its first redos do not mend is <em>stuck</em>. Only the lowest stuck tasks are
- * tried again, ever more rarely, so a stalled job costs next to nothing and every site probes the
- * same task. When a probe succeeds, all the stuck tasks get their redos back.
+ * tried again, so a stalled job costs next to nothing and every site probes the same task.
+ * {@link ProbeReports} decides which of their results the peers are told. When a probe succeeds, all the stuck tasks get their redos back.
  */
 final class Recovery {
     private static final int REDOS_BEFORE_STUCK = LocalResults.FAILURES_BEFORE_VOTE - 1;
@@ -369,6 +369,10 @@ final class Recovery {
     /** Whether the engine owes an answer for a task that is not stuck. */
     boolean awaitsEngine() {
         return !engine.isAnsweredBelow(layout.tasks(), stuck);
+    }
+
+    boolean isStuck(int task) {
+        return stuck.get(task);
     }
 
     boolean isRedoing() {

@@ -46,6 +46,7 @@ final class Stripe {
     private final PartCheck parts;
     private final Pledger pledger;
     private final Voter voter;
+    private final ProbeReports probeReports;
     private final Lineup lineup;
     private final Progress progress;
     private final Standby standby;
@@ -79,6 +80,7 @@ final class Stripe {
         parts = new PartCheck(job, clock, site.host());
         pledger = new Pledger(context, job, tally, site.exposure(), shared.scans(), announcer, log);
         voter = new Voter(site, job, clock, tally, results, statements, announcer, parts, pledger);
+        probeReports = new ProbeReports(shared.probePledges(), clock, site.trust());
         lineup = new Lineup(job, site.presence());
         standby = new Standby(context, job, record.getRunning(), clock, tally, lineup, recovery, statements, findings);
         progress = standby.progress();
@@ -242,6 +244,9 @@ final class Stripe {
     }
 
     private void vote(int task) {
+        if (recovery.isStuck(task) && voter.hasYetAnotherResult(task) && !probeReports.admit(results.state(task))) {
+            return;
+        }
         Voter.Said said = voter.vote(task);
         if ((said == Voter.Said.THE_LAST_OF_A_ROUND && engine.isRoundAnswered(layout.roundOf(task)))
                 || (said != Voter.Said.NOTHING && findings.disputed().get(task))) {
@@ -320,6 +325,9 @@ final class Stripe {
         blameLosers(task, result);
         voter.agreed(task, result);
         judge(task);
+        if (recovery.isStuck(task)) {
+            probeReports.stuckTaskAgreed();
+        }
         recovery.agreed(task);
     }
 

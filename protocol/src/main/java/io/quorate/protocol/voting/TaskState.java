@@ -103,6 +103,11 @@ final class TaskState {
                 || (timesAlike() > 1 && !trust.hasMachineBeside(List.of(machine)));
     }
 
+    /** Whether an earlier attempt, on any machine, had the latest result too. */
+    boolean hasRecurred() {
+        return unjudged.stream().filter(this::isAlike).count() > 1;
+    }
+
     /** Whether the same input has given this site two results. */
     boolean hasWavered() {
         return latest != null

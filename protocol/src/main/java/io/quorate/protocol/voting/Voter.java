@@ -102,6 +102,18 @@ final class Voter {
         return said;
     }
 
+    /** Whether this site has pledged results for the open task before, and now has one that no site is known to have. */
+    boolean hasYetAnotherResult(int task) {
+        Ballot ballot = tally.ballot(task);
+        return tally.agreed(task).isEmpty()
+                && ballot.resultsOf(self) >= Diagnosis.VOTES_THAT_SHOW_RANDOMNESS
+                && results.votable(task)
+                        .map(Attempt::getResult)
+                        .filter(result -> !Tally.isFailure(result)
+                                && ballot.holdersOf(result).isEmpty())
+                        .isPresent();
+    }
+
     private Said finish(BitSet waiting, int task) {
         waiting.clear(task);
         TaskLayout layout = job.layout();

@@ -8,7 +8,6 @@ import io.quorate.protocol.model.Names;
 import io.quorate.protocol.site.SiteCore;
 import io.quorate.protocol.wire.CustodyMessage;
 import io.quorate.protocol.wire.Fetch;
-import io.quorate.protocol.wire.JobProgress;
 import io.quorate.protocol.wire.PeerMessage;
 import io.quorate.protocol.wire.RegisterMessage.Standing;
 import java.util.HashMap;
@@ -27,33 +26,12 @@ final class TrafficMeter {
     /** A restart, or a peer that speaks again, calls for one at once. */
     private static final int REPEATS_IN_A_BURST = 16;
 
-    /** A name is decided in a quarter of a second. One that has been open this long is stuck. */
-    private static final long MILLIS_UNTIL_STUCK = 4_000;
-
-    /** The register's waits double from half a second up to 30 s, which takes it so many repeats. */
-    private static final int REPEATS_WHILE_BACKING_OFF = 7;
-
-    private static final long MILLIS_PER_BACKED_OFF_REPEAT = 30_000;
-
-    /** What one site last told another about one name. */
-    private static final class Said {
-        final long firstMillis;
-        Standing standing;
-        long sinceMillis;
-        int repeats;
-
-        Said(long nowMillis) {
-            firstMillis = nowMillis;
-        }
-    }
-
     private record Claimant(Node from, String to, String subject) {}
 
     private final World world;
     private final Map<String, Long> bytesByJob = new HashMap<>();
     private final Map<Long, Fetch> fetches = new HashMap<>();
-    private final Map<Claimant, JobProgress> lastClaims = new HashMap<>();
-    private final Map<Claimant, Said> lastSaid = new HashMap<>();
+    private final Map<Claimant, Standing> lastSaid = new HashMap<>();
     private final Map<Claimant, Long> repeatsPaidUntilMillis = new HashMap<>();
     private final IdentityHashMap<SiteCore, Long> rescuedBytes = new IdentityHashMap<>();
     private long totalBytes;
@@ -85,24 +63,16 @@ final class TrafficMeter {
         totalMessages++;
         switch (message.getKindCase()) {
             case VOTING -> charge(message.getVoting().getJobId(), bytes);
-            case HEARTBEAT -> {
-                for (JobProgress claim : message.getHeartbeat().getJobsList()) {
-                    if (!claim.equals(lastClaims.put(
-                            new Claimant(from, to, claim.getJobId() + "/" + claim.getStripe()), claim))) {
-                        charge(claim.getJobId(), claim.getSerializedSize());
-                    }
-                }
-            }
+            case HEARTBEAT ->
+                message.getHeartbeat()
+                        .getJobsList()
+                        .forEach(claim -> charge(claim.getJobId(), claim.getSerializedSize()));
             case REGISTER -> sent(from, to, message.getRegister().getStanding(), bytes);
             case CUSTODY -> sent(from, message.getCustody(), bytes);
             case KIND_NOT_SET -> throw new IllegalStateException(from + " sent an empty message");
         }
     }
 
-    /**
-     * A register that cannot decide repeats itself for as long as that lasts, so no sum can bound its repeats. Those
-     * that its back-off calls for, once it is stuck, are left out. All others are charged to the job.
-     */
     private void sent(Node from, String to, Standing standing, int bytes) {
         String name = standing.getName();
         if (!name.startsWith(Names.JOB) && !name.startsWith(Names.OUTCOME)) {
@@ -110,19 +80,10 @@ final class TrafficMeter {
         }
         Claimant link = new Claimant(from, to, name);
         long nowMillis = world.timeline().nowMillis();
-        Said said = lastSaid.computeIfAbsent(link, any -> new Said(nowMillis));
-        if (!standing.equals(said.standing) || !standing.getValue().isEmpty()) {
-            said.standing = standing;
-            said.sinceMillis = nowMillis;
-            said.repeats = 0;
-            charge(Names.subjectOf(name), bytes);
+        charge(Names.subjectOf(name), bytes);
+        if (!standing.equals(lastSaid.put(link, standing))
+                || !standing.getValue().isEmpty()) {
             return;
-        }
-        long dueRepeats = REPEATS_WHILE_BACKING_OFF + (nowMillis - said.sinceMillis) / MILLIS_PER_BACKED_OFF_REPEAT;
-        if (nowMillis - said.firstMillis > MILLIS_UNTIL_STUCK && said.repeats < dueRepeats) {
-            said.repeats++;
-        } else {
-            charge(Names.subjectOf(name), bytes);
         }
         long paidUntilMillis = Math.max(nowMillis, repeatsPaidUntilMillis.getOrDefault(link, 0L)) + MILLIS_PER_REPEAT;
         repeatsPaidUntilMillis.put(link, paidUntilMillis);

@@ -31,9 +31,6 @@ class TrafficScenarioTest {
 
     /** It counts all that an idle federation would not have sent, so also the claims that heartbeats repeat. */
     @Test
-    @ExpectedToFail(
-            value = "a stalled job votes anew every 30 s, and every heartbeat repeats its claims",
-            withExceptions = AssertionError.class)
     void aJobThatIsStalledForAnHourKeepsToTheFloor() {
         Scenario idle = new Scenario();
         idle.pass(HOUR_MILLIS);

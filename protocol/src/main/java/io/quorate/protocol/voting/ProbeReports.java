@@ -1,0 +1,55 @@
+package io.quorate.protocol.voting;
+
+import io.quorate.protocol.core.Backoff;
+
+/**
+ * Decides which new results of one stripe's stuck tasks are pledged, so that a stalled job's traffic has an end.
+ *
+ * <p>Nothing tells a site that its machines were mended, so it runs a stuck task again twice a minute for as long as the stall
+ * lasts. That costs no traffic. A new result that no site is known to have is pledged:
+ *
+ * <ul>
+ *   <li>at first, until the job's {@link Allowance} is used up;
+ *   <li>later only if it has come twice, as a mended machine's does and a random one never. Each such pledge doubles the
+ *       wait for the next. Results that two machines agree on have a wait of their own, which bad machines cannot lengthen.
+ * </ul>
+ */
+final class ProbeReports {
+    /** One for all the stripes of a job. */
+    static final class Allowance {
+        /** A quarter of an hour of one stripe's probes, and some 80 KB for four sites. */
+        private int pledges = 32;
+    }
+
+    /** The job moves again, so the next stuck task need not be run twice either. */
+    private static final int PLEDGES_PER_AGREEMENT = 2;
+
+    private static final long FIRST_WAIT_MILLIS = 2_000;
+
+    private final Allowance allowance;
+    private final JobClock clock;
+    private final Trust trust;
+    private final Backoff recurred = Backoff.withoutCap(FIRST_WAIT_MILLIS);
+    private final Backoff reproduced = Backoff.withoutCap(FIRST_WAIT_MILLIS);
+
+    ProbeReports(Allowance allowance, JobClock clock, Trust trust) {
+        this.allowance = allowance;
+        this.clock = clock;
+        this.trust = trust;
+    }
+
+    /** Whether the task's latest result may be pledged now. If so, it must be. */
+    boolean admit(TaskState task) {
+        if (allowance.pledges > 0) {
+            allowance.pledges--;
+            return true;
+        }
+        return task.hasRecurred() && (task.isReproduced(trust) ? reproduced : recurred).fire(clock.millis());
+    }
+
+    void stuckTaskAgreed() {
+        allowance.pledges += PLEDGES_PER_AGREEMENT;
+        recurred.reset();
+        reproduced.reset();
+    }
+}
