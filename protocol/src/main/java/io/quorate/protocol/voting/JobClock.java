@@ -10,6 +10,9 @@ final class JobClock {
      */
     private static final double ALLOWANCE_SHARE = 0.4;
 
+    /** With the least allowance on top, this is all that 2.5 runs and 10 s leave: see journal/standby-beside-a-slow-site.md. */
+    private static final double LONGEST_ALLOWANCE_SHARE = 0.5;
+
     /** Saving less than this share of a job's time is not worth the risk of a false alarm. */
     private static final double NEGLIGIBLE_SHARE = 0.05;
 
@@ -34,6 +37,11 @@ final class JobClock {
     /** How much longer a site may take for what its peer did in the given time. */
     long allowanceMillisAt(long atMillis) {
         return Math.max(timing.allowanceMillis(), (long) (atMillis * ALLOWANCE_SHARE));
+    }
+
+    /** The same for a site whose votes keep coming. */
+    long longestAllowanceMillisAt(long atMillis) {
+        return timing.allowanceMillis() + (long) (atMillis * LONGEST_ALLOWANCE_SHARE);
     }
 
     long allowanceMillis() {

@@ -15,7 +15,8 @@ import java.util.function.ToIntFunction;
  * <p>An active site says when it has run all its stripes to their end. It needs no peer's vote for that, and the time that it
  * spent on redoing disputed tasks is taken off, so a liar cannot make that run look longer. The job's <em>run time</em>
  * is the time by which every stripe has such a site, so a site with a heavy share is compared with its like. A stripe is
- * overdue one allowance later. With a run time of 100 s a standby begins at 140 s, and the job ends by 240 s.
+ * overdue one allowance later. With a run time of 100 s a standby begins at 140 s, and the job ends by 240 s. While
+ * votes keep coming and nothing is disputed, the standby waits longer, until 158 s at most.
  *
  * <p>A site that is active in other jobs is timed by a slower clock: with two jobs, at half speed.
  */
@@ -135,8 +136,17 @@ final class Watchdog {
             longest = Math.max(
                     longest, runMillisOf(other, other.job().active(), 1).orElse(unclaimed));
         }
-        long dueMillis = rank * (longest + clock.allowanceMillisAt(longest));
+        long allowanceMillis = clock.allowanceMillisAt(longest);
+        long dueMillis = rank * (longest + allowanceMillis)
+                + (doVotesKeepComing(allowanceMillis) ? clock.longestAllowanceMillisAt(longest) - allowanceMillis : 0);
         return before.stream().allMatch(site -> watches.get(site).workedMillis > dueMillis);
+    }
+
+    /** Then no digest differs or is missing, and a site is only slow. Redone tasks have used up the time for that. */
+    private boolean doVotesKeepComing(long allowanceMillis) {
+        return stripes.stream().noneMatch(Standby::isContested)
+                && stripes.stream()
+                        .anyMatch(each -> clock.millis() - each.progress().votedAtMillis() < allowanceMillis);
     }
 
     private Optional<Long> runMillisOf(Standby stripe, List<String> sites, int rank) {

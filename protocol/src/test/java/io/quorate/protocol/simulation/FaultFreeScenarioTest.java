@@ -74,9 +74,6 @@ class FaultFreeScenarioTest {
 
     /** Site b votes steadily and rightly, and needs half as long again as its peers. */
     @Test
-    @ExpectedToFail(
-            value = "a site that needs over 40% longer than its peer is replaced, though no vote differs or is missing",
-            withExceptions = AssertionError.class)
     void aSiteWithTwoCoresBesideOneWithThreeCausesNoTakeover() {
         Scenario unlike = new Scenario(World.Shape.of(1, 1), 600);
         for (Node node : unlike.world.nodes()) {
@@ -89,6 +86,34 @@ class FaultFreeScenarioTest {
         assertThat(unlike.tasksRunAt("c").size())
                 .as("tasks at the standby, which says: %s", unlike.explanation("c", job))
                 .isZero();
+    }
+
+    /** The peers need 10 s, 30 s and 10 minutes for the job. */
+    @ParameterizedTest
+    @CsvSource({"60, 1, 210", "200, 1, 170", "4000, 1, 150", "200, 6, 170", "4000, 6, 150"})
+    void aSiteThatKeepsVotingHasHalfARunAndEightSecondsMore(int millisPerTask, int stripes, int pacePercent) {
+        Scenario unlike = new Scenario(World.Shape.of(1, 2), 600);
+        unlike.engine("b").pacePercent = pacePercent;
+
+        unlike.run(
+                unlike.stripedJob("night", stripes, List.of(4, 2)).sharedBy(2).taking(millisPerTask));
+
+        assertThat(unlike.tasksRunAt("c")).isEmpty();
+        assertThat(unlike.tasksRunAt("d")).isEmpty();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value =
+                    "a liar could send the same votes and keep the last, so a longer wait would let it cost over 2.5 runs",
+            withExceptions = AssertionError.class)
+    void aSiteWithHalfTheSpeedOfItsPeerCausesNoTakeover() {
+        Scenario unlike = new Scenario(World.Shape.of(1, 2), 600);
+        unlike.engine("b").pacePercent = 200;
+
+        unlike.run(unlike.job("night"));
+
+        assertThat(unlike.tasksRunAt("c").size()).isZero();
     }
 
     @Test

@@ -147,6 +147,19 @@ class TakeoverTimingScenarioTest {
         assertThat(scenario.tasksRunAt("d")).isEmpty();
     }
 
+    /** Until the standby starts, its votes are those of a correct site that is slow. */
+    @ParameterizedTest
+    @CsvSource({"20, 300", "100, 200", "1000, 120", "1000, 150", "1000, 155", "1000, 1000", "10000, 150"})
+    void aLiarThatCrawlsAndKeepsItsLastVoteCostsTwoAndAHalfRunsAndTenSecondsAtMost(int taskMillis, int pacePercent) {
+        long faultFreeMillis = faultFreeMillis(taskMillis);
+        scenario.site("a").turnByzantine().boasts = true;
+        scenario.engine("a").pacePercent = pacePercent;
+        afflictA(Defect.NEVER_FINISHES, LAST_TASK);
+
+        assertThat(scenario.run(job(scenario, taskMillis))).isLessThan(faultFreeMillis * 5 / 2 + 10_000);
+        assertThat(scenario.tasksRunAt("d")).isEmpty();
+    }
+
     @Test
     void aSiteThatFallsBehindOnTheMapsGetsOneAllowance() {
         scenario.site("a").turnByzantine().boasts = true;
