@@ -3,6 +3,7 @@
 ## How it showed
 
 Both active sites went on with their heartbeats and never finished one task. No standby started, no site gave a reason, and the alert for a stalled job stayed silent.
+Found by the review of commit 4742309, on running processes.
 
 ## The cause
 

@@ -87,11 +87,12 @@ final class Claims {
         return progress;
     }
 
-    /** The same, for a heartbeat. That a stuck task was tried again, or failed in other words, is told ever more rarely. */
+    /** The same, for a heartbeat. That a stuck task is tried again, or failed in other words, is told ever more rarely. */
     JobProgress announce() {
         JobProgress current = current();
         JobProgress gist = current.toBuilder()
                 .setAttempts(attempts - probes)
+                .setWorking(current.getWorking() && allStripes.stream().noneMatch(each -> each.recovery.hasStuckTask()))
                 .setSteppedAside(current.getSteppedAside().isEmpty() ? "" : "for some reason")
                 .build();
         if (!gist.equals(announcedGist) || (!current.equals(announced) && details.fire(clock.millis()))) {

@@ -16,7 +16,8 @@ import java.util.PriorityQueue;
  *
  * <p>A task that its first redos do not mend is <em>stuck</em>. Only the lowest stuck tasks are
  * tried again, so a stalled job costs next to nothing and every site probes the same task.
- * {@link ProbeReports} decides which of their results the peers are told. When a probe succeeds, all the stuck tasks get their redos back.
+ * {@link ProbeReports} decides which of their results the peers are told.
+ * When a probe succeeds, all the stuck tasks get their redos back.
  */
 final class Recovery {
     private static final int REDOS_BEFORE_STUCK = LocalResults.FAILURES_BEFORE_VOTE - 1;
@@ -369,6 +370,10 @@ final class Recovery {
     /** Whether the engine owes an answer for a task that is not stuck. */
     boolean awaitsEngine() {
         return !engine.isAnsweredBelow(layout.tasks(), stuck);
+    }
+
+    boolean hasStuckTask() {
+        return !stuck.isEmpty();
     }
 
     boolean isStuck(int task) {

@@ -42,9 +42,10 @@ class LongStallScenarioTest {
         assertCommitsWithin(job, 3 * MINUTE_MILLIS);
     }
 
-    @Test
-    void untilDisksAreFreed() {
-        Stream.of("a", "b", "c").forEach(site -> scenario.afflictAll(site, Defect.FULL_DISK));
+    @ParameterizedTest
+    @EnumSource(names = {"FULL_DISK", "DAMAGES_SPILLS"})
+    void untilDisksAreMended(Defect defect) {
+        Stream.of("a", "b", "c").forEach(site -> scenario.afflictAll(site, defect));
         FakeJob job = scenario.submit(scenario.job("night"));
         assertFallsQuiet(job);
 
