@@ -23,6 +23,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Faults that strike Spark's own scheduler and shuffle, on a real standalone cluster with one core a machine. */
 class ClusterFaultsTest {
@@ -228,7 +229,31 @@ class ClusterFaultsTest {
 
         job.await(job.round(2));
         job.assertRightAndNeverFailed();
-        // Spark may have taken the executors for dead, and the next test needs both.
+        awaitBothExecutors(job);
+    }
+
+    /** The executors wake two seconds after the driver, so none is silent for longer while the driver listens. */
+    @Test
+    @ExpectedToFail(
+            value = "Spark counts the time of its driver's pause as the executors' silence",
+            withExceptions = AssertionError.class)
+    void keepsItsExecutorsWhenTheWholeSiteWasPaused() throws Exception {
+        TestJob job = new TestJob(rig, "site", 4, TestJob.ordinaryFiles(4));
+        job.run(job.round(0));
+        List<ProcessHandle> before = List.of(cluster.executorOf("a1"), cluster.executorOf("a2"));
+        String executors = before.get(0).pid() + " " + before.get(1).pid();
+
+        run("kill -STOP " + executors + "; sleep 1; kill -STOP " + rig.process().pid());
+        Thread.sleep(LONG_PAUSE.toMillis());
+        run("kill -CONT " + rig.process().pid() + "; sleep 2; kill -CONT " + executors + "; sleep 2");
+
+        job.run(job.all());
+        awaitBothExecutors(job);
+        assertThat(List.of(cluster.executorOf("a1"), cluster.executorOf("a2"))).isEqualTo(before);
+    }
+
+    /** Spark may have taken the executors for dead, and the next test needs both. */
+    private static void awaitBothExecutors(TestJob job) throws Exception {
         for (String avoided : List.of("a1", "a2")) {
             Rig.eventually(() -> !job.run(0, true, avoided).getMachine().equals(avoided));
         }

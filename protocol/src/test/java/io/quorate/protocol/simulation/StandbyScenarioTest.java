@@ -11,6 +11,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What the takeover rules promise, in a sample of the cases that {@link TakeoverTable} sweeps. Times are simulated. */
 class StandbyScenarioTest {
@@ -53,6 +54,37 @@ class StandbyScenarioTest {
             Setting setting, Sharing sharing, Mishap mishap, String site, long atMillis, long mostMillis) {
         assertThat(TakeoverTable.run(setting, sharing, mishap, site, atMillis).millis())
                 .isLessThan(mostMillis);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "a standby that begins two stripes apart scans the input twice",
+            withExceptions = AssertionError.class)
+    void aSiteThatHangsCostsTwoAndAHalfRunsWhereDisksSetThePace() {
+        long runMillis = TakeoverTable.faultFreeMillis(Setting.TARGET_SHAPED, Sharing.QUARTER_END);
+
+        assertThat(TakeoverTable.run(Setting.TARGET_SHAPED, Sharing.QUARTER_END, Mishap.HANGS, "a", 0)
+                        .millis())
+                .isLessThan(runMillis * 5 / 2 + 10_000);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "the disputed maps of different stripes are asked for apart, and share no scan",
+            withExceptions = AssertionError.class)
+    void aLiarThatDisputesEveryMapOfManyStripesCostsTwoAndAHalfRuns() {
+        assertThat(millisOfManyStripes(Mishap.SPOILS_EVERY_MAP_ONCE))
+                .isLessThan(millisOfManyStripes(Mishap.NONE) * 5 / 2 + 10_000);
+    }
+
+    /** A scan takes as long for one stripe as for all. */
+    private static long millisOfManyStripes(Mishap mishap) {
+        Scenario scenario = new Scenario(World.Shape.of(1, 2), 40);
+        scenario.world.nodes().forEach(node -> node.engine().mapCost = share -> 1);
+        FakeJob job =
+                scenario.submit(scenario.stripedJob("night", 18, List.of(1)).taking(5_000));
+        mishap.befall(scenario, job, "a");
+        return scenario.awaitCommit(job);
     }
 
     @ParameterizedTest
