@@ -28,7 +28,7 @@ public final class Heartbeats {
     private static final int MISMATCHES_THAT_SHOW_A_LOSS = 4;
 
     public interface LossListener {
-        /** @param isIncoming whether the lost messages were the peer's, and not this site's */
+        /** The lost messages were the peer's if {@code isIncoming}, and otherwise this site's. */
         void onLoss(String peer, boolean isIncoming);
     }
 
