@@ -38,4 +38,4 @@ showed no gap. The checksum shows it, and a site now asks again.
 
 The protocol's version is 5. Each heartbeat is 10 bytes longer, and each message of the voting and the register is checksummed at both ends. After a long stall on wrong results,
 a mended site needs a second probe: 30 s more, or a minute if one of its two machines is still bad. While sites that hear each other lose messages, they repeat them twice a minute without end, as they must to notice the repair.
-So they do for a job that is not yet bound, for as long as its client keeps asking.
+So they do for a job that is not yet bound, for as long as its client keeps asking. A site whose store fails every read and write fetches the job's code anew twice a minute; code is outside the bound.
