@@ -10,7 +10,8 @@ A stripe was overdue 40% of a run after the faster site had finished, or 8 s if 
 
 ## The fix
 
-While a new vote has come within the last allowance and no stripe is contested, the standby waits longer: up to 50% of a run plus 8 s.
+While votes keep coming and no stripe is contested, the standby waits longer: up to 50% of a run plus 8 s. The last new vote must be under 8 s old, or under 5% of the job's time if that is more.
+We first allowed it to be an allowance old. But a job of a few long tasks varies by a tenth from run to run, and a liar then cost it 2.58 runs.
 
 | The faster site's run | Slowest site that starts no standby, before | Now |
 |---|---|---|
@@ -34,9 +35,9 @@ An operator who knows that the sites differ can raise `timing.allowance`, which 
 ## The test
 
 `FaultFreeScenarioTest.aSiteWithTwoCoresBesideOneWithThreeCausesNoTakeover` and `aSiteThatKeepsVotingHasHalfARunAndEightSecondsMore`. The other side is held by
-`TakeoverTimingScenarioTest.aLiarThatCrawlsAndKeepsItsLastVoteCostsTwoAndAHalfRunsAndTenSecondsAtMost`. `aSiteWithHalfTheSpeedOfItsPeerCausesNoTakeover` shows what stays.
+`TakeoverTimingScenarioTest.aLiarThatCrawlsAndKeepsItsLastVoteCostsTwoAndAHalfRunsAndTenSecondsAtMost` and `StandbyScenarioTest.aSlowLiarThatSignsNothingCostsNoMoreThanPromised`. `aSiteWithHalfTheSpeedOfItsPeerCausesNoTakeover` shows what stays.
 
 ## What it costs
 
 A liar that crawls costs up to a tenth of a run and 8 s more than before. That uses up the bound, so a standby that is slower than the active site now passes it.
-The head start for a site that finishes no task for long is unchanged, and very uneven maps can still cause one.
+A slow site whose tasks end far apart gains nothing. The head start for a site that finishes no task for long is unchanged, and very uneven maps can still cause one.

@@ -111,8 +111,11 @@ final class Watchdog {
 
     /** Whether the site is behind in all its stripes, and has finished no task for far longer than any task seems to take. */
     boolean isIdle(String site) {
-        long patienceMillis = Math.max(clock.allowanceMillisAt(0), clock.negligibleMillis());
-        return clock.millis() - watches.get(site).idleSinceMillis > Math.max(patienceMillis, 2 * longestGapMillis);
+        return clock.millis() - watches.get(site).idleSinceMillis > Math.max(patienceMillis(), 2 * longestGapMillis);
+    }
+
+    private long patienceMillis() {
+        return Math.max(clock.allowanceMillisAt(0), clock.negligibleMillis());
     }
 
     /**
@@ -138,15 +141,15 @@ final class Watchdog {
         }
         long allowanceMillis = clock.allowanceMillisAt(longest);
         long dueMillis = rank * (longest + allowanceMillis)
-                + (doVotesKeepComing(allowanceMillis) ? clock.longestAllowanceMillisAt(longest) - allowanceMillis : 0);
+                + (doVotesKeepComing() ? clock.longestAllowanceMillisAt(longest) - allowanceMillis : 0);
         return before.stream().allMatch(site -> watches.get(site).workedMillis > dueMillis);
     }
 
     /** Then no digest differs or is missing, and a site is only slow. Redone tasks have used up the time for that. */
-    private boolean doVotesKeepComing(long allowanceMillis) {
+    private boolean doVotesKeepComing() {
         return stripes.stream().noneMatch(Standby::isContested)
                 && stripes.stream()
-                        .anyMatch(each -> clock.millis() - each.progress().votedAtMillis() < allowanceMillis);
+                        .anyMatch(each -> clock.millis() - each.progress().votedAtMillis() < patienceMillis());
     }
 
     private Optional<Long> runMillisOf(Standby stripe, List<String> sites, int rank) {

@@ -56,6 +56,20 @@ class StandbyScenarioTest {
                 .isLessThan(mostMillis);
     }
 
+    @ParameterizedTest
+    @EnumSource
+    void aSlowLiarThatSignsNothingCostsNoMoreThanPromised(Setting setting) {
+        long runMillis = TakeoverTable.faultFreeMillis(setting, Sharing.ONE_STRIPE);
+        for (int pacePercent : List.of(125, 150, 190)) {
+            Scenario scenario = setting.newScenario(Sharing.ONE_STRIPE);
+            FakeJob job = scenario.submit(setting.job(scenario, Sharing.ONE_STRIPE));
+            Mishap.WITHHOLDS_STATEMENTS.befall(scenario, job, "a");
+            scenario.engine("a").pacePercent = pacePercent;
+
+            assertThat(scenario.awaitCommit(job)).isLessThan(runMillis * 5 / 2 + 10_000);
+        }
+    }
+
     @Test
     @ExpectedToFail(
             value = "a standby that begins two stripes apart scans the input twice",
@@ -70,7 +84,7 @@ class StandbyScenarioTest {
 
     @Test
     @ExpectedToFail(
-            value = "the disputed maps of different stripes are asked for apart, and share no scan",
+            value = "stripes break their ties and are taken over apart, each time with a scan",
             withExceptions = AssertionError.class)
     void aLiarThatDisputesEveryMapOfManyStripesCostsTwoAndAHalfRuns() {
         assertThat(millisOfManyStripes(Mishap.SPOILS_EVERY_MAP_ONCE))
