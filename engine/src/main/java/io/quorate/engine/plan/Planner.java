@@ -26,7 +26,11 @@ import java.util.stream.Collectors;
 
 /** The open jobs and the executors. Tell it what happened, then call {@link #step}. Not thread-safe. */
 public final class Planner {
-    /** By default. A smaller site so starts no speculative attempt. */
+    /**
+     * By default. Speculation is so off at a smaller site, where a second attempt would take a large share of the cores.
+     * With one of two machines very slow, it took a job from 18.2 s to 9.7 s. Lower {@code
+     * spark.quorate.machinesPerSpeculation} at a small site whose machines differ much. See journal/speculation.md.
+     */
     public static final int MACHINES_PER_SPECULATION = 10;
 
     /** Half a minute for a dead executor to be replaced, and five for a cluster to provide the first. */
@@ -133,6 +137,13 @@ public final class Planner {
     /** The shuffles that outlive their jobs: those that have a kept output, or that an open job has taken one from. */
     public Set<ShuffleId> keptShuffles() {
         return keptShuffles;
+    }
+
+    /** To be called after {@link #tick}. The shuffles of open jobs whose outputs have all been replaced. */
+    public List<ShuffleId> takeStaleShuffles() {
+        return jobs.values().stream()
+                .flatMap(job -> job.takeStaleShuffles().stream())
+                .toList();
     }
 
     private void announceKept(boolean mayHaveFreedShuffles) {
@@ -270,6 +281,7 @@ public final class Planner {
 
     private void announceChanges() {
         executors.quarantine(health.toAvoid(quarantined));
+        executors.bar(health.barred());
         announceProblems();
         if (!machines().equals(announcedMachines)) {
             announceMachines();
@@ -300,6 +312,7 @@ public final class Planner {
         return Machines.newBuilder()
                 .addAllNames(names)
                 .addAllReleased(executors.released())
+                .addAllReadingKeys(health.readingKeys())
                 .setShortage(
                         names.isEmpty() ? demand.map(ExecutorDemand::shortage).orElse("") : "")
                 .build();
