@@ -14,7 +14,7 @@ The simulation's meter left out the last two.
 What has arrived is not repeated at a steady pace, and what was lost is.
 
 - A claim is sent when it changes. The register's repeats and rounds, and requests for missing votes, wait ever longer while nothing changes.
-- A heartbeat has checksums of what was sent to its receiver. A mismatch brings all claims again, and keeps the waits of both ends under 30 s.
+- A heartbeat has checksums of what was sent to its receiver. A mismatch brings lost claims again, and keeps the waits of both ends under 30 s.
 - A site still probes twice a minute, since nothing else tells it that a machine was mended. After a job's first 32 such results it pledges only one that it has had twice.
 
 Two ways were wrong. Probing ever more rarely would make a job that stalled for six hours wait as long again. Doubling waits without the checksums do the same

@@ -18,7 +18,7 @@ import java.util.function.Supplier;
  *
  * <p>A claim is sent once, when it changes, so a stalled job adds nothing to a heartbeat. Other messages are repeated ever
  * more rarely. That is safe because a heartbeat has checksums of all that was sent before it. A site that has missed
- * something asks for a repeat, and both ends then repeat at their usual pace for as long as the losses go on.
+ * something says so, and both ends then repeat at their usual pace for as long as the losses go on.
  */
 public final class Heartbeats {
     /** A liar that keeps asking gets few answers. */
@@ -37,6 +37,8 @@ public final class Heartbeats {
         int claimsReceived;
         int messagesReceived;
         int mismatches;
+        int beatsToTellOfLoss;
+        boolean hasMissedMessages;
         boolean lacksClaims;
         boolean needsRepeat;
 
@@ -83,10 +85,11 @@ public final class Heartbeats {
         if (peer.mismatches == MISMATCHES_THAT_SHOW_A_LOSS) {
             peer.messagesReceived = heartbeat.getMessagesChecksum();
             peer.mismatches = 0;
-            peer.needsRepeat = true;
+            peer.beatsToTellOfLoss = BEATS_PER_REPEAT;
             listener.onLoss(from, true);
         }
         peer.asksForRepeat = heartbeat.getAsksForRepeat();
+        peer.hasMissedMessages |= heartbeat.getMissedMessages();
         peer.hasSpokenEarly |= heartbeat.getJobsList().stream()
                 .map(JobProgress::getJobId)
                 .anyMatch(id -> !jobs.isOpen(id) && !jobs.hasEnded(id));
@@ -127,7 +130,14 @@ public final class Heartbeats {
                     nowMillis + BEATS_PER_REPEAT * context.timing().heartbeatMillis();
             peer.claimsSent = 0;
             heartbeat.clearJobs().addAllJobs(progress).setComplete(true);
+        }
+        if (peer.hasMissedMessages) {
+            peer.hasMissedMessages = false;
             listener.onLoss(name, false);
+        }
+        if (isHeard && peer.beatsToTellOfLoss > 0) {
+            peer.beatsToTellOfLoss--;
+            heartbeat.setMissedMessages(true);
         }
         peer.claimsSent = Checksums.after(peer.claimsSent, heartbeat.getJobsList());
         heartbeat
