@@ -66,7 +66,7 @@ public final class Site implements SiteCore {
         Wiring wiring = new Wiring();
         clock = new SteadyClock(nowMillis);
         presence = new Presence(context, nowMillis);
-        heartbeats = new Heartbeats(context, presence, nowMillis);
+        heartbeats = new Heartbeats(context, presence, this::onLoss, nowMillis);
         trust = new Trust(context, journal);
         register = new Register(context, wiring, journal, nowMillis);
         custody = new Custody(context, wiring, recentJobs, journal, nowMillis);
@@ -94,6 +94,7 @@ public final class Site implements SiteCore {
             trust.machinesAlive(List.of());
             trust.allocation(List.of(), "");
             trust.machineProblems(Map.of());
+            jobs.engineWorksOn(List.of());
         } else if (event instanceof Event.EngineAttached) {
             engineAbsence = Optional.empty();
             if (started) {
@@ -110,8 +111,9 @@ public final class Site implements SiteCore {
         if (!MessageLimits.allow(message)) {
             return;
         }
+        heartbeats.received(from, message);
         switch (message.getKindCase()) {
-            case HEARTBEAT -> jobs.onHeartbeat(from, message.getHeartbeat());
+            case HEARTBEAT -> heartbeats.onHeartbeat(from, message.getHeartbeat(), jobs);
             case VOTING -> jobs.onMessage(from, message.getVoting(), clock.millis());
             case REGISTER -> register.onMessage(from, message.getRegister(), clock.millis());
             case CUSTODY -> custody.onMessage(from, message.getCustody(), clock.millis());
@@ -133,6 +135,8 @@ public final class Site implements SiteCore {
                     event.getMachines().getReleasedList(), event.getMachines().getShortage());
         } else if (event.hasMachineProblems()) {
             trust.machineProblems(event.getMachineProblems().getByNameMap());
+        } else if (event.hasWorking()) {
+            jobs.engineWorksOn(event.getWorking().getIdsList());
         } else if (event.hasSurveyed()) {
             custody.surveyed(event.getSurveyed(), clock.millis());
         }
@@ -153,6 +157,12 @@ public final class Site implements SiteCore {
         custody.tick(clock.millis());
         heartbeats.advance(clock.millis(), this::impediment, jobs);
         return context.outbox().take();
+    }
+
+    /** What is repeated ever more rarely is repeated soon once messages to the peer or from it were lost. */
+    private void onLoss(String peer, boolean isIncoming) {
+        register.repeatSoon();
+        jobs.onLoss(peer, isIncoming);
     }
 
     private void setTime(long nowMillis) {

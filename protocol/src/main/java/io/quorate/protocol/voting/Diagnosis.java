@@ -12,7 +12,7 @@ final class Diagnosis {
     private static final int TASKS_NAMED = 3;
 
     /** One wrong attempt and a right one make two votes; a third shows that a site cannot repeat itself. */
-    private static final int VOTES_THAT_SHOW_RANDOMNESS = 3;
+    static final int VOTES_THAT_SHOW_RANDOMNESS = 3;
 
     private final Federation federation;
     private final BoundJob job;
@@ -91,7 +91,7 @@ final class Diagnosis {
                                     + " numbers, clocks and identity hashes in it. If it has none, every site has bad machines; it is retried meanwhile")
                             .formatted(job.describe(nondeterministicTask().getAsInt())));
         }
-        return progress.millisWithoutProgress() > clock.allowanceMillisAt(0)
+        return !progress.hasEnded() && progress.millisWithoutProgress() > clock.allowanceMillisAt(0)
                 ? disagreement().or(this::missingVotes)
                 : Optional.empty();
     }

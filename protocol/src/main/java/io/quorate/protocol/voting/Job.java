@@ -44,7 +44,8 @@ final class Job {
             Announcer announcer,
             EngineCommands engine,
             List<Claims> claims,
-            Pledger.Quota quota) {}
+            Pledger.Quota quota,
+            ProbeReports.Allowance probePledges) {}
 
     private static final long LEAST_BYTES_TO_LEAVE_OUTPUTS = 256 << 20;
 
@@ -62,6 +63,7 @@ final class Job {
     private final List<Claims> claims = new ArrayList<>();
     private final Takeovers takeovers;
     private final Pledger.Quota quota = new Pledger.Quota();
+    private final Standstill standstill;
     private boolean hasBlobs;
     private boolean hasOutcome;
 
@@ -96,14 +98,15 @@ final class Job {
         intake = new VoteIntake(context, job, tallies, log, pendingElsewhere);
         exchange = new Exchange(context, job, clock, tallies, announcer);
         engine = new EngineCommands(open, context.outbox());
-        Shared shared = new Shared(clock, log, announcer, engine, claims, quota);
+        Shared shared = new Shared(clock, log, announcer, engine, claims, quota, new ProbeReports.Allowance());
         for (BoundJob each : bound) {
             stripes.add(new Stripe(
                     site, each, tallies.all().get(each.stripe()), VoteLog.ofStripe(record, each.stripe()), shared));
         }
         replay(log.readEntries(journal), record);
-        takeovers =
-                new Takeovers(site, clock, stripes.stream().map(Stripe::standby).toList(), otherJobsAt);
+        List<Standby> standbys = stripes.stream().map(Stripe::standby).toList();
+        takeovers = new Takeovers(site, clock, standbys, otherJobsAt);
+        standstill = new Standstill(context.federation(), clock, standbys, tallies.all());
     }
 
     private void replay(Collection<VotingMessage> entries, JobRecord record) {
@@ -181,6 +184,10 @@ final class Job {
                     mended.toBuilder().setTask(numbers.taskInStripe(task)).build();
             stripes.get(numbers.stripeOf(task)).onMended(inStripe);
         }
+    }
+
+    void onLoss(String peer, boolean isIncoming) {
+        exchange.onLoss(peer, isIncoming);
     }
 
     void engineReplaced() {
@@ -268,6 +275,7 @@ final class Job {
         stripes.forEach(Stripe::advance);
         quota.renew();
         takeovers.advance();
+        standstill.advance();
         stripes.forEach(Stripe::followTakeover);
         boolean mayAsk = engineAttached && stripes.stream().anyMatch(Stripe::wantsAnything) && hasWhatTasksRead();
         stripes.forEach(stripe -> stripe.act(mayAsk));
@@ -284,6 +292,7 @@ final class Job {
         if (!hasOutcome) {
             outcome().ifPresent(outcome -> {
                 hasOutcome = true;
+                standstill.outcomeOffered();
                 site.host()
                         .offerOutcome(outcome.setName(Names.OUTCOME + job.id()).build());
             });
@@ -333,7 +342,8 @@ final class Job {
 
     /** Whether no stripe can move. A job with one stripe that is stuck keeps its place until the others are certified. */
     boolean isStalled() {
-        return unfinished().stream().allMatch(stripe -> stripe.stallReason().isPresent());
+        return standstill.reason().isPresent()
+                || unfinished().stream().allMatch(stripe -> stripe.stallReason().isPresent());
     }
 
     /** How long the job may stand still before it is worth giving up what the engine has computed. */
@@ -387,6 +397,7 @@ final class Job {
         unfinished().stream()
                 .flatMap(stripe -> stripe.stallReason().stream())
                 .findFirst()
+                .or(standstill::reason)
                 .ifPresent(view::setStallReason);
         return view.build();
     }

@@ -62,6 +62,9 @@ public final class Jobs {
     /** Of the jobs that are bound and have no outcome, by ID. */
     private final Map<String, Long> specificationBytes = new HashMap<>();
 
+    private Set<String> working = Set.of();
+    private long arrivals;
+
     /** What running jobs need from the rest of the site: its files, and the register. */
     public interface Host {
         /** Whether all are in the store. If not, they are fetched meanwhile. */
@@ -121,6 +124,7 @@ public final class Jobs {
         OpenJob command = EngineCommands.toOpen(Requests.submitOf(binding), dataset);
         BoundJob bound = stripes.get(0);
         late.bound(bound.id(), bound.specification());
+        arrivals++;
         specificationBytes.put(bound.id(), Requests.heapBytesOf(bound.specification()));
         order.add(bound, Requests.submitOf(binding).getSubmittedAtMillis());
         if (suspended.find(bound.id()).isPresent()) {
@@ -154,6 +158,7 @@ public final class Jobs {
         suspended.remove(id);
         open.put(id, job);
         begun.put(id, due);
+        arrivals++;
         job.recomputeSigned(owed.getOrDefault(id, new BitSet()));
         early.deliver(id, (from, message) -> job.onMessage(from, message, nowMillis));
     }
@@ -252,7 +257,7 @@ public final class Jobs {
         }
     }
 
-    public void onHeartbeat(String from, Heartbeat heartbeat) {
+    void onHeartbeat(String from, Heartbeat heartbeat) {
         site.presence().claimed(from, heartbeat.getImpediment());
         heartbeat.getDeferralsList().forEach(deferral -> order.heard(from, deferral));
         heartbeat.getJobsList().forEach(claim -> queue.heardOf(claim.getJobId(), from));
@@ -265,6 +270,11 @@ public final class Jobs {
 
     public void onMended(Mended mended) {
         find(mended.getJobId()).ifPresent(job -> job.onMended(mended));
+    }
+
+    /** The engine has work of these jobs, and its tasks advance. */
+    public void engineWorksOn(List<String> jobIds) {
+        working = Set.copyOf(jobIds);
     }
 
     public void inputRepaired(String jobId) {
@@ -320,6 +330,7 @@ public final class Jobs {
                     !queue.ids().isEmpty() || !site.host().recomputingJobs().isEmpty();
             scratch.advance(open.values(), isOtherWorkDue, nowMillis);
         }
+        open.forEach((id, job) -> job.claims().get(0).engineWorks(working.contains(id)));
         open.values().forEach(job -> job.advance(nowMillis, engineAttached));
     }
 
@@ -371,6 +382,16 @@ public final class Jobs {
                                 .map(obstacle -> "the job waits in the queue, and " + obstacle)
                                 .orElse(""))
                         .build());
+    }
+
+    /** Grows whenever a job is bound or begins here, and so has a use for claims that came too early. */
+    long arrivals() {
+        return arrivals;
+    }
+
+    /** Messages from the peer, or else to it, were lost. */
+    public void onLoss(String peer, boolean isIncoming) {
+        open.values().forEach(job -> job.onLoss(peer, isIncoming));
     }
 
     boolean hasUrgentProgress() {

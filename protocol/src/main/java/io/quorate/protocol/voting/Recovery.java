@@ -15,8 +15,9 @@ import java.util.PriorityQueue;
  * consumed input, differs from the agreed one.
  *
  * <p>A task that its first redos do not mend is <em>stuck</em>. Only the lowest stuck tasks are
- * tried again, ever more rarely, so a stalled job costs next to nothing and every site probes the
- * same task. When a probe succeeds, all the stuck tasks get their redos back.
+ * tried again, so a stalled job costs next to nothing and every site probes the same task.
+ * {@link ProbeReports} decides which of their results the peers are told.
+ * When a probe succeeds, all the stuck tasks get their redos back.
  */
 final class Recovery {
     private static final int REDOS_BEFORE_STUCK = LocalResults.FAILURES_BEFORE_VOTE - 1;
@@ -362,6 +363,19 @@ final class Recovery {
         return isRedoing() && engine.isAnsweredBelow(layout.end(layout.roundOf(redone.nextSetBit(0))), redone);
     }
 
+    /** Whether the engine owes an answer for a task that is not stuck. */
+    boolean awaitsEngine() {
+        return !engine.isAnsweredBelow(layout.tasks(), stuck);
+    }
+
+    boolean hasStuckTask() {
+        return !stuck.isEmpty();
+    }
+
+    boolean isStuck(int task) {
+        return stuck.get(task);
+    }
+
     boolean isFirstOutput(Attempt attempt) {
         return attempt.hasResult()
                 && !Tally.isFailure(attempt.getResult())
@@ -379,7 +393,7 @@ final class Recovery {
 
     /** Whether the engine has tasks that it can be expected to finish. */
     boolean isAtWork() {
-        return !engine.isAnsweredBelow(layout.tasks(), stuck) && !isBlocked();
+        return awaitsEngine() && !isBlocked();
     }
 
     boolean isRedoing() {

@@ -45,6 +45,7 @@ final class Stripe {
     private final PartCheck parts;
     private final Pledger pledger;
     private final Voter voter;
+    private final ProbeReports probeReports;
     private final Lineup lineup;
     private final Progress progress;
     private final Standby standby;
@@ -78,6 +79,7 @@ final class Stripe {
         parts = new PartCheck(job, clock, site.host());
         pledger = new Pledger(context, job, tally, shared.quota(), announcer, log);
         voter = new Voter(site, job, clock, tally, results, statements, announcer, parts, pledger);
+        probeReports = new ProbeReports(shared.probePledges(), clock, site.trust());
         lineup = new Lineup(job, site.presence());
         standby = new Standby(context, job, record.getRunning(), clock, tally, lineup, recovery, statements, findings);
         progress = standby.progress();
@@ -231,6 +233,9 @@ final class Stripe {
     }
 
     private void vote(int task) {
+        if (recovery.isStuck(task) && voter.hasYetAnotherResult(task) && !probeReports.admit(results.state(task))) {
+            return;
+        }
         Voter.Said said = voter.vote(task);
         if ((said == Voter.Said.THE_LAST_OF_A_ROUND && engine.isRoundAnswered(layout.roundOf(task)))
                 || (said != Voter.Said.NOTHING && findings.disputed().get(task))) {
@@ -308,6 +313,9 @@ final class Stripe {
         blameLosers(task, result);
         voter.agreed(task, result);
         judge(task);
+        if (recovery.isStuck(task)) {
+            probeReports.stuckTaskAgreed();
+        }
         recovery.agreed(task);
     }
 
