@@ -138,6 +138,7 @@ One file for each bug that was fixed: how it showed, who found it, the cause, th
 - [A file that expanded without end](a-file-that-expanded-without-end.md)
 - [A full scratch disk was voted on](a-full-disk-was-voted-on.md)
 - [A job could fill a disk through an executor's log](a-job-filled-an-executors-log.md)
+- [A liar found a machine's error in one task, and seconded it in the next](a-machines-next-error.md)
 - [A mapper that fills the heap ended one embedded engine after another](a-mapper-ended-one-engine-after-another.md)
 - [A write that a quota refused was voted on](a-quota-was-voted-on.md)
 - [`adopt` was answered by an earlier survey](adopt-answered-by-an-earlier-survey.md)
@@ -150,8 +151,10 @@ One file for each bug that was fixed: how it showed, who found it, the cause, th
 - [A combiner's lines were cut at the mapper's separator](combiner-cut-at-the-wrong-separator.md)
 - [A compressed file without a suffix left map numbers unused](compressed-file-without-a-suffix.md)
 - [A copy of removed output could not be refilled](copy-of-removed-output-not-refilled.md)
+- [Counters filled an engine's heap](counters-in-the-engine.md)
 - [Counters that were lost with their signers' disks](counters-lost-with-their-signers.md)
 - [A daemon outlived its task](daemon-outlived-its-task.md)
+- [Three delays that stay](delays-that-stay.md)
 - [A digest was remembered for a file that had been swapped](digest-remembered-for-a-swapped-file.md)
 - [A distant client's `get` missed a removal](distant-get-missed-a-removal.md)
 - [Silence gave an empty log](empty-log-from-silence.md)
@@ -172,11 +175,13 @@ One file for each bug that was fixed: how it showed, who found it, the cause, th
 - [A large part could not be fetched](large-part-could-not-be-fetched.md)
 - [Large parts were never restored](large-parts-were-never-restored.md)
 - [A mapper was told the decoded length of its compressed file](length-of-a-compressed-split.md)
+- [One liar exhausted a coordinator's heap](liar-fills-the-heap.md)
 - [A liar stopped every submit by trickling a manifest](liar-that-trickles-a-manifest.md)
 - [A liar hung the client with colliding hash codes](liar-with-colliding-hash-codes.md)
 - [Very long lines ran out of memory](lines-longer-than-the-heap.md)
 - [Lines vanished in a skippable frame](lines-that-vanished-in-a-format.md)
 - [A link swapped into a deletion destroyed a file outside the store](link-swapped-into-a-deletion.md)
+- [A power cut could take the target of a delivered link](link-whose-target-was-not-synced.md)
 - [A listing could be raced with a link, and show files outside the store](listing-raced-with-a-link.md)
 - [A long list was cut off](long-list-was-cut-off.md)
 - [A site whose HDFS had lost its blocks could not be refilled](lost-blocks-could-not-be-refilled.md)
@@ -187,6 +192,7 @@ One file for each bug that was fixed: how it showed, who found it, the cause, th
 - [One dispute at a time kept every standby from starting](one-dispute-at-a-time.md)
 - [A site that was handed its own statement never sent it](own-statement-handed-back.md)
 - [Bash replaced a parameter](parameter-that-bash-replaced.md)
+- [A scrub counted a part that a power cut could still take](part-counted-before-its-sync.md)
 - [A job committed with a part that no site held](part-lost-before-the-commit.md)
 - [A ready site had a part on one disk](part-on-one-disk.md)
 - [A named pipe in a file's place hung the hashing of its folder](pipe-swapped-for-a-file.md)
@@ -195,7 +201,9 @@ One file for each bug that was fixed: how it showed, who found it, the cause, th
 - [A purge took the repairs of a dataset that stayed](purge-took-another-datasets-repairs.md)
 - [An engine whose scheduler started nothing stayed ready](ready-but-starting-nothing.md)
 - [A site called itself ready because time had passed](ready-by-the-clock.md)
+- [A site with a new disk was ready without its input](ready-without-its-input.md)
 - [A Hadoop driver found the receipt among its output](receipt-among-a-drivers-output.md)
+- [A refused job could be bound later](refused-job-offered-again.md)
 - [A refused removal was offered again](refused-removal-offered-again.md)
 - [A refused `output rm` had removed some outputs](refused-removal-removed-some.md)
 - [A renamed output had no `part-m-` files](renamed-output-had-no-parts.md)
@@ -208,7 +216,11 @@ One file for each bug that was fixed: how it showed, who found it, the cause, th
 - [A site hung up on a slow download](site-hung-up-on-a-slow-download.md)
 - [A slow answer was taken for "no"](slow-answer-taken-for-no.md)
 - [A slow link was taken for stalled sites](slow-link-taken-for-stalled-sites.md)
+- [A slow outcome was taken for a running job](slow-outcome-taken-for-a-running-job.md)
 - [A stage failed unseen in the background, or in a subshell](stage-that-failed-unseen.md)
+- [A job stood still, and said that it was running](stall-without-a-reason.md)
+- [A stalled job kept sending](stalled-job-kept-sending.md)
+- [A standby started beside a site that was only slow](standby-beside-a-slow-site.md)
 - [A stranger at Spark's ports could fill the logs and 2 GB of buffers](strangers-at-sparks-ports.md)
 - [A streaming job cut files that Hadoop leaves whole](streaming-cut-whole-files.md)
 - [A stripe key that narrowed the line lost lines](stripe-key-narrowed-the-line.md)
@@ -219,4 +231,5 @@ One file for each bug that was fixed: how it showed, who found it, the cause, th
 - [A job with too many counters killed every coordinator](too-many-counters.md)
 - [A task went on without a file that was not shipped](unshipped-files.md)
 - [Valid lines were taken for tar](valid-lines-taken-for-a-format.md)
+- [A wiped site was never ready beside a stalled job](wiped-site-beside-a-stalled-job.md)
 - [A write through a memory map kept a file's stamp](write-through-a-memory-map.md)

@@ -37,9 +37,8 @@ final class SuspendedJobs {
     }
 
     void add(String jobId, Job job) {
-        Suspension record = Suspension.newBuilder()
-                .addAllStatements(job.statements())
-                .build();
+        Suspension record =
+                Suspension.newBuilder().addAllStatements(job.statements()).build();
         context.outbox().save(PREFIX + jobId + "/", record);
         jobs.put(jobId, new Suspended(record, step + STEPS_UNTIL_SYNCED));
     }
