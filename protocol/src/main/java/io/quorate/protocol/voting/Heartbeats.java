@@ -57,6 +57,7 @@ public final class Heartbeats {
     private long dueAtMillis;
     private long ableAtMillis;
     private long jobsArrived;
+    private long jobsResumed;
 
     public Heartbeats(Context context, Presence presence, LossListener listener, long nowMillis) {
         this.context = context;
@@ -98,6 +99,10 @@ public final class Heartbeats {
 
     /** An impediment is announced once it has lasted half the time of a silence: a restart is no reason for a takeover. */
     public void advance(long nowMillis, Supplier<Optional<String>> currentImpediment, Jobs jobs) {
+        if (jobsResumed != jobs.resumptions()) {
+            jobsResumed = jobs.resumptions();
+            peers.values().forEach(peer -> peer.needsRepeat = true);
+        }
         if (jobsArrived != jobs.arrivals()) {
             jobsArrived = jobs.arrivals();
             peers.values().forEach(peer -> peer.needsRepeat |= peer.hasSpokenEarly);

@@ -175,6 +175,11 @@ public final class Jobs {
         context.outbox().command(EngineCommand.newBuilder().setCloseJob(id).build());
     }
 
+    /** A job that resumes has forgotten what its peers claimed. */
+    long resumptions() {
+        return suspended.resumptions();
+    }
+
     private int jobsBeside(String jobId, String name) {
         return (int) open.entrySet().stream()
                 .filter(each -> !each.getKey().equals(jobId) && each.getValue().isActiveAt(name))

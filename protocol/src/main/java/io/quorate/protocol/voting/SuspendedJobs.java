@@ -75,6 +75,10 @@ final class SuspendedJobs {
                 context.archive());
     }
 
+    long resumptions() {
+        return resumptions;
+    }
+
     void remove(String jobId) {
         if (jobs.remove(jobId) != null) {
             context.outbox().erase(PREFIX + jobId + "/");

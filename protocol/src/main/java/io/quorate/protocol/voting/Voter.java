@@ -96,7 +96,10 @@ final class Voter {
         return said;
     }
 
-    /** Whether this site has pledged results for the open task before, and now has one that no site is known to have. */
+    /**
+     * Whether this site has pledged results for the open task before, and now has one that no site is known to have. Peers
+     * see what follows from the answer, so it must not confirm one of a liar's many guesses.
+     */
     boolean hasYetAnotherResult(int task) {
         Ballot ballot = tally.ballot(task);
         return tally.agreed(task).isEmpty()
@@ -104,7 +107,8 @@ final class Voter {
                 && results.votable(task)
                         .map(Attempt::getResult)
                         .filter(result -> !Tally.isFailure(result)
-                                && ballot.holdersOf(result).isEmpty())
+                                && ballot.comparable().stream()
+                                        .noneMatch(site -> ballot.matchesWithinItsTries(site, result)))
                         .isPresent();
     }
 
