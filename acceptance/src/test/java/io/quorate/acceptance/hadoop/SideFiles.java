@@ -27,6 +27,10 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.FutureTask;
 import java.util.function.BooleanSupplier;
+import java.util.jar.Attributes;
+import java.util.jar.JarEntry;
+import java.util.jar.JarOutputStream;
+import java.util.jar.Manifest;
 import java.util.stream.Stream;
 import javax.xml.parsers.DocumentBuilderFactory;
 import org.apache.hadoop.conf.Configuration;
@@ -257,7 +261,44 @@ public final class SideFiles extends Mapper<LongWritable, Text, Text, Text> {
         return looker.getMethod("finds", String.class).invoke(null, file);
     }
 
+    /** Looks at its own jar first, as the hosts of plug-ins do. */
+    private static final class ChildFirst extends URLClassLoader {
+        ChildFirst(URL jar) {
+            super(new URL[] {jar}, ClassLoader.getPlatformClassLoader());
+        }
+
+        @Override
+        protected Class<?> loadClass(String name, boolean resolve) throws ClassNotFoundException {
+            try {
+                return findClass(name);
+            } catch (ClassNotFoundException notOwn) {
+                return getParent().loadClass(name);
+            }
+        }
+    }
+
+    /** A jar with a version and one class, which uses files. */
+    private static URL plugIn() throws IOException {
+        Manifest manifest = new Manifest();
+        manifest.getMainAttributes().put(Attributes.Name.MANIFEST_VERSION, "1.0");
+        manifest.getMainAttributes().put(Attributes.Name.IMPLEMENTATION_VERSION, "2.1");
+        java.nio.file.Path file = Files.createTempFile("plug-in", ".jar");
+        try (JarOutputStream jar = new JarOutputStream(Files.newOutputStream(file), manifest)) {
+            jar.putNextEntry(new JarEntry(SideFiles.class.getName().replace('.', '/') + "$Looker.class"));
+            jar.write(looker());
+        }
+        return file.toUri().toURL();
+    }
+
     private static void served() {
+        SERVED.put("child-first", task -> lookWith(new ChildFirst(plugIn()), "link"));
+        SERVED.put("version", task -> {
+            try (URLClassLoader loader = new URLClassLoader(new URL[] {plugIn()}, null)) {
+                return loader.loadClass(SideFiles.class.getName() + "$Looker")
+                        .getPackage()
+                        .getImplementationVersion();
+            }
+        });
         SERVED.put(
                 "loaded",
                 task -> List.of(

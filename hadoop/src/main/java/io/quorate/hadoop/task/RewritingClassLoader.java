@@ -52,23 +52,33 @@ public class RewritingClassLoader extends URLClassLoader {
         }
     }
 
-    /** Rewritten classes must find what they call, whatever the parent is. */
     @Override
     protected Class<?> loadClass(String name, boolean resolve) throws ClassNotFoundException {
-        Optional<Class<?>> hook = Stream.of(
-                        FileCalls.class, ReflectiveCalls.class, LoadedCode.class, RewritingClassLoader.class)
-                .filter(type -> type.getName().equals(name))
-                .findFirst();
+        Optional<Class<?>> hook = hook(name);
         return hook.isPresent() ? hook.get() : super.loadClass(name, resolve);
     }
 
     @Override
     protected Class<?> findClass(String name) throws ClassNotFoundException {
+        // A subclass that looks at its own jars first does not call loadClass above.
+        Optional<Class<?>> hook = hook(name);
+        if (hook.isPresent()) {
+            return hook.get();
+        }
         Optional<TaskClassLoader.Rewritten> rewritten = Optional.ofNullable(
                         super.findResource(name.replace('.', '/') + ".class"))
                 .flatMap(file -> TaskClassLoader.rewrite(file, task));
-        return rewritten.isEmpty()
-                ? super.findClass(name)
-                : defineClass(name, rewritten.get().bytes(), rewritten.get().source());
+        if (rewritten.isEmpty()) {
+            return super.findClass(name);
+        }
+        rewritten.get().definePackageOf(name, this::definePackage);
+        return defineClass(name, rewritten.get().bytes(), rewritten.get().source());
+    }
+
+    /** Rewritten classes must find what they call, whatever the parent is. */
+    private static Optional<Class<?>> hook(String name) {
+        return Stream.of(FileCalls.class, ReflectiveCalls.class, LoadedCode.class, RewritingClassLoader.class)
+                .filter(type -> type.getName().equals(name))
+                .findFirst();
     }
 }

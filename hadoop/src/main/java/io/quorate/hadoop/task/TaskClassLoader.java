@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.jar.Manifest;
 
 /**
  * The user's classes for one task. On a cluster every task has a JVM of its own, so Hadoop jobs freely change static
@@ -28,7 +29,23 @@ final class TaskClassLoader extends UserClassLoader {
         registerAsParallelCapable();
     }
 
-    record Rewritten(ByteBuffer bytes, CodeSource source) {}
+    interface PackageDefiner {
+        void define(String name, Manifest manifest, URL jar);
+    }
+
+    record Rewritten(ByteBuffer bytes, CodeSource source, Optional<Manifest> manifest) {
+        /** As {@link java.net.URLClassLoader} does, so that the class can ask for its jar's version. */
+        void definePackageOf(String className, PackageDefiner loader) {
+            int dot = className.lastIndexOf('.');
+            try {
+                if (dot > 0 && manifest.isPresent()) {
+                    loader.define(className.substring(0, dot), manifest.get(), source.getLocation());
+                }
+            } catch (IllegalArgumentException definedAlready) {
+                // By an earlier class, or another thread.
+            }
+        }
+    }
 
     final HadoopTask task;
 
@@ -44,6 +61,7 @@ final class TaskClassLoader extends UserClassLoader {
         if (rewritten.isEmpty()) {
             return super.findClass(name);
         }
+        rewritten.get().definePackageOf(name, this::definePackage);
         return defineClass(
                 name, rewritten.get().bytes().duplicate(), rewritten.get().source());
     }
@@ -58,7 +76,10 @@ final class TaskClassLoader extends UserClassLoader {
                 CodeSource source = entry instanceof JarURLConnection jar
                         ? new CodeSource(jar.getJarFileURL(), jar.getJarEntry().getCodeSigners())
                         : new CodeSource(entry.getURL(), (CodeSigner[]) null);
-                return bytes.map(changed -> new Rewritten(ByteBuffer.wrap(changed), source));
+                Optional<Manifest> manifest = bytes.isPresent() && entry instanceof JarURLConnection jar
+                        ? Optional.ofNullable(jar.getManifest())
+                        : Optional.empty();
+                return bytes.map(changed -> new Rewritten(ByteBuffer.wrap(changed), source, manifest));
             }
         } catch (IOException e) {
             throw task.context.machineTrouble(e);
