@@ -1,6 +1,7 @@
 package io.quorate.hadoop.driver;
 
 import io.quorate.hadoop.launch.Backend;
+import io.quorate.hadoop.settings.CounterName;
 import io.quorate.hadoop.task.Description;
 import java.io.IOException;
 import java.lang.reflect.InvocationHandler;
@@ -139,8 +140,8 @@ final class Connection implements InvocationHandler {
         }
         Counters counters = new Counters();
         result.counters().forEach((name, value) -> {
-            String[] groupAndName = name.split("::", 2);
-            counters.findCounter(groupAndName[0], groupAndName[1]).setValue(value);
+            CounterName parsed = CounterName.parse(name);
+            counters.findCounter(parsed.group(), parsed.name()).setValue(value);
         });
         return counters;
     }

@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.regex.Pattern;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.io.DefaultStringifier;
@@ -57,13 +58,49 @@ final class Settings {
         SortedMap<String, String> settings = new TreeMap<>();
         for (Map.Entry<String, String> each : configuration) {
             String name = each.getKey();
-            if (!isDefault(configuration, name) && !Configuration.isDeprecated(name) && !isIncidental(name)) {
+            if (!isDefault(configuration, name) && !Configuration.isDeprecated(name)) {
                 settings.put(
                         name,
                         NESTED.matcher(name).matches() ? nested(configuration, each.getValue()) : each.getValue());
             }
         }
+        // A name that was set before Hadoop learnt that it is deprecated has not reached its successor.
+        olderSpellings(configuration)
+                .forEach((older, value) -> currentNames(older).forEach(name -> settings.putIfAbsent(name, value)));
+        settings.keySet().removeIf(Settings::isIncidental);
         return settings;
+    }
+
+    /**
+     * Hadoop hands settings to tasks in XML. That loses the empty ones, and keeps an older name that the driver has used,
+     * which matters if the driver alone has declared it deprecated.
+     */
+    static SortedMap<String, String> asTasksReadThem(Configuration job, Map<String, String> chosen) {
+        SortedMap<String, String> settings = new TreeMap<>(chosen);
+        for (String older : olderSpellings(job).keySet()) {
+            currentNames(older).stream()
+                    .filter(chosen::containsKey)
+                    .forEach(name -> settings.put(older, chosen.get(name)));
+        }
+        settings.values().removeIf(String::isEmpty);
+        return settings;
+    }
+
+    private static SortedMap<String, String> olderSpellings(Configuration configuration) {
+        SortedMap<String, String> settings = new TreeMap<>();
+        configuration.forEach(each -> settings.put(each.getKey(), each.getValue()));
+        settings.keySet().removeIf(name -> !Configuration.isDeprecated(name) || isDefault(configuration, name));
+        return settings;
+    }
+
+    /** Hadoop tells them only by setting them. */
+    private static Set<String> currentNames(String older) {
+        Configuration probe = new Configuration(false);
+        probe.set(older, "");
+        Set<String> names = new TreeSet<>();
+        probe.forEach(each -> names.add(each.getKey()));
+        names.removeIf(Configuration::isDeprecated);
+        return names;
     }
 
     private static boolean isIncidental(String name) {

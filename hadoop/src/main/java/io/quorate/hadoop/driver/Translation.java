@@ -79,7 +79,8 @@ final class Translation {
         settings.putAll(inputs.counts(splitBytes));
         program.libraries().forEach(jar -> files.put(jar.getFileName().toString(), jar));
         settings.put(MRJobConfig.OUTPUT_FORMAT_CLASS_ATTR, outputFormat);
-        Description description = new Description(settings, inputs.sources(), shipCachedFiles(), shipJars());
+        Description description = new Description(
+                Settings.asTasksReadThem(job, settings), inputs.sources(), shipCachedFiles(), shipJars());
         files.put(Description.FILE, Files.write(program.scratch().resolve("job-" + number), description.toBytes()));
 
         boolean mapOnly = job.getNumReduceTasks() == 0;

@@ -2,6 +2,7 @@ package io.quorate.hadoop.streaming;
 
 import io.quorate.api.Bytes;
 import io.quorate.api.Context;
+import io.quorate.hadoop.settings.CounterName;
 import java.nio.charset.StandardCharsets;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -63,7 +64,8 @@ final class ErrorOutput {
             reports++;
             Matcher counter = COUNTER.matcher(line.toString());
             if (counter.matches()) {
-                context.counter(counter.group(1) + "::" + counter.group(2)).add(Long.parseLong(counter.group(3)));
+                context.counter(new CounterName(counter.group(1), counter.group(2)).joined())
+                        .add(Long.parseLong(counter.group(3)));
             }
             return;
         }

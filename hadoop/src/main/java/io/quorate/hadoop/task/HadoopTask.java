@@ -2,6 +2,7 @@ package io.quorate.hadoop.task;
 
 import io.quorate.api.AdapterContext;
 import io.quorate.api.RawSplit;
+import io.quorate.hadoop.settings.CounterName;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -163,7 +164,8 @@ final class HadoopTask extends StatusReporter {
         }
         for (CounterGroup group : counters) {
             for (Counter counter : group) {
-                context.counter(group.getName() + "::" + counter.getName()).add(counter.getValue());
+                context.counter(new CounterName(group.getName(), counter.getName()).joined())
+                        .add(counter.getValue());
             }
         }
     }

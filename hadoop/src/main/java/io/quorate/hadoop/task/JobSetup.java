@@ -10,6 +10,7 @@ import java.io.InputStream;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
+import org.apache.hadoop.hdfs.HdfsConfiguration;
 import org.apache.hadoop.io.MD5Hash;
 import org.apache.hadoop.mapred.JobConf;
 import org.apache.hadoop.mapreduce.MRJobConfig;
@@ -38,6 +39,8 @@ final class JobSetup {
                 .collect(Collectors.toSet());
         fingerprint = MD5Hash.digest(bytes);
         ConfigUtil.loadResources();
+        // The older names of its settings, which Hadoop learns when it first looks for a file system.
+        HdfsConfiguration.init();
         configuration = new JobConf();
         description.settings().forEach(configuration::set);
         // Or the name of the site's account would show.

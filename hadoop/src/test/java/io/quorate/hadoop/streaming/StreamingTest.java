@@ -160,6 +160,14 @@ class StreamingTest {
     }
 
     @Test
+    void countersWithColonsStayApart() throws Exception {
+        run.input("a", "a:,b,1\na,:b,2\na::b,c,3\na,b::c,4\na%3A,b,5\n");
+        run.result("sed 's/^/reporter:counter:/' >&2", "cat");
+        assertThat(run.counters)
+                .isEqualTo(Map.of("a%3A:b", 1L, "a:::b", 2L, "a%3A%3Ab:c", 3L, "a::b::c", 4L, "a%3A::b", 5L));
+    }
+
+    @Test
     void whatAChildWritesAfterTheScriptHasExitedIsNotLost() throws Exception {
         assertThat(run.input("a", "x\n").result("cat; (sleep 0.3; echo late) &", "NONE"))
                 .isEqualTo("late\nx\n");
