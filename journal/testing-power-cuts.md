@@ -41,7 +41,7 @@ Reading the code for syncs suggested each of these, and each has a test that fai
 | `HadoopVolume`: `hsync`; `hflush` in its place; the sync after a copy | `aHadoopStoreKeepsWhatItWrote` |
 | `HadoopVolume`: `syncBlock` | `HdfsBlocksTest`, which checks only that the flag is set |
 | `Identity`: the file's; the folder's; the parents'. `FederationFile` and `PublicHalf`: the file's; the folder's. `DurableFiles`: its `force` | `KeysPowerCutTest` |
-| `Transfer` and `PartFetcher`: a part's. `ResultFolder`: the receipt's; each of the folder's three; the parents' | `GetPowerCutTest` |
+| `Transfer` and `PartFetcher`: a part's. `Destination`: the receipt's; each of the folder's three; the parents' | `GetPowerCutTest` |
 
 The archive and the rollback detector are entries of the journal, and have no sync of their own. SQLite's checkpoint is among the traced calls.
 

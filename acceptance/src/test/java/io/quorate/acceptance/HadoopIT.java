@@ -12,6 +12,7 @@ import io.quorate.acceptance.hadoop.Documents;
 import io.quorate.acceptance.hadoop.Formats;
 import io.quorate.acceptance.hadoop.Habits;
 import io.quorate.acceptance.hadoop.Numbering;
+import io.quorate.acceptance.hadoop.OddNames;
 import io.quorate.acceptance.hadoop.Publishing;
 import io.quorate.acceptance.hadoop.Shop;
 import io.quorate.acceptance.hadoop.SideFiles;
@@ -41,6 +42,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Unchanged Hadoop jobs give what Hadoop's local runner gives. The lab is its own, since a site loses its good name here. */
 @Order(55)
@@ -213,6 +215,48 @@ class HadoopIT {
                         .expect(0)
                         .out())
                 .contains("part-m-00000 second");
+    }
+
+    @Test
+    @Execution(CONCURRENT)
+    void oddCountersAndSettingsAreHadoops() throws IOException, InterruptedException {
+        Path input = lab.write("odd", Map.of("a", "x\n"));
+        String expected = onLocalRunner(
+                OddNames.class,
+                List.of(input.toString(), lab.file("odd-expected").toString()));
+        Finished run = lab.run(
+                "hadoop --timeout 4m odd %s %s %s %s", JAR, OddNames.class.getName(), input, lab.file("odd-out"));
+        assertThat(run.expect(0).out()).contains("blank\tunset", "a: b 5").isEqualTo(expected);
+    }
+
+    @Test
+    @Execution(CONCURRENT)
+    void aRepeatAfterItsUploadWasRemovedGivesTheResultOnlyForTheSameFiles() throws IOException {
+        Path input = lab.write("tidied", Map.of("a", "x\n"));
+        String command = "hadoop --timeout 4m tidied %s " + CopyLines.class.getName() + " %s %s";
+        lab.run(command, JAR, input, lab.file("tidied-out")).expect(0);
+        lab.run("dataset rm tidied.input").expect(0);
+        lab.run(command, JAR, input, lab.file("tidied-again")).expect(0);
+        assertThat(Lab.joinParts(lab.file("tidied-again"))).isEqualTo("a\tx\n");
+        Files.writeString(input.resolve("a"), "y\n");
+        lab.run(command, JAR, input, lab.file("tidied-other")).expect(3);
+    }
+
+    @Test
+    @Execution(CONCURRENT)
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void aLazyOutputHasNoEmptyParts() {
+        Path input = lab.write("lazy", Map.of("a", ""));
+        String lazy = "-Dmapreduce.job.outputformat.class=org.apache.hadoop.mapreduce.lib.output.LazyOutputFormat"
+                + " -Dmapreduce.output.lazyoutputformat.outputformat=org.apache.hadoop.mapreduce.lib.output.TextOutputFormat";
+        lab.run(
+                        "hadoop --timeout 4m lazy %s %s " + lazy + " %s %s",
+                        JAR,
+                        CopyLines.class.getName(),
+                        input,
+                        lab.file("lazy-out"))
+                .expect(0);
+        assertThat(lab.file("lazy-out").toFile().list()).noneMatch(name -> name.startsWith("part-"));
     }
 
     /** The job leaves some of the dataset's files out, and reads one twice. */

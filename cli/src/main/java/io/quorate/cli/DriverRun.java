@@ -3,7 +3,6 @@ package io.quorate.cli;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import io.quorate.client.QuorateException;
-import io.quorate.client.ResultFolder;
 import io.quorate.client.WithheldReceipts;
 import io.quorate.hadoop.launch.Backend;
 import io.quorate.hadoop.launch.Launcher;
@@ -30,7 +29,8 @@ abstract class DriverRun implements Backend {
     /** What became of each job, for {@code --json}. */
     final List<Object> jobs = new ArrayList<>();
 
-    private final WithheldReceipts receipts = new WithheldReceipts();
+    final WithheldReceipts receipts = new WithheldReceipts();
+
     private final AtomicBoolean finished = new AtomicBoolean();
     private volatile Optional<QuorateException> problem = Optional.empty();
     private Path scratch;
@@ -86,12 +86,6 @@ abstract class DriverRun implements Backend {
                 receipts.restore(folder.get().path());
             }
             Result result = runStep(step);
-            if (result.failure().isEmpty() && folder.isPresent()) {
-                if (folder.get().ofMaps()) {
-                    ResultFolder.nameAsPartsOfMaps(folder.get().path());
-                }
-                receipts.withhold(folder.get().path());
-            }
             result.failure().ifPresent(reason -> note(new QuorateException(QuorateException.Kind.NO_RESULT, reason)));
             return result;
         } catch (QuorateException e) {

@@ -1,5 +1,7 @@
 package io.quorate.cli;
 
+import com.google.common.base.Stopwatch;
+import com.google.common.collect.Comparators;
 import com.google.common.util.concurrent.Futures;
 import com.google.common.util.concurrent.ThreadFactoryBuilder;
 import io.quorate.client.Accepted;
@@ -56,7 +58,8 @@ final class HadoopCommand implements Callable<Integer> {
     /** Long enough for sites to restart. */
     private static final Duration BINDING_PATIENCE = Duration.ofSeconds(30);
 
-    private static final Duration UPLOAD_PATIENCE = Duration.ofDays(1);
+    /** Long enough to learn that a job has ended already. */
+    private static final Duration LEAST_WAIT = Duration.ofSeconds(2);
 
     /** Enough for the paths of any ordinary driver. */
     private static final int WORDS_TO_LOOK_UP = 8;
@@ -103,7 +106,8 @@ final class HadoopCommand implements Callable<Integer> {
             names = "--timeout",
             paramLabel = "TIME",
             converter = Converters.Time.class,
-            description = "Stops waiting for any one job, and so the driver; not the job. Default: never.")
+            description =
+                    "Stops waiting for any one job and its transfers, and so the driver; not the job. Default: never.")
     Duration timeout = Client.FOREVER;
 
     @Override
@@ -135,6 +139,7 @@ final class HadoopCommand implements Callable<Integer> {
         private final CompletableFuture<Client> connecting;
         private final Future<List<HashedFile>> libraries = THREADS.submit(
                 () -> Launcher.libraries().stream().map(HashedFile::read).toList());
+        private Stopwatch ofStep = Stopwatch.createUnstarted();
 
         AtSites(Terminal terminal, CompletableFuture<Client> connecting) {
             super(terminal);
@@ -164,6 +169,7 @@ final class HadoopCommand implements Callable<Integer> {
 
         @Override
         Result runStep(Step step) throws IOException {
+            ofStep = Stopwatch.createStarted();
             String jobId = step.number() == 1 ? id : id + "." + step.number();
             if (step.output().orElse(null) instanceof Step.Folder folder
                     && isOccupied(folder.path())
@@ -193,6 +199,17 @@ final class HadoopCommand implements Callable<Integer> {
             terminal.note(
                     "job " + jobId + " is committed: " + outcome.resultDigest().orElseThrow());
             return new Result(Optional.empty(), counters.join().orElseGet(TreeMap::new));
+        }
+
+        private Duration timeLeft() {
+            return timeout.equals(Client.FOREVER)
+                    ? timeout
+                    : Comparators.max(timeout.minus(ofStep.elapsed()), LEAST_WAIT);
+        }
+
+        /** Even the shortest timeout lets a small job be submitted, or fetched. */
+        private Duration timeToTransfer() {
+            return Comparators.max(timeLeft(), BINDING_PATIENCE);
         }
 
         private boolean isBound(String jobId) {
@@ -226,25 +243,32 @@ final class HadoopCommand implements Callable<Integer> {
                 Files.createDirectories(link.getParent());
                 Files.createSymbolicLink(link, file.getValue());
             }
-            client().put(dataset, folder, UPLOAD_PATIENCE);
+            try {
+                client().put(dataset, folder, timeToTransfer());
+            } catch (QuorateException e) {
+                // The input was removed, but a job that is bound to these very files needs them no more.
+                if (e.kind() != QuorateException.Kind.CONFLICT || !client().isBoundTo(dataset, folder)) {
+                    throw e;
+                }
+            }
             return dataset;
         }
 
         private Optional<Outcome> await(String jobId) {
             if (terminal.json()) {
-                return client().await(jobId, timeout);
+                return client().await(jobId, timeLeft());
             }
             try (ProgressDisplay display = new ProgressDisplay(terminal.err(), ProgressDisplay.isErrorATerminal())) {
-                return client().await(jobId, timeout, display::show);
+                return client().await(jobId, timeLeft(), display::show);
             }
         }
 
         private void deliver(String jobId, Step step) {
             Step.Output output = step.output().orElse(null);
             if (output instanceof Step.Folder folder) {
-                client().get(jobId, folder.path());
+                client().getForDriver(jobId, folder.path(), folder.ofMaps(), receipts, timeToTransfer());
             } else if (output instanceof Step.Dataset dataset) {
-                client().datasetFromJob(dataset.name(), jobId, UPLOAD_PATIENCE);
+                client().datasetFromJob(dataset.name(), jobId, timeToTransfer());
             }
         }
     }

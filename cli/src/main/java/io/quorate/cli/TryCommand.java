@@ -4,6 +4,7 @@ import com.google.gson.JsonObject;
 import io.quorate.api.InvalidJobException;
 import io.quorate.client.JobCode;
 import io.quorate.client.QuorateException;
+import io.quorate.client.ResultFolder;
 import io.quorate.client.Untrusted;
 import io.quorate.hadoop.launch.Step;
 import io.quorate.trial.Trial;
@@ -166,6 +167,9 @@ final class TryCommand implements Callable<Integer> {
             String account = "job " + step.number() + ": " + Untrusted.block(verdict.describe());
             if (verdict instanceof Verdict.Repeats repeats) {
                 terminal.note(account);
+                if (step.output().orElse(null) instanceof Step.Folder output && output.ofMaps()) {
+                    ResultFolder.nameAsPartsOfMaps(output.path());
+                }
                 return new Result(Optional.empty(), repeats.counters());
             }
             return new Result(Optional.of(account), new TreeMap<>());

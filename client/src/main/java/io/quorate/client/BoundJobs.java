@@ -19,8 +19,6 @@ import io.quorate.protocol.wire.RemoveOutput;
 import io.quorate.protocol.wire.Request;
 import io.quorate.protocol.wire.SubmitJob;
 import io.quorate.transport.wire.DescribeJobRequest;
-import java.io.IOException;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -231,7 +229,9 @@ final class BoundJobs {
                 });
     }
 
-    Outcome get(String id, Path folder) {
+    /** @param timeout when to give up on the download, though it makes progress */
+    @CanIgnoreReturnValue
+    Outcome get(String id, Destination destination, Optional<Deadline> timeout) {
         Deadline deadline = Patience.after(sites.patience().answer());
         Future<Optional<Register.Proof>> ended = sites.meanwhile(() -> register.lookup(Names.OUTCOME + id, deadline));
         Register.Proof binding = find(id, deadline);
@@ -248,12 +248,12 @@ final class BoundJobs {
         requireNotRemoved(id);
         Future<Decision> stableBinding = sites.meanwhile(() -> register.stableCopy(binding));
         Future<Decision> stableOutcome = sites.meanwhile(() -> register.stableCopy(proof));
-        try (FolderLock unused = FolderLock.take(folder)) {
-            ResultFolder.prepare(sites.notary(), folder, outcome);
-            new PartFetcher(sites, outcome, folder).fetchAll();
-            ResultFolder.complete(folder, Receipts.of(Sites.join(stableBinding), Sites.join(stableOutcome)));
-        } catch (IOException e) {
-            throw QuorateException.refused("write to " + folder, e);
+        try {
+            destination.fill(
+                    sites.notary(),
+                    outcome,
+                    parts -> new PartFetcher(sites, outcome, parts, timeout).fetchAll(),
+                    () -> Receipts.of(Sites.join(stableBinding), Sites.join(stableOutcome)));
         } catch (QuorateException e) {
             requireNotRemoved(id);
             throw e;

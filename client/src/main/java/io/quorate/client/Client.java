@@ -109,6 +109,11 @@ public final class Client implements AutoCloseable {
         return datasets.put(datasetName(name), folder, Patience.after(timeout));
     }
 
+    /** Whether the name is bound to just the files under the folder, even if the dataset has been removed since. */
+    public boolean isBoundTo(String name, Path folder) {
+        return datasets.isBoundTo(datasetName(name), folder);
+    }
+
     /**
      * Binds the files that were delivered under this path, relative to each site's store. While it waits for a site, it
      * notices files that reach the others late.
@@ -273,7 +278,19 @@ public final class Client implements AutoCloseable {
     /** Writes a {@link ResultFolder}, having checked every byte. */
     @CanIgnoreReturnValue
     public Outcome get(String id, Path folder) {
-        return jobs.get(jobId(id), folder);
+        return jobs.get(jobId(id), new Destination(folder, Destination.Naming.AS_FOUND), Optional.empty());
+    }
+
+    /**
+     * The same as a Hadoop driver expects it: without the receipt for now, and with the names {@code part-m-} if the job has
+     * only maps.
+     */
+    public void getForDriver(String id, Path folder, boolean ofMaps, WithheldReceipts receipts, Duration timeout) {
+        Destination.Naming naming = ofMaps ? Destination.Naming.OF_MAPS : Destination.Naming.OF_REDUCES;
+        jobs.get(
+                jobId(id),
+                new Destination(folder, naming, Optional.of(receipts)),
+                Optional.of(Patience.after(timeout)));
     }
 
     /**

@@ -60,12 +60,22 @@ final class Datasets {
         return put(name, local, earlier, Optional.empty(), deadline);
     }
 
+    /** The files are hashed first, so that the time for an answer is not used up. */
+    boolean isBoundTo(String name, Path folder) {
+        ByteString digest = LocalDataset.read(folder).manifestDigest();
+        return register.lookup(
+                        Names.DATASET + name, Patience.after(sites.patience().answer()))
+                .map(binding -> Requests.datasetOf(binding.value().getDataset()).getManifestDigest())
+                .equals(Optional.of(digest));
+    }
+
     /** Once the output is removed, a repeat takes the parts from the dataset's own holders, and so still refills. */
     Holding fromJob(String name, String jobId, BoundJobs jobs, Path folder, Deadline deadline) {
         CompletableFuture<Optional<Proposal>> earlier = sites.meanwhile(() -> earlier(name, deadline));
+        Destination destination = new Destination(folder, Destination.Naming.OF_REDUCES);
         LocalDataset local;
         try {
-            local = LocalDataset.ofResult(folder, jobs.get(jobId, folder));
+            local = LocalDataset.ofResult(folder, jobs.get(jobId, destination, Optional.of(deadline)));
         } catch (QuorateException failure) {
             if (failure.kind() != QuorateException.Kind.REFUSED) {
                 throw failure;
@@ -83,7 +93,7 @@ final class Datasets {
                             manifestOf(copy, deadline),
                             Outcome.of(sites.notary(), binding, outcome),
                             Receipts.of(binding.decision(), outcome.decision()))
-                    .fetch(sites, folder);
+                    .fetch(sites, destination, deadline);
         }
         return put(name, local, earlier, Optional.of(jobId), deadline);
     }

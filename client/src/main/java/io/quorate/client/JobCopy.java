@@ -1,14 +1,14 @@
 package io.quorate.client;
 
+import io.grpc.Deadline;
 import io.quorate.protocol.wire.BindDataset;
 import io.quorate.protocol.wire.Manifest;
 import io.quorate.protocol.wire.Receipt;
 import io.quorate.transport.wire.BoundFile;
 import io.quorate.transport.wire.DownloadRequest;
-import java.io.IOException;
-import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 
@@ -16,7 +16,7 @@ import java.util.TreeMap;
 record JobCopy(BindDataset dataset, Manifest manifest, Outcome outcome, Receipt receipt) {
 
     /** Fetches the job's parts from the dataset's holders. */
-    LocalDataset fetch(Sites sites, Path folder) {
+    LocalDataset fetch(Sites sites, Destination destination, Deadline deadline) {
         SortedMap<String, Long> lengths = new TreeMap<>();
         for (int index = 0; index < outcome.parts().size(); index++) {
             lengths.put(ResultFolder.partName(index), outcome.parts().get(index).getLengthBytes());
@@ -26,18 +26,23 @@ record JobCopy(BindDataset dataset, Manifest manifest, Outcome outcome, Receipt 
         }
         Map<String, Integer> positions = new HashMap<>();
         manifest.getFilesList().forEach(file -> positions.put(file.getPath(), positions.size()));
-        try (FolderLock unused = FolderLock.take(folder)) {
-            ResultFolder.prepare(sites.notary(), folder, outcome);
-            new PartFetcher(sites, outcome, folder, index -> request(positions.get(ResultFolder.partName(index))))
-                    .fetchAll();
-            ResultFolder.complete(folder, receipt);
-        } catch (IOException e) {
-            throw QuorateException.refused("write to " + folder, e);
+        try {
+            destination.fill(
+                    sites.notary(),
+                    outcome,
+                    parts -> new PartFetcher(
+                                    sites,
+                                    outcome,
+                                    parts,
+                                    Optional.of(deadline),
+                                    index -> request(positions.get(ResultFolder.partName(index))))
+                            .fetchAll(),
+                    () -> receipt);
         } catch (QuorateException failure) {
             // A correct site is among those that served other bytes, and it serves only the manifest's.
             throw failure.kind() == QuorateException.Kind.UNVERIFIED ? conflict() : failure;
         }
-        return LocalDataset.ofResult(folder, outcome);
+        return LocalDataset.ofResult(destination.folder(), outcome);
     }
 
     private DownloadRequest request(int file) {

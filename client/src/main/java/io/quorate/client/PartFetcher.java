@@ -1,5 +1,6 @@
 package io.quorate.client;
 
+import io.grpc.Deadline;
 import io.quorate.transport.DurableFiles;
 import io.quorate.transport.wire.DownloadRequest;
 import io.quorate.transport.wire.PartOfJob;
@@ -11,6 +12,7 @@ import java.util.BitSet;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.concurrent.CompletableFuture;
@@ -26,17 +28,19 @@ final class PartFetcher {
 
     private final Sites sites;
     private final Outcome outcome;
-    private final Path folder;
+    private final List<Path> targets;
+    private final Optional<Deadline> deadline;
     private final IntFunction<DownloadRequest> source;
     private final Set<String> passedOver = ConcurrentHashMap.newKeySet();
     private final SiteSpeeds speeds = new SiteSpeeds();
     private final AtomicInteger nextPart = new AtomicInteger();
 
-    PartFetcher(Sites sites, Outcome outcome, Path folder) {
+    PartFetcher(Sites sites, Outcome outcome, List<Path> targets, Optional<Deadline> deadline) {
         this(
                 sites,
                 outcome,
-                folder,
+                targets,
+                deadline,
                 index -> DownloadRequest.newBuilder()
                         .setPart(PartOfJob.newBuilder()
                                 .setJobId(outcome.job().getId())
@@ -45,11 +49,17 @@ final class PartFetcher {
     }
 
     /** @param source where the sites keep each part. Wherever that is, the receipt says what its bytes must be */
-    PartFetcher(Sites sites, Outcome outcome, Path folder, IntFunction<DownloadRequest> source) {
+    PartFetcher(
+            Sites sites,
+            Outcome outcome,
+            List<Path> targets,
+            Optional<Deadline> deadline,
+            IntFunction<DownloadRequest> source) {
         this.source = source;
         this.sites = sites;
         this.outcome = outcome;
-        this.folder = folder;
+        this.targets = targets;
+        this.deadline = deadline;
     }
 
     void fetchAll() {
@@ -66,7 +76,7 @@ final class PartFetcher {
                 fetch(index, stored);
             }
         } catch (IOException e) {
-            throw QuorateException.refused("write to " + folder, e);
+            throw QuorateException.refused("write to " + targets.get(0).getParent(), e);
         } finally {
             // After a failure the other workers stop too.
             nextPart.set(parts);
@@ -75,7 +85,7 @@ final class PartFetcher {
 
     private void fetch(int index, SortedMap<String, BitSet> stored) throws IOException {
         Content content = Content.of(outcome.parts().get(index));
-        Path target = folder.resolve(ResultFolder.partName(index));
+        Path target = targets.get(index);
         if (content.lengthBytes() == 0) {
             Files.write(target, new byte[0]);
         }
@@ -88,7 +98,7 @@ final class PartFetcher {
         Transfer.Wanted wanted = new Transfer.Wanted(source.apply(index), content.sha256(), content.lengthBytes());
         try (Download download =
                 new Download(sites, speeds, wanted, target, passedOver::add, Download.lastTurn(sites))) {
-            download.run(order(index, stored), 1, target.getFileName().toString());
+            download.run(order(index, stored), 1, target.getFileName().toString(), deadline);
         }
     }
 

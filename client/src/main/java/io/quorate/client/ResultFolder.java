@@ -1,7 +1,6 @@
 package io.quorate.client;
 
 import static io.quorate.transport.DurableFiles.sync;
-import static io.quorate.transport.DurableFiles.syncWithParents;
 
 import com.google.protobuf.ByteString;
 import io.quorate.protocol.evidence.Limits;
@@ -9,18 +8,15 @@ import io.quorate.protocol.evidence.Receipts;
 import io.quorate.protocol.model.Digests;
 import io.quorate.protocol.model.Notary;
 import io.quorate.protocol.wire.Part;
-import io.quorate.protocol.wire.Receipt;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** A job's output on the client's disk: {@code part-r-00000} and so on, {@code _RECEIPT} and {@code _SUCCESS}. */
@@ -37,11 +33,11 @@ public final class ResultFolder {
         return String.format(Locale.ROOT, "part-r-%05d", index);
     }
 
-    private static String nameOfMapsPart(int index) {
+    static String nameOfMapsPart(int index) {
         return partName(index).replace("-r-", "-m-");
     }
 
-    /** Gives the parts the names that Hadoop gives those of a job without reducers. The folder still verifies. */
+    /** Gives a trial's parts the names that Hadoop gives those of a job without reducers. */
     public static void nameAsPartsOfMaps(Path folder) {
         try (FolderLock unused = FolderLock.take(folder)) {
             for (int index = 0; Files.exists(folder.resolve(partName(index))); index++) {
@@ -96,65 +92,6 @@ public final class ResultFolder {
         }
     }
 
-    /** Makes the locked folder ready for this job's output. It refuses to overwrite anything else. */
-    static void prepare(Notary notary, Path folder, Outcome outcome) throws IOException {
-        Set<String> names = names(folder);
-        Set<String> ours = new HashSet<>(List.of(RECEIPT, SUCCESS));
-        IntStream.range(0, outcome.parts().size()).forEach(index -> ours.add(partName(index)));
-        boolean identified = names.contains(RECEIPT) || (names.contains(SUCCESS) && holdsEveryPart(folder, outcome));
-        List<Integer> renamed = IntStream.range(0, identified ? outcome.parts().size() : 0)
-                .filter(index -> names.contains(nameOfMapsPart(index)))
-                .boxed()
-                .toList();
-        renamed.forEach(index -> ours.add(nameOfMapsPart(index)));
-        boolean foreignFiles = names.stream()
-                .anyMatch(name -> !ours.contains(name) && !name.startsWith(TEMPORARY) && !name.startsWith("."));
-        boolean foreignResult = names.contains(RECEIPT)
-                ? findingIn(notary, folder) instanceof Receipts.Proven proven
-                        && !proven.job().equals(outcome.job())
-                : names.contains(SUCCESS) && !identified;
-        if (foreignFiles || foreignResult) {
-            throw QuorateException.refused(folder + " holds other files; name a new or empty folder");
-        }
-        // From here until the end, the folder must not look complete, even after a crash.
-        Files.deleteIfExists(folder.resolve(SUCCESS));
-        sync(folder);
-        for (int index : renamed) {
-            Files.move(
-                    folder.resolve(nameOfMapsPart(index)),
-                    folder.resolve(partName(index)),
-                    StandardCopyOption.ATOMIC_MOVE);
-        }
-        for (String name : names) {
-            if (name.startsWith(TEMPORARY)) {
-                Files.delete(folder.resolve(name));
-            }
-        }
-    }
-
-    /** A Hadoop driver that is killed leaves its output so, without the {@link WithheldReceipts receipt}. */
-    private static boolean holdsEveryPart(Path folder, Outcome outcome) throws IOException {
-        for (int index = 0; index < outcome.parts().size(); index++) {
-            Path ofMap = folder.resolve(nameOfMapsPart(index));
-            Path part = Files.exists(ofMap) ? ofMap : folder.resolve(partName(index));
-            if (!Files.isRegularFile(part)
-                    || !Content.of(part).equals(Content.of(outcome.parts().get(index)))) {
-                return false;
-            }
-        }
-        return true;
-    }
-
-    /** Call when every part is verified and synced. */
-    static void complete(Path folder, Receipt receipt) throws IOException {
-        Path temporary = Files.write(folder.resolve(TEMPORARY + RECEIPT), receipt.toByteArray());
-        sync(temporary);
-        Files.move(temporary, folder.resolve(RECEIPT), StandardCopyOption.ATOMIC_MOVE);
-        sync(folder);
-        Files.write(folder.resolve(SUCCESS), new byte[0]);
-        syncWithParents(folder);
-    }
-
     private static Outcome readReceipt(Notary notary, Path folder) throws IOException {
         Receipts.Finding finding = findingIn(notary, folder);
         if (finding instanceof Receipts.Rejected rejected) {
@@ -163,7 +100,7 @@ public final class ResultFolder {
         return new Outcome((Receipts.Proven) finding);
     }
 
-    private static Receipts.Finding findingIn(Notary notary, Path folder) throws IOException {
+    static Receipts.Finding findingIn(Notary notary, Path folder) throws IOException {
         Path file = folder.resolve(RECEIPT);
         if (!Files.isRegularFile(file)) {
             return new Receipts.Rejected("it is missing");
@@ -185,7 +122,7 @@ public final class ResultFolder {
         return content.lengthBytes() + " bytes with SHA-256 " + Digests.hex(content.sha256());
     }
 
-    private static Set<String> names(Path folder) throws IOException {
+    static Set<String> names(Path folder) throws IOException {
         try (Stream<Path> entries = Files.list(folder)) {
             return entries.map(entry -> entry.getFileName().toString()).collect(Collectors.toCollection(TreeSet::new));
         }

@@ -3,9 +3,12 @@ package io.quorate.client;
 import static io.quorate.client.ResultFolder.RECEIPT;
 import static io.quorate.client.ResultFolder.TEMPORARY;
 
+import io.quorate.protocol.wire.Receipt;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
+import java.nio.channels.FileLock;
+import java.nio.channels.OverlappingFileLockException;
 import java.nio.channels.SeekableByteChannel;
 import java.nio.file.DirectoryIteratorException;
 import java.nio.file.DirectoryStream;
@@ -17,29 +20,36 @@ import java.nio.file.attribute.BasicFileAttributes;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
 
 /**
  * Keeps receipts out of their folders while a Hadoop driver runs, since it may take every file there for data. Each folder is
- * held open, so its receipt finds it again after the driver has renamed it. Thread-safe.
+ * held open, so its receipt finds it again after the driver has renamed it. Of several drivers that use one folder, the last to end
+ * puts it there: each locks one byte of {@code _SUCCESS} meanwhile. Thread-safe.
  */
 public final class WithheldReceipts {
-    private record Withheld(Path path, SecureDirectoryStream<Path> folder, ByteBuffer receipt) {}
+    private record Withheld(Path path, SecureDirectoryStream<Path> folder, ByteBuffer receipt, FileLock claim) {}
 
     /** By the folder's inode, which is not used again while the folder is open. */
     private final Map<Object, Withheld> withheld = new HashMap<>();
 
     private boolean ended;
 
-    /** Takes the receipt out of the folder, if it has one. */
-    public synchronized void withhold(Path folder) throws IOException {
-        try (FolderLock unused = FolderLock.take(folder)) {
-            Path file = folder.resolve(RECEIPT);
-            if (!ended && Files.exists(file)) {
-                ByteBuffer receipt = ByteBuffer.wrap(Files.readAllBytes(file));
-                withheld.put(inodeOf(folder), new Withheld(folder, open(folder), receipt));
-                Files.delete(file);
-            }
+    /** Call with the folder complete and locked. A receipt that lies there is taken out. */
+    synchronized void withhold(Path folder, Receipt receipt) throws IOException {
+        FileChannel success = FileChannel.open(folder.resolve(ResultFolder.SUCCESS), StandardOpenOption.WRITE);
+        try {
+            FileLock claim = success.lock(ThreadLocalRandom.current().nextLong(1L << 62), 1, false);
+            withheld.put(
+                    inodeOf(folder), new Withheld(folder, open(folder), ByteBuffer.wrap(receipt.toByteArray()), claim));
+        } catch (IOException | RuntimeException e) {
+            success.close();
+            throw e;
+        }
+        Files.deleteIfExists(folder.resolve(RECEIPT));
+        if (ended) {
+            restore(folder);
         }
     }
 
@@ -67,8 +77,10 @@ public final class WithheldReceipts {
 
     private static void restore(Withheld withheld) throws IOException {
         Path temporary = Path.of(TEMPORARY + RECEIPT);
-        try (SecureDirectoryStream<Path> folder = withheld.folder()) {
-            if (!hasFiles(folder)) {
+        try (SecureDirectoryStream<Path> folder = withheld.folder();
+                FileChannel success = withheld.claim().channel()) {
+            withheld.claim().release();
+            if (!isLastDriver(success) || !hasFiles(folder)) {
                 return;
             }
             try (SeekableByteChannel file =
@@ -82,6 +94,15 @@ public final class WithheldReceipts {
             try (SeekableByteChannel itself = folder.newByteChannel(Path.of("."), Set.of(StandardOpenOption.READ))) {
                 ((FileChannel) itself).force(true);
             }
+        }
+    }
+
+    /** If so, the next driver waits until the file is closed. */
+    private static boolean isLastDriver(FileChannel success) throws IOException {
+        try {
+            return success.tryLock() != null;
+        } catch (OverlappingFileLockException anotherInThisProcess) {
+            return false;
         }
     }
 

@@ -14,6 +14,9 @@ import io.quorate.transport.Busy;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardWatchEventKinds;
+import java.nio.file.WatchKey;
+import java.nio.file.WatchService;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -29,6 +32,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class GetTest extends WithFakeSites {
     private static final ByteString GARBAGE = ByteString.copyFromUtf8("wrong");
@@ -152,8 +156,7 @@ class GetTest extends WithFakeSites {
         WithheldReceipts receipts = new WithheldReceipts();
         Path deleted = result.resolveSibling("deleted");
         for (Path output : List.of(result, deleted)) {
-            federation.client().get("job", output);
-            receipts.withhold(output);
+            federation.client().getForDriver("job", output, false, receipts, AMPLE);
             assertThat(output.resolve("_RECEIPT")).doesNotExist();
         }
         Path renamed = Files.move(result, result.resolveSibling("renamed"));
@@ -177,7 +180,60 @@ class GetTest extends WithFakeSites {
         federation.client().submit(request("second"), AMPLE);
         federation.commit("second", "first", "y");
         assertFails(REFUSED, "holds other files", () -> federation.client().get("second", result));
+        federation.client().get("job", result);
+        assertThat(ResultFolder.verify(federation.notary, result).job().getId()).isEqualTo("job");
+    }
+
+    @Test
+    void aRepeatLeavesThePartsAndTheMarkOfACompleteFolderAlone() throws Exception {
         assertGetsTheResult();
+        ResultFolder.nameAsPartsOfMaps(result);
+        List<String> changed = new ArrayList<>();
+        try (WatchService watcher = result.getFileSystem().newWatchService()) {
+            result.register(watcher, StandardWatchEventKinds.ENTRY_CREATE, StandardWatchEventKinds.ENTRY_DELETE);
+            federation.client().get("job", result);
+            Files.createFile(result.resolve(".end"));
+            while (!changed.contains(".end")) {
+                WatchKey key = watcher.take();
+                key.pollEvents().forEach(event -> changed.add(event.context().toString()));
+                key.reset();
+            }
+        }
+        assertThat(changed).noneMatch(name -> name.startsWith("part-") || name.equals("_SUCCESS"));
+    }
+
+    @Test
+    void ofTwoDriversInOneFolderTheLastToEndAddsTheReceipt() {
+        WithheldReceipts first = new WithheldReceipts();
+        WithheldReceipts second = new WithheldReceipts();
+        List<String> warnings = new ArrayList<>();
+        federation.client().getForDriver("job", result, true, first, AMPLE);
+        federation.client().getForDriver("job", result, true, second, AMPLE);
+        second.restoreAll(warnings::add);
+        assertThat(result.toFile().list()).containsExactlyInAnyOrder("part-m-00000", "part-m-00001", "_SUCCESS");
+        first.restoreAll(warnings::add);
+        assertThat(warnings).isEmpty();
+        assertThat(ResultFolder.verify(federation.notary, result).job().getId()).isEqualTo("job");
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void aGetPutsNoReceiptAmongTheDataOfARunningDriver() {
+        WithheldReceipts receipts = new WithheldReceipts();
+        federation.client().getForDriver("job", result, true, receipts, AMPLE);
+        federation.client().get("job", result);
+        List<String> seen = List.of(result.toFile().list());
+        receipts.restoreAll(warning -> {});
+        assertThat(seen).doesNotContain("_RECEIPT");
+    }
+
+    @Test
+    void aDriverDoesNotRenameThePartsThatGetHasWritten() throws IOException {
+        assertGetsTheResult();
+        assertFails(
+                REFUSED,
+                "such as part-r-00000",
+                () -> federation.client().getForDriver("job", result, true, new WithheldReceipts(), AMPLE));
     }
 
     @Test

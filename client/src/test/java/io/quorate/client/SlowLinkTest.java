@@ -62,6 +62,30 @@ class SlowLinkTest extends WithFakeSites {
     }
 
     @Test
+    void makingADatasetOfAnOutputEndsAtItsTimeoutThoughBytesArrive() {
+        federation.commit("job", "x".repeat(8 << 20), "");
+        AtomicBoolean sentAll = new AtomicBoolean();
+        for (FakeSite site : federation.sites.values()) {
+            site.download = (bytes, out) -> {
+                for (int piece = 0; piece < 128; piece++) {
+                    if (((ServerCallStreamObserver<?>) out).isCancelled()) {
+                        return;
+                    }
+                    out.onNext(FakeSite.piece(bytes.substring(piece << 16, (piece + 1) << 16)));
+                    Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(200));
+                }
+                sentAll.set(true);
+                out.onCompleted();
+            };
+        }
+        assertFails(
+                QuorateException.Kind.NO_ANSWER,
+                "at the timeout",
+                () -> federation.client().datasetFromJob("copy", "job", Duration.ofSeconds(3)));
+        assertThat(sentAll).isFalse();
+    }
+
+    @Test
     void aHolderThatHasRestartedIsAskedAgainWhenTheOtherGoesDown() {
         federation.commit("job", "x".repeat(8 << 20), "");
         List.of("c", "d").forEach(site -> federation.site(site).parts.clear());
