@@ -10,7 +10,9 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.BiConsumer;
 
 /**
@@ -75,6 +77,36 @@ final class LocalVolume implements Volume {
         Path target = base.resolve(to);
         fence.move(base.resolve(from), target);
         syncFoldersAbove(target);
+    }
+
+    @Override
+    public void syncNamesIn(String folder) throws IOException {
+        syncFolder(base.resolve(folder));
+        syncFoldersAbove(base.resolve(folder));
+    }
+
+    /** A file that is reached through links also needs every name on the way from each link to its target. */
+    private void syncFoldersBehindLinks(Path file) throws IOException {
+        Path top = base.toRealPath();
+        if (file.toRealPath().equals(top.resolve(base.relativize(file)))) {
+            return;
+        }
+        Set<Path> names = new HashSet<>();
+        addNamesOnTheWayTo(file, names);
+        for (Path folder : names.stream().map(Path::getParent).distinct().toList()) {
+            if (folder.startsWith(top)) {
+                syncFolder(folder);
+            }
+        }
+    }
+
+    private static void addNamesOnTheWayTo(Path path, Set<Path> names) throws IOException {
+        for (Path each = path; each.getParent() != null; each = each.getParent()) {
+            Path name = each.getParent().toRealPath().resolve(each.getFileName());
+            if (names.add(name) && Files.isSymbolicLink(name)) {
+                addNamesOnTheWayTo(name.resolveSibling(Files.readSymbolicLink(name)), names);
+            }
+        }
     }
 
     /** All of them, since another process may have made one a moment ago and not synced it yet. */
@@ -198,6 +230,7 @@ final class LocalVolume implements Volume {
         public void sync() throws IOException {
             channel.force(true);
             syncFoldersAbove(file);
+            syncFoldersBehindLinks(file);
         }
 
         @Override

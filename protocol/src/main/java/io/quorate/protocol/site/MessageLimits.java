@@ -11,6 +11,7 @@ import io.quorate.protocol.custody.Custody;
 import io.quorate.protocol.evidence.Limits;
 import io.quorate.protocol.model.Digests;
 import io.quorate.protocol.model.Federation;
+import io.quorate.protocol.model.KeyExchange;
 import io.quorate.protocol.model.Manifests;
 import io.quorate.protocol.wire.PeerMessage;
 import java.util.ArrayList;
@@ -46,14 +47,13 @@ public final class MessageLimits {
             .put("Signed.payload", SIGNED_PAYLOAD)
             .put("Signed.signature", SIGNATURE)
             .put("Heartbeat.impediment", TEXT)
+            .put("Deferral.job_id", NAME)
             .put("JobProgress.job_id", NAME)
             .put("JobProgress.stepped_aside", TEXT)
             .put("VotingMessage.job_id", NAME)
-            .put("Pledge.digest", Digests.PLEDGE_BYTES)
-            .put("Pledge.nonce", Digests.PLEDGE_BYTES)
-            .put("Disclosure.pledge", Digests.PLEDGE_BYTES)
-            .put("Disclosure.peer", NAME)
-            .put("Disclosure.held", Digests.BYTES)
+            .put("Packed.values", 4_096 * KeyExchange.SHARE_BYTES)
+            .put("OwnPledge.share", 0)
+            .put("OwnPledge.secret", 0)
             .put("TaskResult.digest", Digests.BYTES)
             .put("TaskResult.part_sha256", Digests.BYTES)
             .put("JobResult.job_id", NAME)
@@ -80,6 +80,7 @@ public final class MessageLimits {
             .put("Fetch.job_id", NAME)
             .put("Fetch.blob", Digests.BYTES)
             .put("FetchedPiece.data", Manifests.CHUNK_BYTES)
+            .put("SigningIntent.job_id", NAME)
             .put("StatementRequest.job_id", NAME)
             .put("StatementReport.job_id", NAME)
             .put("StatementReport.stored_parts", Limits.MAX_PARTITIONS / Byte.SIZE)
@@ -93,6 +94,7 @@ public final class MessageLimits {
     private static final Map<String, Integer> COUNTS = ImmutableMap.<String, Integer>builder()
             // More open stripes than a site's heap holds.
             .put("Heartbeat.jobs", 16_384)
+            .put("Heartbeat.deferrals", 16_384)
             .put("JobProgress.insists_on", 1)
             .put("VotingMessage.batches", 128)
             // The certificate of one stripe.
@@ -104,11 +106,10 @@ public final class MessageLimits {
             .put("JobResult.parts", Limits.MAX_PARTITIONS)
             .put("VotingMessage.reveals", 4_096)
             .put("VotingMessage.disputed", 4_096)
-            // A page of pledges, and one of openings.
-            .put("VotingMessage.pledges", 8_192)
+            .put("VotingMessage.lacks_pledges", 4_096)
+            .put("Packed.tasks", 4_096)
             // For the journal only.
-            .put("VotingMessage.disclosures", 0)
-            .put("Disclosure.held", 0)
+            .put("VotingMessage.own_pledges", 0)
             .put("Standing.polka", Federation.MAX_SITES)
             .put("Listing.names", 1_024)
             .put("Fetch.names", 128)

@@ -30,6 +30,7 @@ import io.quorate.protocol.wire.Proposal;
 import io.quorate.protocol.wire.Scrub;
 import io.quorate.protocol.wire.Signed;
 import io.quorate.protocol.wire.SiteView;
+import io.quorate.protocol.wire.Specification;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
@@ -65,7 +66,7 @@ public final class Site implements SiteCore {
         Wiring wiring = new Wiring();
         clock = new SteadyClock(nowMillis);
         presence = new Presence(context, nowMillis);
-        heartbeats = new Heartbeats(context, presence, nowMillis);
+        heartbeats = new Heartbeats(context, presence, this::onLoss, nowMillis);
         trust = new Trust(context, journal);
         register = new Register(context, wiring, journal, nowMillis);
         custody = new Custody(context, wiring, recentJobs, journal, nowMillis);
@@ -93,6 +94,7 @@ public final class Site implements SiteCore {
             trust.machinesAlive(List.of());
             trust.allocation(List.of(), "");
             trust.machineProblems(Map.of());
+            jobs.engineWorksOn(List.of());
         } else if (event instanceof Event.EngineAttached) {
             engineAbsence = Optional.empty();
             if (started) {
@@ -109,8 +111,9 @@ public final class Site implements SiteCore {
         if (!MessageLimits.allow(message)) {
             return;
         }
+        heartbeats.received(from, message);
         switch (message.getKindCase()) {
-            case HEARTBEAT -> jobs.onHeartbeat(from, message.getHeartbeat());
+            case HEARTBEAT -> heartbeats.onHeartbeat(from, message.getHeartbeat(), jobs);
             case VOTING -> jobs.onMessage(from, message.getVoting(), clock.millis());
             case REGISTER -> register.onMessage(from, message.getRegister(), clock.millis());
             case CUSTODY -> custody.onMessage(from, message.getCustody(), clock.millis());
@@ -132,6 +135,8 @@ public final class Site implements SiteCore {
                     event.getMachines().getReleasedList(), event.getMachines().getShortage());
         } else if (event.hasMachineProblems()) {
             trust.machineProblems(event.getMachineProblems().getByNameMap());
+        } else if (event.hasWorking()) {
+            jobs.engineWorksOn(event.getWorking().getIdsList());
         } else if (event.hasSurveyed()) {
             custody.surveyed(event.getSurveyed(), clock.millis());
         }
@@ -143,7 +148,6 @@ public final class Site implements SiteCore {
         admission.advance(clock.millis());
         if (register.isJournalLost()) {
             custody.journalLost();
-            jobs.journalLost();
         }
         register.tick(clock.millis());
         followDecisions();
@@ -153,6 +157,12 @@ public final class Site implements SiteCore {
         custody.tick(clock.millis());
         heartbeats.advance(clock.millis(), this::impediment, jobs);
         return context.outbox().take();
+    }
+
+    /** What is repeated ever more rarely is repeated soon once messages to the peer or from it were lost. */
+    private void onLoss(String peer, boolean isIncoming) {
+        register.repeatSoon();
+        jobs.onLoss(peer, isIncoming);
     }
 
     private void setTime(long nowMillis) {
@@ -166,9 +176,6 @@ public final class Site implements SiteCore {
         }
         List<String> ready = decisions.takeReady();
         ready.forEach(this::tellJobs);
-        if (!register.isJournalLost()) {
-            jobs.caughtUp();
-        }
         if (started) {
             ready.forEach(name -> custody.decided(valueOf(name), clock.millis()));
             return;
@@ -225,6 +232,11 @@ public final class Site implements SiteCore {
     @Override
     public boolean isCaughtUp() {
         return started;
+    }
+
+    @Override
+    public Optional<String> objectionTo(String name, Specification job) {
+        return admission.objectionTo(name, job);
     }
 
     @Override
@@ -409,11 +421,6 @@ public final class Site implements SiteCore {
         @Override
         public List<Signed> statementsOn(String jobId) {
             return jobs.statementsOn(jobId);
-        }
-
-        @Override
-        public long stripesVotedToTheEnd(String jobId) {
-            return jobs.stripesVotedToTheEnd(jobId);
         }
 
         @Override

@@ -44,7 +44,8 @@ final class Job {
             Announcer announcer,
             EngineCommands engine,
             List<Claims> claims,
-            SharedScans scans) {}
+            Pledger.Quota quota,
+            ProbeReports.Allowance probePledges) {}
 
     private static final long LEAST_BYTES_TO_LEAVE_OUTPUTS = 256 << 20;
 
@@ -61,6 +62,8 @@ final class Job {
     private final List<Stripe> stripes = new ArrayList<>();
     private final List<Claims> claims = new ArrayList<>();
     private final Takeovers takeovers;
+    private final Pledger.Quota quota = new Pledger.Quota();
+    private final Standstill standstill;
     private boolean hasBlobs;
     private boolean hasOutcome;
 
@@ -95,24 +98,23 @@ final class Job {
         intake = new VoteIntake(context, job, tallies, log, pendingElsewhere);
         exchange = new Exchange(context, job, clock, tallies, announcer);
         engine = new EngineCommands(open, context.outbox());
-        Shared shared = new Shared(clock, log, announcer, engine, claims, new SharedScans(numbers));
+        Shared shared = new Shared(clock, log, announcer, engine, claims, quota, new ProbeReports.Allowance());
         for (BoundJob each : bound) {
             stripes.add(new Stripe(
                     site, each, tallies.all().get(each.stripe()), VoteLog.ofStripe(record, each.stripe()), shared));
         }
         replay(log.readEntries(journal), record);
-        takeovers =
-                new Takeovers(site, clock, stripes.stream().map(Stripe::standby).toList(), otherJobsAt);
+        List<Standby> standbys = stripes.stream().map(Stripe::standby).toList();
+        takeovers = new Takeovers(site, clock, standbys, otherJobsAt);
+        standstill = new Standstill(context.federation(), clock, standbys, tallies.all());
     }
 
     private void replay(Collection<VotingMessage> entries, JobRecord record) {
         Map<Integer, Committed> certificates = new HashMap<>();
         for (VotingMessage entry : entries) {
             intake.fromJournal(entry);
-            entry.getDisclosuresList()
-                    .forEach(each ->
-                            stripes.get(numbers.stripeOf(each.getTask())).recall(each));
             tallies.all().forEach(Tally::compact);
+            intake.compact();
             if (entry.hasCertificate()) {
                 certificates.put(entry.getStripe(), entry.getCertificate());
             }
@@ -138,11 +140,13 @@ final class Job {
         }
         exchange.received(from, message);
         intake.fromPeer(from, message);
+        exchange.takeConfirmations(from, message);
         stripes.forEach(Stripe::followTally);
         message.getDisputedList().stream()
                 .filter(numbers::contains)
                 .forEach(task -> stripes.get(numbers.stripeOf(task)).onDispute(from, numbers.taskInStripe(task)));
         stripe(message.getStripe()).ifPresent(stripe -> stripe.onStatements(from, message));
+        intake.compact();
     }
 
     void onProgress(String from, JobProgress claim) {
@@ -180,6 +184,10 @@ final class Job {
                     mended.toBuilder().setTask(numbers.taskInStripe(task)).build();
             stripes.get(numbers.stripeOf(task)).onMended(inStripe);
         }
+    }
+
+    void onLoss(String peer, boolean isIncoming) {
+        exchange.onLoss(peer, isIncoming);
     }
 
     void engineReplaced() {
@@ -253,13 +261,6 @@ final class Job {
         return stripes.stream().flatMap(Stripe::statements).toList();
     }
 
-    long stripesVotedToTheEnd() {
-        return stripes.stream()
-                .filter(Stripe::isVotedToTheEnd)
-                .mapToLong(stripe -> 1L << stripe.number())
-                .sum();
-    }
-
     void recomputeSigned(BitSet parts) {
         int each = numbers.partsInEachStripe();
         parts.stream().forEach(part -> stripes.get(part / each).recomputeSigned(part % each));
@@ -272,7 +273,9 @@ final class Job {
     void advance(long nowMillis, boolean engineAttached) {
         clock.advanceTo(nowMillis);
         stripes.forEach(Stripe::advance);
+        quota.renew();
         takeovers.advance();
+        standstill.advance();
         stripes.forEach(Stripe::followTakeover);
         boolean mayAsk = engineAttached && stripes.stream().anyMatch(Stripe::wantsAnything) && hasWhatTasksRead();
         stripes.forEach(stripe -> stripe.act(mayAsk));
@@ -289,6 +292,7 @@ final class Job {
         if (!hasOutcome) {
             outcome().ifPresent(outcome -> {
                 hasOutcome = true;
+                standstill.outcomeOffered();
                 site.host()
                         .offerOutcome(outcome.setName(Names.OUTCOME + job.id()).build());
             });
@@ -338,7 +342,13 @@ final class Job {
 
     /** Whether no stripe can move. A job with one stripe that is stuck keeps its place until the others are certified. */
     boolean isStalled() {
-        return unfinished().stream().allMatch(stripe -> stripe.stallReason().isPresent());
+        return standstill.reason().isPresent()
+                || unfinished().stream().allMatch(stripe -> stripe.stallReason().isPresent());
+    }
+
+    /** How long the job may stand still before it is worth giving up what the engine has computed. */
+    long patienceMillis() {
+        return clock.allowanceMillis();
     }
 
     /** When all are certified, only the register can hold the job up, and each of them can tell why. */
@@ -387,6 +397,7 @@ final class Job {
         unfinished().stream()
                 .flatMap(stripe -> stripe.stallReason().stream())
                 .findFirst()
+                .or(standstill::reason)
                 .ifPresent(view::setStallReason);
         return view.build();
     }

@@ -9,6 +9,7 @@ import io.quorate.protocol.model.Federation;
 import io.quorate.protocol.wire.Attempt;
 import io.quorate.protocol.wire.BindDataset;
 import io.quorate.protocol.wire.DamagedInput;
+import io.quorate.protocol.wire.Deferral;
 import io.quorate.protocol.wire.EngineCommand;
 import io.quorate.protocol.wire.Heartbeat;
 import io.quorate.protocol.wire.JobBinding;
@@ -22,6 +23,7 @@ import io.quorate.protocol.wire.Proposal;
 import io.quorate.protocol.wire.Scrub;
 import io.quorate.protocol.wire.Signed;
 import io.quorate.protocol.wire.Specification;
+import io.quorate.protocol.wire.Suspension;
 import io.quorate.protocol.wire.VotingMessage;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -48,9 +50,20 @@ public final class Jobs {
     private final QueueLimits limits;
     private final LateJobs late;
     private final ScratchTurns scratch = new ScratchTurns();
+    private final JobOrder order;
+    private final SuspendedJobs suspended;
+
+    /** What the open jobs were begun from, by ID. */
+    private final Map<String, JobQueue.Waiting> begun = new HashMap<>();
+
+    /** The parts that {@link #recomputeSigned} has promised, which a suspension must not forget. */
+    private final Map<String, BitSet> owed = new HashMap<>();
 
     /** Of the jobs that are bound and have no outcome, by ID. */
     private final Map<String, Long> specificationBytes = new HashMap<>();
+
+    private Set<String> working = Set.of();
+    private long arrivals;
 
     /** What running jobs need from the rest of the site: its files, and the register. */
     public interface Host {
@@ -90,20 +103,12 @@ public final class Jobs {
         this.limits = limits;
         queue = new JobQueue(context.federation().witnesses(), limits);
         late = new LateJobs(context, host);
+        order = new JobOrder(context, limits, journal);
+        suspended = new SuspendedJobs(context, journal);
         history = new History(context.archive());
-        site = new Surroundings(context, presence, trust, history, new Exposure(context.outbox(), journal), host);
+        site = new Surroundings(context, presence, trust, history, host);
         votes = new Recovered(
                 new TreeMap<>(journal.entries().subMap(VoteLog.PREFIX, VoteLog.PREFIX + Character.MAX_VALUE)));
-    }
-
-    /** Peers may have been told results that this site no longer knows it has told. */
-    public void journalLost() {
-        site.exposure().journalLost();
-    }
-
-    /** Every job that was bound before a loss of the journal has been passed to {@link #begin} or {@link #end}. */
-    public void caughtUp() {
-        site.exposure().caughtUp(specificationBytes.keySet());
     }
 
     /** The blobs that a site must have before it supports the job's binding. */
@@ -119,30 +124,55 @@ public final class Jobs {
         OpenJob command = EngineCommands.toOpen(Requests.submitOf(binding), dataset);
         BoundJob bound = stripes.get(0);
         late.bound(bound.id(), bound.specification());
+        arrivals++;
         specificationBytes.put(bound.id(), Requests.heapBytesOf(bound.specification()));
+        order.add(bound, Requests.submitOf(binding).getSubmittedAtMillis());
+        if (suspended.find(bound.id()).isPresent()) {
+            recoveredVotes(bound.id()).clear();
+        }
+        JobQueue.Waiting job = new JobQueue.Waiting(stripes, command);
         if (!recoveredVotes(bound.id()).isEmpty()
                 || (bound.deadlineMillis() > 0
-                        && limits.weightOf(bound.stripes()) <= roomForTasks(List.copyOf(open.values())))) {
-            start(stripes, command, nowMillis);
+                        && order.isAdmitted(bound.id())
+                        && suspended.find(bound.id()).isEmpty()
+                        && limits.shareOf(bound.stripes()) <= roomForTasks(List.copyOf(open.values())))) {
+            start(job, nowMillis);
         } else {
-            queue.add(new JobQueue.Waiting(stripes, command));
+            queue.add(job);
             early.sendersOn(bound.id()).forEach(peer -> queue.heardOf(bound.id(), peer));
         }
     }
 
-    private void start(List<BoundJob> stripes, OpenJob command, long nowMillis) {
-        BoundJob bound = stripes.get(0);
+    private void start(JobQueue.Waiting due, long nowMillis) {
+        String id = due.job().id();
+        boolean resumes = suspended.find(id).isPresent();
         Job job = new Job(
-                site,
-                stripes,
-                command,
-                votes,
-                peer -> pendingBytesBeside(bound.id(), peer),
-                name -> jobsBeside(bound.id(), name),
+                resumes ? site.with(suspended.nextIncarnation()) : site,
+                due.stripes(),
+                due.open(),
+                resumes ? suspended.votesOf(id) : votes,
+                peer -> pendingBytesBeside(id, peer),
+                name -> jobsBeside(id, name),
                 nowMillis);
-        recoveredVotes(bound.id()).clear();
-        open.put(bound.id(), job);
-        early.deliver(bound.id(), (from, message) -> job.onMessage(from, message, nowMillis));
+        recoveredVotes(id).clear();
+        suspended.remove(id);
+        open.put(id, job);
+        begun.put(id, due);
+        arrivals++;
+        job.recomputeSigned(owed.getOrDefault(id, new BitSet()));
+        early.deliver(id, (from, message) -> job.onMessage(from, message, nowMillis));
+    }
+
+    /** A last step journals all that the job has taken in. */
+    private void suspend(String id, long nowMillis) {
+        open.get(id).advance(nowMillis, false);
+        Job job = open.remove(id);
+        job.note("Site " + context.self() + " suspends the job: it is stalled or was submitted later than another, and"
+                + " there is no memory for both. Its intermediate data will be computed again.");
+        suspended.add(id, job);
+        scratch.ended(id);
+        queue.add(begun.remove(id));
+        context.outbox().command(EngineCommand.newBuilder().setCloseJob(id).build());
     }
 
     private int jobsBeside(String jobId, String name) {
@@ -182,14 +212,12 @@ public final class Jobs {
         job.ifPresent(ended -> history.keepChart(bound.id(), ended.chart()));
         job.ifPresent(Job::blameTheSilent);
         site.trust().jobEnded(bound.id());
-        if (job.isEmpty()) {
-            new VoteLog(context.outbox(), bound.id())
-                    .readEntries(votes)
-                    .forEach(entry -> site.exposure().recall(bound.id(), entry));
-        }
-        site.exposure().jobEnded(bound.id());
         recoveredVotes(bound.id()).clear();
         queue.remove(bound.id());
+        order.remove(bound.id());
+        suspended.remove(bound.id());
+        begun.remove(bound.id());
+        owed.remove(bound.id());
         specificationBytes.remove(bound.id());
         late.ended(bound.id());
         scratch.ended(bound.id());
@@ -229,8 +257,9 @@ public final class Jobs {
         }
     }
 
-    public void onHeartbeat(String from, Heartbeat heartbeat) {
+    void onHeartbeat(String from, Heartbeat heartbeat) {
         site.presence().claimed(from, heartbeat.getImpediment());
+        heartbeat.getDeferralsList().forEach(deferral -> order.heard(from, deferral));
         heartbeat.getJobsList().forEach(claim -> queue.heardOf(claim.getJobId(), from));
         heartbeat.getJobsList().forEach(claim -> find(claim.getJobId()).ifPresent(job -> job.onProgress(from, claim)));
     }
@@ -243,23 +272,29 @@ public final class Jobs {
         find(mended.getJobId()).ifPresent(job -> job.onMended(mended));
     }
 
+    /** The engine has work of these jobs, and its tasks advance. */
+    public void engineWorksOn(List<String> jobIds) {
+        working = Set.copyOf(jobIds);
+    }
+
     public void inputRepaired(String jobId) {
         find(jobId).ifPresent(Job::inputRepaired);
     }
 
     /** Every statement on the job's result that this site has. Those for a job in the queue are not checked yet. */
     public List<Signed> statementsOn(String jobId) {
-        return find(jobId).map(Job::statements).orElseGet(() -> early.statementsOn(jobId));
-    }
-
-    /** A bit for each stripe whose last task this site has voted on, or knows to be agreed. */
-    public long stripesVotedToTheEnd(String jobId) {
-        return find(jobId).map(Job::stripesVotedToTheEnd).orElse(0L);
+        return find(jobId)
+                .map(Job::statements)
+                .or(() -> suspended.find(jobId).map(Suspension::getStatementsList))
+                .orElseGet(() -> early.statementsOn(jobId));
     }
 
     /** The site has signed for these parts and lost them. False if the job has not begun here. */
     public boolean recomputeSigned(String jobId, BitSet parts) {
-        find(jobId).ifPresent(job -> job.recomputeSigned(parts));
+        find(jobId).ifPresent(job -> {
+            owed.computeIfAbsent(jobId, any -> new BitSet()).or(parts);
+            job.recomputeSigned(parts);
+        });
         return isOpen(jobId);
     }
 
@@ -287,17 +322,27 @@ public final class Jobs {
 
     public void advance(long nowMillis, boolean engineAttached) {
         late.advance(nowMillis);
-        if (!queue.ids().isEmpty()) {
-            List<Job> placed = jobsWithAPlace();
-            queue.takeDue(limits.running() - placed.size(), roomForTasks(placed))
-                    .forEach(due -> start(due.stripes(), due.open(), nowMillis));
-        }
+        suspended.advance();
+        open.keySet().stream().filter(id -> !order.isAdmitted(id)).toList().forEach(id -> suspend(id, nowMillis));
+        followQueue(nowMillis);
         if (engineAttached) {
             boolean isOtherWorkDue =
                     !queue.ids().isEmpty() || !site.host().recomputingJobs().isEmpty();
             scratch.advance(open.values(), isOtherWorkDue, nowMillis);
         }
+        open.forEach((id, job) -> job.claims().get(0).engineWorks(working.contains(id)));
         open.values().forEach(job -> job.advance(nowMillis, engineAttached));
+    }
+
+    private void followQueue(long nowMillis) {
+        List<Job> placed = queue.ids().isEmpty() ? List.copyOf(open.values()) : jobsWithAPlace();
+        List<JobQueue.Waiting> due = queue.takeDue(
+                limits.running() - placed.size(),
+                roomForTasks(placed),
+                id -> order.isAdmitted(id) && suspended.isSynced(id));
+        open.forEach((id, job) ->
+                order.watch(id, order.isAnyKeptOut() && !placed.contains(job), job.patienceMillis(), nowMillis));
+        due.forEach(each -> start(each, nowMillis));
     }
 
     /** A stalled job may stay so for ever, and gives up its place, unless the next would stall for the same reason. */
@@ -314,7 +359,7 @@ public final class Jobs {
     }
 
     private long tasksOf(Collection<Job> jobs) {
-        return jobs.stream().mapToLong(job -> limits.weightOf(job.numbers())).sum();
+        return jobs.stream().mapToLong(job -> limits.shareOf(job.numbers())).sum();
     }
 
     private Optional<String> obstacleToEveryJob() {
@@ -339,8 +384,22 @@ public final class Jobs {
                         .build());
     }
 
+    /** Grows whenever a job is bound or begins here, and so has a use for claims that came too early. */
+    long arrivals() {
+        return arrivals;
+    }
+
+    /** Messages from the peer, or else to it, were lost. */
+    public void onLoss(String peer, boolean isIncoming) {
+        open.values().forEach(job -> job.onLoss(peer, isIncoming));
+    }
+
     boolean hasUrgentProgress() {
         return open.values().stream().flatMap(job -> job.claims().stream()).anyMatch(Claims::areUrgent);
+    }
+
+    List<Deferral> deferrals() {
+        return order.requests();
     }
 
     List<JobProgress> progress() {

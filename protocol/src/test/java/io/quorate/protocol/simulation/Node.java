@@ -93,6 +93,11 @@ final class Node {
 
     /** What an operator waits for before taking down the next site. */
     boolean isReady() {
+        return hasRestoredOutput() && core.view().getCustody().getNeedsInput().isEmpty();
+    }
+
+    /** Ready, or short only of input, which no site can get by itself. */
+    boolean hasRestoredOutput() {
         return isCaughtUp() && core.view().getCustody().getRestoring().isEmpty();
     }
 
@@ -129,7 +134,14 @@ final class Node {
         Recovered recovered =
                 new Recovered(new TreeMap<>(Maps.filterKeys(journal, key -> !JournalKeys.isArchived(key))));
         Context context = new Context(
-                site, world.dice().anyLong(), world.keys().notary(), this::sign, world.timing(), new Outbox(), disk);
+                        site,
+                        world.dice().anyLong(),
+                        world.keys().notary(),
+                        this::sign,
+                        world.timing(),
+                        new Outbox(),
+                        disk)
+                .with(PlainKeyExchange.INSTANCE);
         world.oracle().starting(this);
         try {
             core = new Site(context, world.queueLimits, world.recentJobs, recovered, nowMillis());

@@ -8,6 +8,9 @@ import java.util.List;
 
 /** What the clients of one seed ask for, and when. */
 final class Workload {
+    private static final FakeDataset SPARE = FakeDataset.of("spare", "one", 1);
+    private static final FakeDataset RIVAL_SPARE = FakeDataset.of("spare", "other", 2);
+
     private final World world;
     private final Dice dice;
     private final int withinMillis;
@@ -33,13 +36,18 @@ final class Workload {
         if (dice.chance(0.1)) {
             raceForADatasetName();
         }
-        for (int count = dice.anyScale(1, 3), index = 1; index <= count; index++) {
+        for (int count = world.hasLittleMemory ? 3 : dice.anyScale(1, 3), index = 1; index <= count; index++) {
             plan("job-" + index);
         }
     }
 
     FakeDataset dataset() {
         return dataset;
+    }
+
+    /** With both rivals for the second name, whichever of them was bound. */
+    List<FakeDataset> datasets() {
+        return List.of(dataset, SPARE, RIVAL_SPARE);
     }
 
     List<String> holders() {
@@ -52,15 +60,14 @@ final class Workload {
     }
 
     private void raceForADatasetName() {
-        FakeDataset one = FakeDataset.of("spare", "one", 1);
         int atMillis = dice.below(withinMillis);
-        world.timeline().after(atMillis, () -> world.client().adopt(one, holders));
-        world.timeline().after(atMillis, () -> world.client().adopt(FakeDataset.of("spare", "other", 2), holders));
+        world.timeline().after(atMillis, () -> world.client().adopt(SPARE, holders));
+        world.timeline().after(atMillis, () -> world.client().adopt(RIVAL_SPARE, holders));
         if (dice.chance(0.5)) {
             world.timeline()
                     .after(
                             dice.between(atMillis, withinMillis),
-                            () -> world.client().remove(one));
+                            () -> world.client().remove(SPARE));
         }
     }
 
@@ -80,7 +87,7 @@ final class Workload {
     }
 
     private void submit(FakeJob job, int atMillis) {
-        jobs.add(job);
+        jobs.add(world.hasLittleMemory ? job.submittedAt(withinMillis - atMillis) : job);
         boolean viaOneSite = dice.chance(0.4);
         world.timeline().note("client", () -> "will submit " + job + " in " + atMillis + " ms");
         world.timeline().after(atMillis, () -> world.client().submit(job, viaOneSite));
@@ -93,6 +100,7 @@ final class Workload {
             partitions.add(dice.between(1, 3));
         }
         int stripes = world.drawsStripes ? dice.pick(List.of(0, 2, 3, 4, 6, 6, 7)) : 0;
+        stripes = world.hasLittleMemory ? 6 : stripes;
         Specification extras = Specification.newBuilder().setStripes(stripes).build();
         FakeJob job = new FakeJob(id, id + "-" + code, dataset, partitions, dataset.splitBytes(), extras)
                 .taking(dice.anyScale(10, Math.min(4_000, withinMillis / 2)))
