@@ -120,6 +120,19 @@ class ScratchDiskTest {
         job.close();
     }
 
+    @Test
+    void aRefusedWriteIsFoundThoughOthersTakeTheSpaceThatItsFileLeft() throws Exception {
+        Specification.Builder hides =
+                Specification.newBuilder().setClassName(Neighbours.HidesARefusedWriteOnADiskThatFills.class.getName());
+        TestJob job = new TestJob(rig, "fills", 1, List.of("a"), hides);
+        limitFilesTo("90000000");
+
+        Attempt refused = job.run(0, false, "a2");
+
+        job.close();
+        assertThat(refused.getTrouble().getDescription()).contains("refused a trial write");
+    }
+
     /** A script that goes on after a failed write computes a wrong result, and its machine would lose the vote. */
     @Test
     void whatAChildComputedOnAFullDiskIsNoResultAndTheMachineReturnsOnceItsDiskIsWell() throws Exception {

@@ -21,8 +21,8 @@ import java.util.regex.Pattern;
 /**
  * Finds out whether a limit that the free space does not show, such as a user's quota, may have refused a write of one task
  * in a child JVM. The task may hide that, so this class writes to the disk itself: a little while the task runs, and in the
- * end as much as has been deleted since the disk was fullest. For example, {@code sort} meets a quota after 80 MB, and
- * deletes its files at once. The last trial needs those 80 MB and more, and is refused too.
+ * end as much as the task may have deleted. For example, {@code sort} meets a quota after 80 MB, and deletes its files at
+ * once. The last trial needs those 80 MB and more, and is refused too. A trial also fails if the disk has few inodes left.
  */
 final class TrialWrites implements AutoCloseable {
     private static final long PAUSE_MILLIS = 100;
@@ -115,6 +115,10 @@ final class TrialWrites implements AutoCloseable {
         try {
             long freeBytes = folder.toFile().getUsableSpace();
             long deletedBytes = Math.max(0, freeBytes - leastFreeBytes.get());
+            // The free space does not show a deletion if another user writes meanwhile, so all that the task wrote
+            // counts.
+            // But running tasks need room too, and a task may have written much more than it ever held.
+            deletedBytes = Math.max(deletedBytes, Math.min(ownBytes, freeBytes / 2));
             // Other users of the disk delete files too, so only as much counts as a task like this on each core would
             // write.
             long tasksBytes = ownBytes * Runtime.getRuntime().availableProcessors();
@@ -128,6 +132,7 @@ final class TrialWrites implements AutoCloseable {
     private void write(long bytes) {
         Path file = folder.resolve("trial");
         try {
+            FreeInodes.check(folder);
             try (OutputStream stream = new FileOutputStream(file.toFile())) {
                 for (long left = bytes; left > 0; left -= BLOCK.length) {
                     stream.write(BLOCK, 0, (int) Math.min(left, BLOCK.length));

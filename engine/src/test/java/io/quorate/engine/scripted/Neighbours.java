@@ -247,6 +247,20 @@ public final class Neighbours {
         }
     }
 
+    /** Writes 100 MiB and deletes them. Then the disk loses more space than that, in files of 50 MiB. */
+    public static final class HidesARefusedWriteOnADiskThatFills extends Answering {
+        @Override
+        String answer(String line) throws Exception {
+            // Linux does not count these files as written, so they look like another user's.
+            String script = "head -c 100M /dev/zero > file; rm file; for n in 1 2 3 4; do fallocate -l 50M ../$n; done";
+            new ProcessBuilder("sh", "-c", script)
+                    .redirectError(ProcessBuilder.Redirect.DISCARD)
+                    .start()
+                    .waitFor();
+            return "what was left";
+        }
+    }
+
     /** Sorts whole lines. */
     public static final class SortsLongLines implements Job {
         @Override
