@@ -26,6 +26,15 @@ the calls with which processes and threads start.
 The client's search stays. It refuses a job before the ID is used up, and it knows patterns, absolute paths and Python's imports.
 [What neither sees](../docs/streaming.md#files-that-you-did-not-ship) is chiefly a command that searches a listing. Its system calls are those of a correct command, so no observer can tell them apart.
 
+A tester attacked this on running processes, and four things changed:
+
+| Found | Now |
+|---|---|
+| A missed `./users` passed for a search for the program `users`, and 100 was certified for 700 | It does only if that process next looks further along the PATH |
+| A command that made the folder `tables` could miss `tables/euro`, with the same result | The filter also holds what is in the folders that the job names, up to 2,048 names in all |
+| A repeat was refused once over 4,096 files lay beside it | Neither check refuses an ID that is already bound |
+| Beside 4,000 files, one name in 200,000 passed for one of them, and failed a correct job | The filter sets 16 bits a name, not 8, which makes it one in 4 million |
+
 ## The test
 
 `StreamingFilesTest`, and `OwnJobsIT.aScriptThatTakesAFilesNameFromItsInputCannotGoOnWithoutIt`, which also repeats a job beside a new file.
@@ -34,4 +43,4 @@ The client's search stays. It refuses a job before the ID is used up, and it kno
 
 Sites need `strace` and ptrace for streaming jobs, or such a job stalls with that reason. Each call that names a file stops its process; reading and writing do not. In single runs on a busy host,
 500 starts of a program took 0.9 to 1.4 s, against 0.6 to 1.0 s. A specification grows by about 11 bytes a name, to at most 22 KB; a job with over 4,096 files beside it is refused;
-and a provider can test whether the submitter has a given name. A command that looks for an optional file, of a name that the submitter happens to have, fails until the submitter overrules the check.
+and a provider can test whether the submitter has a given name. A command that looks for an optional file, of a name that the submitter happens to have, fails until the submitter overrules the check. `node` looks for `package.json` in that way.

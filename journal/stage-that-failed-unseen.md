@@ -18,11 +18,13 @@ Two forms reach no trap, and `UnseenPipelines` refuses them before the job is bo
 For the first we tried Bash's table of jobs, which has each stage's status. Bash deletes an ended job from it before a trap can look, so the verdict would depend on timing. Rewriting the
 command's text would serve both, but a misread quote would then change a result at every site alike. A refusal that is misread cannot.
 
+A tester then got three more forms certified, on running processes. Bash runs no trap on EXIT for a loop, `if` or list in the background, and a subshell of only groups never sets that trap. Both are refused.
+And in `grep x | while ...` Bash names the `grep` as the failed command, so a command with such a pipeline has no exception for `grep`.
+
 ## What stays open
 
 - A last stage in an argument of a tested command: `[ -n "$(a | b)" ] && c`. To the traps it looks exactly like `x=$(a | b) || c`, which handles the failure. Refusing it would refuse most scripts that test anything.
-- The two refused forms in text for `eval` or `source`, which is not known before the task runs.
-- In a subshell, `grep x | { ...; }` whose group ends with status 1. Bash names the `grep` as the failed command.
+- The refused forms in text for `eval` or `source`, which is not known before the task runs.
 
 ## The test
 

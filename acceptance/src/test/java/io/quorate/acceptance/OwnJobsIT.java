@@ -162,6 +162,9 @@ class OwnJobsIT {
         lab.startIn(here, shipping, mapper).await().expect(0);
         Files.writeString(here.resolve("last-night.log"), "");
         lab.startIn(here, shipping, mapper).await().expect(0);
+        // A new job would be refused for naming this file.
+        Files.writeString(here.resolve("rate"), "");
+        lab.startIn(here, shipping, mapper).await().expect(0);
         assertThat(lab.result("own-shipped")).isEqualTo("700\n");
     }
 

@@ -1,5 +1,6 @@
 package io.quorate.cli;
 
+import java.io.File;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.Collection;
@@ -90,7 +91,11 @@ final class ComputedNames {
     }
 
     static List<String> list(Path folder) {
-        String[] names = folder.toAbsolutePath().toFile().list();
+        return list(folder.toAbsolutePath().toFile());
+    }
+
+    static List<String> list(File folder) {
+        String[] names = folder.list();
         return names == null ? List.of() : Arrays.stream(names).sorted().toList();
     }
 }

@@ -6,11 +6,14 @@ import io.quorate.client.Accepted;
 import io.quorate.client.Client;
 import io.quorate.client.JobRequest;
 import io.quorate.client.JobStatus;
+import io.quorate.client.QuorateException;
+import io.quorate.hadoop.streaming.StreamingJob;
 import io.quorate.protocol.model.Stripes;
 import io.quorate.transport.Units;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -87,8 +90,7 @@ final class SubmitCommand extends Subcommand {
     private int submit(Client client, Terminal terminal) {
         long startNanos = System.nanoTime();
         JobRequest request = request();
-        job.checkFiles(() -> client.filesOf(dataset).keySet(), sitesAreHere(), terminal::warn)
-                .forEach(request::incidentalParameter);
+        checkFiles(client, terminal).forEach(request::incidentalParameter);
         Accepted accepted = client.submit(
                 request,
                 timeout.map(time -> Comparators.max(time, LEAST_BINDING_PATIENCE))
@@ -107,6 +109,27 @@ final class SubmitCommand extends Subcommand {
         JobStatus status = client.status(id);
         StatusReport.print(terminal, status);
         return status.state().hasEnded() ? WaitCommand.explainEnd(terminal, status) : DONE;
+    }
+
+    /** A repeat is not refused for the files that have appeared here since its ID was bound. It starts no job. */
+    private Map<String, String> checkFiles(Client client, Terminal terminal) {
+        try {
+            return job.checkFiles(() -> client.filesOf(dataset).keySet(), sitesAreHere(), terminal::warn);
+        } catch (QuorateException refusal) {
+            if (refusal.kind() != QuorateException.Kind.REFUSED || !isBound(client)) {
+                throw refusal;
+            }
+            return Map.of(StreamingJob.UNSHIPPED, "");
+        }
+    }
+
+    private boolean isBound(Client client) {
+        try {
+            client.status(id);
+            return true;
+        } catch (QuorateException unknown) {
+            return false;
+        }
     }
 
     private boolean sitesAreHere() {

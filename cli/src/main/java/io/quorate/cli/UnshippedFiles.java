@@ -6,11 +6,14 @@ import io.quorate.client.QuorateException;
 import io.quorate.hadoop.streaming.FileTrace;
 import io.quorate.hadoop.streaming.NameFilter;
 import io.quorate.hadoop.streaming.StreamingJob;
+import java.io.File;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayDeque;
 import java.util.Collection;
+import java.util.Deque;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -19,6 +22,7 @@ import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -29,6 +33,9 @@ import java.util.stream.Stream;
  */
 final class UnshippedFiles {
     private static final String ALLOW = StreamingJob.ALLOW_UNSHIPPED;
+
+    /** Python looks for it, and is right to go on without it. */
+    private static final String PYTHONS_CACHE = "__pycache__";
 
     /** Scripts are smaller, and shipped data need not be read to its end. */
     private static final int SCRIPT_BYTES = 1 << 20;
@@ -107,8 +114,7 @@ final class UnshippedFiles {
         Set<String> names = new HashSet<>();
         folders().distinct().map(ComputedNames::list).forEach(names::addAll);
         shipped.forEach(file -> names.remove(String.valueOf(file.getFileName())));
-        // Python looks for its cache, and is right to go on without it.
-        names.remove("__pycache__");
+        names.remove(PYTHONS_CACHE);
         if (names.isEmpty()) {
             return "";
         }
@@ -127,7 +133,27 @@ final class UnshippedFiles {
                     + " shipped ones, too many to see that no task misses one. Submit from a folder with fewer, or add -D "
                     + ALLOW + "=true if no task needs any of them");
         }
+        folders().distinct().forEach(folder -> addContentsOfNamedFolders(folder, names));
         return NameFilter.of(names).encode();
+    }
+
+    /** A task may make such a folder itself, and then miss a file in it. Adds the nearest first, while the filter is roomy. */
+    private void addContentsOfNamedFolders(Path folder, Set<String> names) {
+        Deque<String> unlisted = words.keySet().stream()
+                .map(word -> word.replaceFirst("^(\\./)+", "").split("/", 2)[0])
+                .filter(names::contains)
+                .distinct()
+                .collect(Collectors.toCollection(ArrayDeque::new));
+        while (!unlisted.isEmpty()) {
+            String parent = unlisted.remove();
+            for (String name :
+                    ComputedNames.list(new File(folder.toAbsolutePath().toFile(), parent))) {
+                if (names.size() < NameFilter.MOST_NAMES / 2 && !name.equals(PYTHONS_CACHE)) {
+                    names.add(parent + "/" + name);
+                    unlisted.add(parent + "/" + name);
+                }
+            }
+        }
     }
 
     private Stream<Path> folders() {

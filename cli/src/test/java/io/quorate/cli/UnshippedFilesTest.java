@@ -1,5 +1,6 @@
 package io.quorate.cli;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.quorate.hadoop.streaming.NameFilter;
@@ -101,6 +102,17 @@ class UnshippedFilesTest {
         }
         assertThatThrownBy(() -> new UnshippedFiles(Map.of(), List.of(), here).namesToWatch(false, warning -> {}))
                 .hasMessageContaining("a folder with fewer");
+    }
+
+    @Test
+    void theFilesOfAFolderThatTheJobNamesAreWatchedToo() throws IOException {
+        for (String folder : List.of("tables", "logs")) {
+            Files.createFile(Files.createDirectory(here.resolve(folder)).resolve("euro"));
+        }
+        UnshippedFiles files = new UnshippedFiles(Map.of("mapper", "mkdir ./tables"), List.of(), here);
+        assertThat(files.namesToWatch(false, warning -> {}))
+                .isEqualTo(NameFilter.of(List.of("tables", "tables/euro", "logs", here + "/"))
+                        .encode());
     }
 
     @Test

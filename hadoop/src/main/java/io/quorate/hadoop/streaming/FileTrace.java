@@ -10,14 +10,17 @@ import java.io.InputStream;
 import java.io.InputStreamReader;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /**
  * Finds a file that a command looked for in its folder, that the submitter has, and that was not shipped. It is missing at
@@ -41,8 +44,13 @@ public final class FileTrace {
 
     private final NameFilter unshipped;
     private final String folder;
+    private final String nextOnPath;
     private final Set<String> missed = new TreeSet<>();
     private final Set<String> own = new HashSet<>();
+
+    /** By process, a miss such as {@code ./sort}. It was only a search for that program if the next goes on along the PATH. */
+    private final Map<String, String> searches = new HashMap<>();
+
     private boolean started;
     private boolean ended;
 
@@ -50,6 +58,7 @@ public final class FileTrace {
     FileTrace(NameFilter unshipped, Path folder) {
         this.unshipped = unshipped;
         this.folder = folder + "/";
+        this.nextOnPath = folder.resolveSibling("bin").toString();
     }
 
     /** Whether this machine has the tracer, and lets it trace. */
@@ -94,20 +103,27 @@ public final class FileTrace {
         } catch (IOException brokenOff) {
             ended = false;
         }
+        searches.values().forEach(name -> remember(missed, name));
     }
 
     private void note(String call) {
         boolean succeeded = !call.contains(" = -1 ");
+        String process = call.split(" ", 2)[0];
         for (Matcher quoted = PATH.matcher(call); quoted.find(); ) {
             String path = new String(HexFormat.of().parseHex(quoted.group(2).replace("\\x", "")), UTF_8);
             ended |= path.equals(END);
+            Optional.ofNullable(searches.remove(process))
+                    .filter(name -> !continuesSearch(path, name))
+                    .ifPresent(name -> remember(missed, name));
             if (quoted.group(1) != null && !path.startsWith("/")) {
                 continue;
             }
-            submittersFileAt(path).ifPresent(name -> {
+            submittersFilesAt(path).forEach(name -> {
                 if (succeeded || DELETES.matcher(call).lookingAt()) {
                     remember(own, name);
-                } else if (call.contains(" = -1 ENOENT ") && !isSearchForProgram(path, name)) {
+                } else if (call.contains(" = -1 ENOENT ") && mayBeSearchForProgram(path, name)) {
+                    searches.put(process, name);
+                } else if (call.contains(" = -1 ENOENT ")) {
                     remember(missed, name);
                 }
             });
@@ -120,21 +136,27 @@ public final class FileTrace {
         }
     }
 
-    /** The submitter's file that a path leads to: through the command's folder, or by its place on the submitter's disk. */
-    private Optional<String> submittersFileAt(String given) {
+    /**
+     * The submitter's files that a path leads to: through the command's folder, or by its place on the submitter's disk. For
+     * {@code tables/euro} they are the folder and the file, since a command that makes the folder still misses the file.
+     */
+    private Stream<String> submittersFilesAt(String given) {
         String path = SEPARATOR
                 .matcher(given.startsWith("/") ? given : folder + given)
                 .replaceAll("/");
         if (!path.startsWith(folder)) {
             int nameStart = path.lastIndexOf('/') + 1;
             return unshipped.mayContain(path.substring(nameStart)) && unshipped.mayContain(path.substring(0, nameStart))
-                    ? Optional.of(path)
-                    : Optional.empty();
+                    ? Stream.of(path)
+                    : Stream.empty();
         }
-        String name = path.substring(folder.length()).split("/", 2)[0];
+        String relative = path.substring(folder.length());
+        String name = relative.split("/", 2)[0];
         // The folder is HOME too, where programs look for their settings.
         boolean isSetting = given.startsWith("/") && name.startsWith(".");
-        return !isSetting && unshipped.mayContain(name) ? Optional.of("./" + name) : Optional.empty();
+        return isSetting || !unshipped.mayContain(name)
+                ? Stream.empty()
+                : Stream.of(name, relative).filter(unshipped::mayContain).map(found -> "./" + found);
     }
 
     /** Whether the tracer has run at all. */
@@ -153,13 +175,19 @@ public final class FileTrace {
     }
 
     /** The folder is first on the PATH, so every program is looked for there. */
-    private static boolean isSearchForProgram(String path, String name) {
-        return name.startsWith("./") && path.equals(name) && isProgram(name);
+    private static boolean mayBeSearchForProgram(String path, String name) {
+        return name.lastIndexOf('/') == 1
+                && name.startsWith("./")
+                && path.equals(name)
+                && sitePlaces().anyMatch(place -> new File(place, name).isFile());
     }
 
-    private static boolean isProgram(String name) {
-        return Arrays.stream(ProcessGroup.sitePath().split(":"))
-                .filter(place -> place.startsWith("/"))
-                .anyMatch(place -> new File(place, name).isFile());
+    private boolean continuesSearch(String path, String name) {
+        return Stream.concat(Stream.of(nextOnPath), sitePlaces())
+                .anyMatch(place -> path.equals(place + name.substring(1)));
+    }
+
+    private static Stream<String> sitePlaces() {
+        return Arrays.stream(ProcessGroup.sitePath().split(":")).filter(place -> place.startsWith("/"));
     }
 }

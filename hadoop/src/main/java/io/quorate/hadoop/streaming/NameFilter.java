@@ -11,10 +11,10 @@ import java.util.stream.IntStream;
 
 /** A Bloom filter of file names, and of the paths of their folders, which end in a slash. It does not spell them out. Immutable. */
 public final class NameFilter {
-    /** With so many, another name passes for one of the filter's once in 170,000. More would begin to fail correct jobs. */
+    /** With so many, another name passes for one of the filter's once in 3 million. More would begin to fail correct jobs. */
     public static final int MOST_NAMES = 4_096;
 
-    /** With so much room, another name passes for one of the filter's once in 20 million. */
+    /** With so much room, another name passes for one of the filter's once in 30 billion. */
     private static final int BYTES_PER_NAME = 8;
 
     /** The filter is part of a job's specification. */
@@ -58,11 +58,11 @@ public final class NameFilter {
     private IntStream bitsOf(String name) {
         try {
             ByteBuffer hash =
-                    ByteBuffer.wrap(MessageDigest.getInstance("SHA-256").digest(name.getBytes(UTF_8)));
+                    ByteBuffer.wrap(MessageDigest.getInstance("SHA-512").digest(name.getBytes(UTF_8)));
             return IntStream.range(0, hash.capacity() / Integer.BYTES)
                     .map(word -> Math.floorMod(hash.getInt(word * Integer.BYTES), bits.length * 8));
         } catch (NoSuchAlgorithmException e) {
-            throw new IllegalStateException("every JDK has SHA-256", e);
+            throw new IllegalStateException("every JDK has SHA-512", e);
         }
     }
 }

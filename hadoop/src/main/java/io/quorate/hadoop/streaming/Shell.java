@@ -52,7 +52,7 @@ final class Shell {
               fi
             }
             quorate_shell_pid=$BASHPID
-            trap 'case ${#PIPESTATUS[@]}:$?:$((BASH_SUBSHELL > 0)):${BASH_COMMAND%%%% *} in 1:*|*:1:1:grep|*:1:1:[ef]grep) ;; *) quorate_shell_check "${PIPESTATUS[@]}" 0 "$_";; esac' ERR
+            trap 'case ${#PIPESTATUS[@]}:$?:$((BASH_SUBSHELL > 0)):${BASH_COMMAND%%%% *} in 1:*%s) ;; *) quorate_shell_check "${PIPESTATUS[@]}" 0 "$_";; esac' ERR
             set -o functrace -o errtrace
             trap 'case ${#PIPESTATUS[@]} in 1) ;; *) quorate_shell_check "${PIPESTATUS[@]}" "$_";; esac' RETURN
             trap 'case ${#PIPESTATUS[@]}:$BASHPID in "1:$quorate_shell_pid") ;; *) quorate_shell_check "${PIPESTATUS[@]}" "$_";; esac' DEBUG
@@ -60,6 +60,8 @@ final class Shell {
 
             exit
             """;
+
+    private static final String GREP_FOUND_NOTHING = "|*:1:1:grep|*:1:1:[ef]grep";
 
     /** Group 1 is the action, and group 2 the signals. */
     private static final Pattern TRAP =
@@ -110,7 +112,8 @@ final class Shell {
         StringBuilder text = new StringBuilder();
         variables.forEach((name, value) ->
                 text.append("export ").append(quoted(name + "=" + value)).append('\n'));
-        String checked = CHECK_STAGES.formatted(quoted(failedStages.toString()), command);
+        String excused = UnseenPipelines.hasGroupAfterGrep(command) ? "" : GREP_FOUND_NOTHING;
+        String checked = CHECK_STAGES.formatted(quoted(failedStages.toString()), excused, command);
         return text
                 + WRAPPER.formatted(
                         FileTrace.END,

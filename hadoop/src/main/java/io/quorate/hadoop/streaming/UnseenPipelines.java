@@ -8,8 +8,9 @@ import java.util.Set;
 import java.util.regex.Matcher;
 
 /**
- * Refuses the pipelines whose failure Bash reports to no trap of {@link Shell}. One is {@code a | b &}. The other has its
+ * Refuses the pipelines whose failure Bash reports to no trap of {@link Shell}. One is {@code a | b &}. Another has its
  * status dropped inside a group or function that is tested, as in {@code (a | b; c) && d}, where Bash runs no trap on ERR.
+ * A third is a subshell that holds only groups, as in {@code ( (a) | (b) )}: its trap on EXIT is set by its first command.
  * This follows only the nesting of Bash's grammar. It never changes a command, so a misreading cannot change a result.
  */
 final class UnseenPipelines {
@@ -20,6 +21,8 @@ final class UnseenPipelines {
     private static final String END_OF_TEXT = "the end";
 
     private static final Set<String> CONDITIONS = Set.of("if", "while", "until");
+
+    private static final Set<String> GREPS = Set.of("grep", "egrep", "fgrep");
 
     /** What a command does with the statuses of the pipelines in it: one may be its own status, and others may be lost. */
     private record Statuses(boolean passesOne, boolean dropsOne) {
@@ -45,6 +48,23 @@ final class UnseenPipelines {
         boolean inPipeline;
         boolean inCondition;
 
+        /** The last simple command of the pipeline that is being read, or empty. Bash passes over groups in the same way. */
+        String lastSimpleStage = "";
+
+        boolean hasSimpleCommand;
+        boolean hasPipelineOfGroups;
+
+        /** Whether the shell that runs this list, and not a subshell of it, waits for a pipeline. */
+        boolean hasPipeline;
+
+        /** Of the commands since the last {@code ;}: whether any has {@code &&} or {@code ||} after it. */
+        boolean inAndOrList;
+
+        /** Whether those commands may end with a pipeline in a shell that would run no trap on EXIT in the background. */
+        boolean mayEndUnseen;
+
+        boolean commandHasPipeline;
+
         /** The function whose body comes next, or empty. */
         String defining = "";
 
@@ -58,6 +78,7 @@ final class UnseenPipelines {
     private final Map<String, Statuses> functions;
     private final Deque<Level> outer = new ArrayDeque<>();
     private Level level = new Level("", END_OF_TEXT);
+    private boolean hasGroupAfterGrep;
 
     private UnseenPipelines(Map<String, Statuses> functions) {
         this.functions = functions;
@@ -68,6 +89,13 @@ final class UnseenPipelines {
         // Twice, since a function may call one that is defined after it.
         new UnseenPipelines(functions).read(new ShellTokens(command));
         new UnseenPipelines(functions).read(new ShellTokens(command));
+    }
+
+    /** Whether a group or loop reads from a {@code grep}. Bash would name that {@code grep} as the stage that has failed. */
+    static boolean hasGroupAfterGrep(String command) {
+        UnseenPipelines reader = new UnseenPipelines(new HashMap<>());
+        reader.read(new ShellTokens(command));
+        return reader.hasGroupAfterGrep;
     }
 
     private void read(ShellTokens tokens) {
@@ -90,17 +118,22 @@ final class UnseenPipelines {
         switch (token) {
             case "|", "|&" -> {
                 level.inPipeline = true;
+                level.hasPipeline = true;
+                level.commandHasPipeline = true;
                 level.current = new Statuses(true, level.current.dropsOne);
                 level.atCommandStart = true;
             }
             case "&&", "||" -> {
                 refuseIf(level.current.dropsOne);
+                level.inAndOrList = true;
+                level.mayEndUnseen |= token.equals("||") && level.commandHasPipeline;
                 forgetCommand();
             }
             case "&" -> {
-                if (level.inPipeline) {
+                if (level.inPipeline || level.mayEndUnseen) {
                     throw new IllegalArgumentException(
-                            "a stage of a pipeline in the background could fail unseen. Write `a | b &` as `(a | b) &`");
+                            "a stage of a pipeline in the background could fail unseen."
+                                    + " Write `a | b &` as `(a | b) &`, and likewise a loop, `if` or list that holds a pipeline");
                 }
                 endCommand();
             }
@@ -129,6 +162,8 @@ final class UnseenPipelines {
             level.defining = definition.group(1);
         } else if (!word.equals("!") && !word.equals("time")) {
             startCommand();
+            level.lastSimpleStage = word;
+            level.hasSimpleCommand = true;
             level.current = level.current.and(functions.getOrDefault(word, Statuses.NONE));
         }
     }
@@ -149,10 +184,15 @@ final class UnseenPipelines {
             dropStatus();
         }
         level.followsAPipeline = level.current.passesOne;
+        level.inAndOrList = false;
+        level.mayEndUnseen = false;
         forgetCommand();
     }
 
     private void forgetCommand() {
+        level.hasPipelineOfGroups |= level.inPipeline && level.lastSimpleStage.isEmpty();
+        level.lastSimpleStage = "";
+        level.commandHasPipeline = false;
         level.current = Statuses.NONE;
         level.inPipeline = false;
         level.atCommandStart = true;
@@ -172,6 +212,12 @@ final class UnseenPipelines {
     }
 
     private void open(String opening, String closing) {
+        if (isGroup(opening)) {
+            hasGroupAfterGrep |= level.atCommandStart && GREPS.contains(level.lastSimpleStage);
+        } else if (level.atCommandStart) {
+            level.lastSimpleStage = opening;
+            level.hasSimpleCommand = true;
+        }
         startCommand();
         outer.push(level);
         level = new Level(opening, closing);
@@ -182,12 +228,25 @@ final class UnseenPipelines {
         Level inner = level;
         level = outer.pop();
         if (level.defining.isEmpty()) {
-            boolean isCommand = inner.opening.equals("(") || CLOSING_WORDS.containsKey(inner.opening);
+            if (inner.hasPipelineOfGroups && !inner.hasSimpleCommand) {
+                throw new IllegalArgumentException("a stage could fail unseen in a group that holds only a pipeline of"
+                        + " groups or loops. Start the outer group with `:;`, as in `( :; (a) | (b) )`");
+            }
+            if (inner.hasPipeline && CLOSING_WORDS.containsKey(inner.opening)) {
+                level.hasPipeline = true;
+                level.commandHasPipeline = true;
+                level.mayEndUnseen |= level.inAndOrList || !inner.opening.equals("{");
+            }
+            boolean isCommand = isGroup(inner.opening);
             level.current = level.current.and(new Statuses(isCommand && inner.all.passesOne, inner.all.dropsOne));
         } else {
             functions.put(level.defining, inner.all);
             level.defining = "";
         }
+    }
+
+    private static boolean isGroup(String opening) {
+        return opening.equals("(") || CLOSING_WORDS.containsKey(opening);
     }
 
     private static void refuseIf(boolean isTested) {

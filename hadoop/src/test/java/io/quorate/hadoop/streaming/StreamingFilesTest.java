@@ -22,7 +22,7 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 @Timeout(120)
 class StreamingFilesTest {
     private static final List<String> AT_SUBMITTER =
-            List.of("euro", "k\u00f6ln \"1\"", "sort", ".config", "/home/submitter/");
+            List.of("euro", "k\u00f6ln \"1\"", "sort", ".config", "tables", "tables/euro", "/home/submitter/");
 
     private ScriptRun run;
 
@@ -68,6 +68,18 @@ class StreamingFilesTest {
                 .hasMessageContaining("looked for ./" + name);
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"[ -f ./sort ]", "[ -f ./sort ]; sort", "sort; [ -f ./sort ]", "cat ./sort /etc/sort"})
+    void soDoesOneThatMissesAFileWithTheNameOfAProgram(String looking) {
+        assertThatThrownBy(() -> run.result(looking + "; cat", "NONE")).hasMessageContaining("looked for ./sort");
+    }
+
+    @Test
+    void soDoesOneThatMakesTheFolderOfTheFileThatItMisses() {
+        assertThatThrownBy(() -> run.result("read -r name; mkdir -p tables; [ -f tables/$name ]; true", "NONE"))
+                .hasMessageContaining("looked for ./tables/euro");
+    }
+
     @Test
     void soDoesOneThatMissesAFileByItsPathAtTheSubmitter() throws IOException {
         run.input("a", "/home/submitter/euro\n");
@@ -84,7 +96,9 @@ class StreamingFilesTest {
                 "cat > draft; [ -e euro ] || mv draft euro; cat euro",
                 "rm -f euro; cat",
                 "cat; [ -f dollar ] || [ -f $TMPDIR/euro ] || [ -f ~/.config/tool ] || true",
-                "sort | env sort",
+                "sort | env sort | sh -c sort | xargs -n 1 echo; command -v sort > /dev/null",
+                "mkdir tables; [ -f tables/dollar ] || [ -f tables/euro ] || cat > tables/euro; cat tables/euro",
+                "mkdir tables; cat > tables/euro; cat tables/euro; rm -r tables",
                 "cat; [ -f /home/other/euro ] || [ -f /home/submitter/dollar ] || true",
                 "cat; sleep 600 > /dev/null &",
                 "cat; printenv quorate_unshipped_names || true"
@@ -117,6 +131,10 @@ class StreamingFilesTest {
         String encoded = NameFilter.of(names).encode();
         assertThat(encoded.length()).isLessThan(22_000);
         assertThat(names).allMatch(NameFilter.parse(encoded)::mayContain);
-        assertThat(names.stream().map(name -> name + ".csv")).noneMatch(NameFilter.parse(encoded)::mayContain);
+        NameFilter filter = NameFilter.parse(encoded);
+        assertThat(IntStream.range(0, 500_000)
+                        .mapToObj(number -> "customer" + number)
+                        .filter(filter::mayContain))
+                .isEmpty();
     }
 }

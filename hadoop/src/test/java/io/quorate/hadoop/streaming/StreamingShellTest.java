@@ -113,6 +113,10 @@ class StreamingShellTest {
                 "copy() { cat | sort & }; copy; wait",
                 "all=\"$(cat | sort & wait)\"",
                 "cat << END | sort &\nit's\nEND\nwait",
+                "for round in 1; do cat | sort; done & wait",
+                "if true; then { cat | sort; }; fi & wait",
+                "cat | sort || true & wait",
+                "true && { cat | sort; } & wait",
                 "cat <<- 'END'\nit's\n\tEND\ncat | sort & wait"
             })
     void aBarePipelineInTheBackgroundIsRefused(String command) {
@@ -127,6 +131,9 @@ class StreamingShellTest {
                 "cat | cat\ntrue & wait # | &",
                 "cat; : $((1 | 2 & (3))) ${HOME//|/&}; ((1 | 2 & 3)); [[ y =~ x|[y\\&] ]]",
                 "cat | { cat; true & wait; }",
+                "cat; (for round in 1; do true | true; done) & { true | true; } & wait",
+                "cat | cat || exit; for round in 1; do (true | true); done & wait",
+                "(cat) | (cat); for round in 1; do (true) | (true); done | cat; ( (true) | true)",
                 "cat; case y in x|y) true & wait;; esac",
                 "cat; : $(true | true) >| copy & wait",
                 "cat; true | cat << END > /dev/null\na | b &\nEND"
@@ -140,6 +147,7 @@ class StreamingShellTest {
             strings = {
                 "{ cat | @; echo end; } | sort",
                 "(cat | @); true",
+                "{ :; { cat; @; } | (grep x || true); } | sort",
                 "copy() { cat | @; echo end; }; copy",
                 "copy() { cat | @; }; copy | sort; true",
                 "all=$(cat | @); echo $all",
@@ -179,6 +187,23 @@ class StreamingShellTest {
             })
     void oneWhoseStatusIsSeenIsNot(String command) throws Exception {
         aCommandThatSucceedsInBashSucceeds(command);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "{ { echo head; false; } | (grep -v x || true); } | sort",
+                "all=$( (cat; false) | while read -r word; do echo $word; done); echo $all",
+                "( { (cat; false) | (sort); } )"
+            })
+    void aSubshellThatHoldsOnlyAPipelineOfGroupsIsRefused(String command) {
+        assertThatThrownBy(() -> run.result(command, "NONE")).hasMessageContaining("`:;`");
+    }
+
+    @Test
+    void aLoopThatFailsAfterAGrepIsNotTakenForAGrepThatFoundNothing() {
+        String command = "{ grep x | while read -r word; do echo $word; false; done; echo end; } | sort";
+        assertThatThrownBy(() -> run.result(command, "NONE")).hasMessageContaining("exited with 1");
     }
 
     @Test
