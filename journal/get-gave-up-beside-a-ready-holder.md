@@ -10,7 +10,8 @@ Sites were asked a second time only in a download's first 15 s.
 
 ## The fix
 
-That time begins again when a site breaks off in the middle of a file, up to three times for each site.
+That time begins again when a site breaks off or falls silent in the middle of a file, up to three times for each site. Each try dials at once, however long the site was down.
+A second tester found that the first fix missed silence and long outages.
 
 ## The test
 

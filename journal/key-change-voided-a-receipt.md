@@ -11,12 +11,14 @@ A site checked only that its proof of each decision still held. That proof did n
 
 ## The fix
 
-Every decision in the journal must be listed in the new file.
+The site also verifies each job's receipt under the new file.
+
+The first fix demanded that the file list every decision. A second tester found that a site could then not go back to the former file, as the guide advises.
 
 ## The test
 
-`KeyChangeTest.norOnOneThatLeavesOutADecisionWhoseProofNeedsNoFormerKey`.
+`ChangedMembersTest.aSiteWillNotStartOnAFileThatVoidsAReceipt`, and `KeyChangeTest.aSiteThatTookTheNewFileCanGoBackToTheFormer`.
 
 ## What it costs
 
-After any decision between `replace-key` and the restart, the file must be made again.
+The first start with new keys verifies every receipt once. That was not timed.

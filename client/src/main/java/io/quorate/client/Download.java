@@ -34,7 +34,7 @@ final class Download implements AutoCloseable {
     private static final int PATIENCES_FOR_A_TURN = 40;
 
     /**
-     * When a site breaks off, those that failed long ago may be back, so second tries begin again. That is allowed only so
+     * When a site breaks off or falls silent, those that failed long ago may be back, so second tries begin again. That is allowed only so
      * often, since a liar can break off for ever.
      */
     private static final int BREAKS_FOR_A_SITE = 3;
@@ -203,6 +203,8 @@ final class Download implements AutoCloseable {
 
     private void open(String site) throws IOException {
         Path temporary = target.resolveSibling(ResultFolder.TEMPORARY + site + "-" + target.getFileName());
+        // After a long outage, gRPC would wait minutes before it dials again.
+        sites.get(site).channel().resetConnectBackoff();
         Transfer transfer = new Transfer(temporary, speeds);
         running.put(site, transfer);
         transfer.start(sites.get(site), wanted, sites.threads(), ended::release);
@@ -223,7 +225,7 @@ final class Download implements AutoCloseable {
                     complaints.put(site, lie.words());
                 } else if (how instanceof Transfer.Broken broken) {
                     complaints.put(site, broken.words());
-                    if (end.isPresent() && over.hasReceivedData() && breaks.add(site, 1) < BREAKS_FOR_A_SITE) {
+                    if (over.hasReceivedData() && breaks.add(site, 1) < BREAKS_FOR_A_SITE) {
                         lastStart = Patience.after(sites.patience().answer());
                     }
                 } else if (how instanceof Transfer.TurnedAway busy) {

@@ -12,6 +12,8 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A download may take far longer than a client waits for an answer. */
 @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -85,8 +87,9 @@ class SlowLinkTest extends WithFakeSites {
         assertThat(sentAll).isFalse();
     }
 
-    @Test
-    void aHolderThatHasRestartedIsAskedAgainWhenTheOtherGoesDown() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aHolderThatHasRestartedIsAskedAgainWhenTheOtherGoesDown(boolean inSilence) {
         federation.commit("job", "x".repeat(8 << 20), "");
         List.of("c", "d").forEach(site -> federation.site(site).parts.clear());
         AtomicBoolean restarted = new AtomicBoolean();
@@ -105,7 +108,9 @@ class SlowLinkTest extends WithFakeSites {
                 Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(100));
             }
             restarted.set(true);
-            out.onError(Status.UNAVAILABLE.asException());
+            if (!inSilence) {
+                out.onError(Status.UNAVAILABLE.asException());
+            }
         };
         federation.client(PATIENCE).get("job", folder.resolve("result"));
         assertThat(folder.resolve("result").resolve(ResultFolder.partName(0))).hasSize(8 << 20);

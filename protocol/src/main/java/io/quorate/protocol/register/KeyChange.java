@@ -9,7 +9,7 @@ import io.quorate.protocol.core.Effects;
 import io.quorate.protocol.core.JournalKeys;
 import io.quorate.protocol.core.Recovered;
 import io.quorate.protocol.evidence.Decisions;
-import io.quorate.protocol.model.Digests;
+import io.quorate.protocol.evidence.Receipts;
 import io.quorate.protocol.model.Federation;
 import io.quorate.protocol.model.Hasher;
 import io.quorate.protocol.model.Names;
@@ -71,9 +71,7 @@ public final class KeyChange {
         for (String name : archive.synced().keysUnder(JournalKeys.DECISIONS)) {
             Decision decision = archive.read(JournalKeys.DECISIONS + name, Decision.parser())
                     .orElseThrow();
-            // Even if its proof needs no former key, the value may: an outcome holds the sites' statements.
-            if (!notary.federation().retired().decided().contains(Digests.sha256(decision.getProposal()))
-                    || Decisions.open(notary, decision).isEmpty()) {
+            if (Decisions.open(notary, decision).isEmpty() || isVoidOutcome(notary, name, decision, archive)) {
                 return Optional.of("the federation's file does not list the decision on " + name);
             }
             if (name.startsWith(Names.JOB)
@@ -89,6 +87,15 @@ public final class KeyChange {
                         .anyMatch(vote -> Vote.openEither(notary, vote).isEmpty()))
                 .map(doubt -> doubt.getKey().substring(0, doubt.getKey().length() - 1));
         return Stream.concat(locked, doubted).findFirst().map(name -> name + " is still being decided");
+    }
+
+    /** Its precommits may hold without a former key, and the sites' statements inside it not. */
+    private static boolean isVoidOutcome(Notary notary, String name, Decision decision, Archive archive) {
+        return name.startsWith(Names.OUTCOME)
+                && archive.read(JournalKeys.DECISIONS + Names.JOB + Names.subjectOf(name), Decision.parser())
+                        .filter(binding ->
+                                Receipts.verify(notary, Receipts.of(binding, decision)) instanceof Receipts.Rejected)
+                        .isPresent();
     }
 
     private static boolean polkasHold(Notary notary, String name, RegisterInstance state) {

@@ -8,6 +8,10 @@ import com.google.common.collect.ImmutableListMultimap;
 import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.ImmutableSortedMap;
 import com.google.protobuf.ByteString;
+import io.quorate.protocol.core.Archive;
+import io.quorate.protocol.core.JournalKeys;
+import io.quorate.protocol.core.Outbox;
+import io.quorate.protocol.core.Recovered;
 import io.quorate.protocol.model.ClientRole;
 import io.quorate.protocol.model.Digests;
 import io.quorate.protocol.model.Ed25519;
@@ -15,6 +19,8 @@ import io.quorate.protocol.model.Federation;
 import io.quorate.protocol.model.Names;
 import io.quorate.protocol.model.Notary;
 import io.quorate.protocol.model.RetiredKeys;
+import io.quorate.protocol.model.Signer;
+import io.quorate.protocol.register.KeyChange;
 import io.quorate.protocol.wire.CancelJob;
 import io.quorate.protocol.wire.Decision;
 import io.quorate.protocol.wire.Proposal;
@@ -54,6 +60,22 @@ class ChangedMembersTest {
         Decision rival = papers.decide(papers.job(submit("job").setReplicas(3)), "a", "b", "c");
         assertThat(Decisions.open(papers.notary, rival)).isPresent();
         assertThat(Decisions.open(replaced(job, outcome), rival)).isEmpty();
+    }
+
+    @Test
+    void aSiteWillNotStartOnAFileThatVoidsAReceipt() {
+        Recovered journal = new Recovered(new TreeMap<>(Map.of(
+                JournalKeys.DECISIONS + "job/job",
+                        papers.decide(job, "a", "c", "d").toByteString(),
+                JournalKeys.DECISIONS + "outcome/job",
+                        papers.decide(outcome, "a", "c", "d").toByteString())));
+        Archive archive = new Archive(journal, new Outbox());
+        Signer signer = message -> papers.sign("a", message);
+
+        assertThat(KeyChange.examine(replaced(job), signer, journal, archive).toString())
+                .contains("does not list the decision on outcome/job");
+        assertThat(KeyChange.examine(replaced(job, outcome), signer, journal, archive))
+                .isInstanceOf(KeyChange.Fit.class);
     }
 
     @Test

@@ -59,17 +59,14 @@ class KeyChangeTest {
         assertThat(examine(b).toString()).contains("does not list the decision on dataset/old");
     }
 
-    /** The value may hold signatures of the former key, as an outcome holds its statements. */
     @Test
-    void norOnOneThatLeavesOutADecisionWhoseProofNeedsNoFormerKey() {
-        List<Decision> listed = List.copyOf(b.decisions());
-        restart(d);
-        network.run(5_000);
-        a.crash();
-        b.offer("dataset/late", "w");
-        network.run(30_000);
-        replaceKey(listed);
-        assertThat(examine(b).toString()).contains("does not list the decision on dataset/late");
+    void aSiteThatTookTheNewFileCanGoBackToTheFormer() {
+        Notary former = network.notary;
+        replaceKey(b.decisions());
+        restart(b);
+        b.crash();
+        network.notary = former;
+        assertThat(examine(b)).isInstanceOf(KeyChange.Fit.class);
     }
 
     @Test

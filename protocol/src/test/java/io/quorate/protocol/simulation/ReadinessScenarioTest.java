@@ -2,6 +2,9 @@ package io.quorate.protocol.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.SortedMap;
+import com.google.protobuf.ByteString;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import io.quorate.protocol.wire.Announcement;
 import io.quorate.protocol.wire.PeerMessage;
 import java.util.List;
@@ -185,6 +188,28 @@ class ReadinessScenarioTest {
         node.crash();
         node.start();
         assertThat(scenario.world.timeline().runUntil(node::isReady, 600_000)).isFalse();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "a site that is rolled back does not know that it had been refilled",
+            withExceptions = AssertionError.class)
+    void norIsASiteThatIsRolledBackToBeforeItWasRefilled() {
+        Node d = wipe("d");
+        scenario.await(d::isReady);
+        SortedMap<String, ByteString> backup = d.copyOfJournal();
+        d.refill(scenario.dataset);
+        scenario.pass(10_000);
+        scenario.await(wipe("a")::isReady);
+
+        d.crash();
+        d.replaceJournal(backup);
+        d.store().input().wipe();
+        d.start();
+
+        assertThat(scenario.world.timeline().runUntil(d::isReady, 600_000))
+                .as("ready with two holders left")
+                .isFalse();
     }
 
     @Test
