@@ -98,6 +98,27 @@ class CorrectionsIT {
                 .containsExactly("a", "b", "c", "d");
     }
 
+    /** A client needs it to repeat the derive, so it must outlive the disks that are replaced in turn. */
+    @Test
+    void aSiteGetsBackTheManifestOfARemovedBase() throws IOException {
+        lab.put("gone", Map.of("wrong", "gone's wrong\n", "kept", "gone's kept\n"));
+        String digest = lab.run("dataset show gone --json")
+                .expect(0)
+                .json()
+                .get("manifestDigest")
+                .getAsString();
+        lab.run("dataset derive stays --from gone --without wrong").expect(0);
+        lab.run("dataset rm gone").expect(0);
+        Path manifest = STORES.get("d").resolve("blobs/" + digest);
+        lab.run("lab kill d:coordinator").expect(0);
+        try {
+            Files.delete(manifest);
+        } finally {
+            lab.run("lab restart d --wait").expect(0);
+        }
+        Lab.awaitUntil("d has the manifest again", () -> Files.exists(manifest));
+    }
+
     @Test
     void aSiteSignsForACorrectionOnlyIfItHasTheFilesOfTheBase() throws IOException {
         lab.run("lab deliver %s changing", lab.write("changing", Map.of("one", "one\n", "two", "two\n")))

@@ -100,6 +100,27 @@ class HarmfulTaskTest {
         }
     }
 
+    /** A restarted coordinator looks for its engine by that option. */
+    @Test
+    void aChildJvmDoesNotBearTheEnginesMark() throws Exception {
+        try (Rig rig = new Rig(folder, List.of("-Dquorate.engine.folder=mark", "-Dother=kept"), "cores=1").start()) {
+            TestJob job = new TestJob(rig, "held", 1, TestJob.ordinaryFiles(2));
+            job.arm(1, "HOLD");
+            job.ask(List.of(1), false);
+            job.awaitHeld(1);
+            rig.process().destroyForcibly().waitFor();
+            Files.delete(job.fault(1, "HELD"));
+            rig.start();
+            job.open();
+            job.ask(List.of(1), false);
+            job.awaitHeld(1);
+
+            assertThat(rig.process().children().flatMap(child -> child.info().commandLine().stream()))
+                    .anyMatch(line -> line.contains("-Dother=kept"))
+                    .noneMatch(line -> line.contains("-Dquorate.engine.folder"));
+        }
+    }
+
     @Test
     void takesNeitherAKilledEngineNorAKilledChildForAFailure() throws Exception {
         try (Rig rig = start("cores=2")) {

@@ -206,6 +206,8 @@ final class ChildTaskExecutor implements TaskExecutor, Closeable {
         command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
         ManagementFactory.getRuntimeMXBean().getInputArguments().stream()
                 .filter(option -> option.matches("(?s)(-D|-Xss|--add-opens=).*"))
+                // A restarted coordinator knows its engine by this option.
+                .filter(option -> !option.startsWith("-Dquorate.engine.folder="))
                 .forEach(command::add);
         command.addAll(MachineSettings.PINNED_JVM_OPTIONS);
         command.addAll(List.of("-Duser.dir=" + work, "-Duser.home=" + work, "-Djava.io.tmpdir=" + temporary));

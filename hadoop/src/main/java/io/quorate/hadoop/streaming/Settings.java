@@ -103,8 +103,14 @@ final class Settings {
         sortFields = find("mapreduce.partition.keycomparator.options", "mapred.text.key.comparator.options")
                 .map(options -> KeyFields.parse(options, inKey));
         // A job that asks for an order of keys wants to see it in its output.
+        // Otherwise the order is not kept, since a script that collects into a set would dispute every task. Turn it on
+        // if the output's order matters and is the same on every run. It gains no speed. See journal/streaming.md.
         keepOrder = flag(MapOnly.KEEP_ORDER, sortFields.isPresent());
+        // Keeps CR and the byte order mark, and saves a pass over the bytes, which was not measured. Off since a script
+        // expects Hadoop's rule. Turn it on if those bytes are data. See journal/same-answer-as-hadoop.md.
         keepBytes = flag("quorate.keep.bytes", false);
+        // Lets a command such as head pass; there is no figure for that gain. Off since a command that ends early has
+        // usually lost lines. Turn it on only for one that means to. See journal/streaming.md.
         allowUnreadInput = flag(UNREAD_INPUT, false);
         timeoutMillis = number(0, TIMEOUT, "mapred.task.timeout").orElse(DEFAULT_TIMEOUT_MILLIS);
         stderrLimitBytes = number(0, STDERR_LIMIT).orElse(DEFAULT_STDERR_LIMIT_BYTES);

@@ -5,6 +5,7 @@ import static io.quorate.protocol.model.Manifests.CHUNK_BYTES;
 import io.quorate.protocol.core.Backoff;
 import io.quorate.protocol.evidence.DatasetAdvice;
 import io.quorate.protocol.model.Names;
+import io.quorate.protocol.wire.Ancestor;
 import io.quorate.protocol.wire.Announcement;
 import io.quorate.protocol.wire.CheckInput;
 import io.quorate.protocol.wire.DamagedInput;
@@ -177,6 +178,9 @@ final class HeldInput {
             return;
         }
         checking = true;
+        // A client needs the base's manifest to refill a derived dataset, and nothing else restores that of a removed base.
+        services.blobs().require(dataset.binding().getAncestorsList().stream()
+                .limit(1).map(Ancestor::getManifestDigest).toList());
         services.blobs().whenPresent(dataset.manifestDigest(), () -> {
             checkAgain = false;
             CheckInput command = CheckInput.newBuilder()
