@@ -140,17 +140,21 @@ One file for each bug that was fixed: how it showed, who found it, the cause, th
 - [A job could fill a disk through an executor's log](a-job-filled-an-executors-log.md)
 - [A liar found a machine's error in one task, and seconded it in the next](a-machines-next-error.md)
 - [A mapper that fills the heap ended one embedded engine after another](a-mapper-ended-one-engine-after-another.md)
+- [A pledge told a liar which of its guesses was right](a-pledge-confirmed-a-guess.md)
 - [A write that a quota refused was voted on](a-quota-was-voted-on.md)
 - [`adopt` was answered by an earlier survey](adopt-answered-by-an-earlier-survey.md)
 - [`adopt` shared a survey that had listed other files](adopt-shared-another-listing.md)
 - [A bank's file with a hidden name was left out](bank-file-with-a-hidden-name.md)
+- [A correction could not be refilled after every disk was replaced](base-manifest-was-not-restored.md)
 - [Cancelling a streaming job left its background processes alive](cancel-left-processes.md)
+- [A restarted coordinator took a task's JVM for its engine](child-adopted-as-the-engine.md)
 - [A jar's `classes/` was ignored](classes-folder-was-ignored.md)
 - [A class that a Hadoop task loaded itself went on without a file](code-loaded-by-a-task.md)
 - [Netting sets that were chosen to collide](colliding-netting-sets.md)
 - [A combiner's lines were cut at the mapper's separator](combiner-cut-at-the-wrong-separator.md)
 - [A compressed file without a suffix left map numbers unused](compressed-file-without-a-suffix.md)
 - [A copy of removed output could not be refilled](copy-of-removed-output-not-refilled.md)
+- [A driver's counters and settings were not Hadoop's](counters-and-settings-of-a-driver.md)
 - [Counters filled an engine's heap](counters-in-the-engine.md)
 - [Counters that were lost with their signers' disks](counters-lost-with-their-signers.md)
 - [A daemon outlived its task](daemon-outlived-its-task.md)
@@ -190,6 +194,7 @@ One file for each bug that was fixed: how it showed, who found it, the cause, th
 - [A command went on without a file whose name it had computed](name-computed-by-a-command.md)
 - [Maps were not numbered as in Hadoop](numbers-of-maps.md)
 - [One dispute at a time kept every standby from starting](one-dispute-at-a-time.md)
+- [A repeat took the parts from under a running driver](overlapping-drivers.md)
 - [A site that was handed its own statement never sent it](own-statement-handed-back.md)
 - [Bash replaced a parameter](parameter-that-bash-replaced.md)
 - [A scrub counted a part that a power cut could still take](part-counted-before-its-sync.md)
@@ -207,8 +212,11 @@ One file for each bug that was fixed: how it showed, who found it, the cause, th
 - [A refused removal was offered again](refused-removal-offered-again.md)
 - [A refused `output rm` had removed some outputs](refused-removal-removed-some.md)
 - [A renamed output had no `part-m-` files](renamed-output-had-no-parts.md)
+- [A Hadoop command could not be repeated without its upload](repeat-after-the-upload-was-removed.md)
 - [A repeated `adopt` was called a bad request](repeated-adopt-was-refused.md)
+- [A job that resumed had forgotten its peers' claims](resumed-job-forgot-claims.md)
 - [Every retry left a shuffle on the disk](retries-left-their-shuffles.md)
+- [A class that was rewritten behaved otherwise than on Hadoop](rewritten-class-differed.md)
 - [On some S3 servers nothing was ever deleted](s3-deleted-nothing.md)
 - [An object whose key is no path was left out of a dataset](s3-key-that-is-no-path.md)
 - [The second of two corrections could not be refilled](second-correction-not-refilled.md)
@@ -229,6 +237,7 @@ One file for each bug that was fixed: how it showed, who found it, the cause, th
 - [A superseded result was called current](superseded-result-called-current.md)
 - [The slices' sample failed a correct map](the-sample-failed-a-map.md)
 - [A job with too many counters killed every coordinator](too-many-counters.md)
+- [Transfers ignored the timeout](transfers-ignored-the-timeout.md)
 - [A task went on without a file that was not shipped](unshipped-files.md)
 - [Valid lines were taken for tar](valid-lines-taken-for-a-format.md)
 - [A wiped site was never ready beside a stalled job](wiped-site-beside-a-stalled-job.md)

@@ -178,9 +178,13 @@ final class HeldInput {
             return;
         }
         checking = true;
-        // A client needs the base's manifest to refill a derived dataset, and nothing else restores that of a removed base.
-        services.blobs().require(dataset.binding().getAncestorsList().stream()
-                .limit(1).map(Ancestor::getManifestDigest).toList());
+        // A client needs the base's manifest to refill a derived dataset, and nothing else restores that of a removed
+        // base.
+        services.blobs()
+                .require(dataset.binding().getAncestorsList().stream()
+                        .limit(1)
+                        .map(Ancestor::getManifestDigest)
+                        .toList());
         services.blobs().whenPresent(dataset.manifestDigest(), () -> {
             checkAgain = false;
             CheckInput command = CheckInput.newBuilder()

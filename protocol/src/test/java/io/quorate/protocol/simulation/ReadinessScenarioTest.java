@@ -2,18 +2,18 @@ package io.quorate.protocol.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.SortedMap;
 import com.google.protobuf.ByteString;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import io.quorate.protocol.wire.Announcement;
 import io.quorate.protocol.wire.PeerMessage;
 import java.util.List;
+import java.util.SortedMap;
 import java.util.TreeMap;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An operator takes "ready" as leave to take down the next site. Sites a and b have signed for output too large to copy. */
 class ReadinessScenarioTest {
