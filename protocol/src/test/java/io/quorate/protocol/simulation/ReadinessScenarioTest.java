@@ -197,6 +197,7 @@ class ReadinessScenarioTest {
     void norIsASiteThatIsRolledBackToBeforeItWasRefilled() {
         Node d = wipe("d");
         scenario.await(d::isReady);
+        scenario.pass(10_000);
         SortedMap<String, ByteString> backup = d.copyOfJournal();
         d.refill(scenario.dataset);
         scenario.pass(10_000);
