@@ -26,3 +26,9 @@ A full disk in the random seeds now makes jobs give way too.
 The jobs that give way lose their work at that site, and step aside, so standbys may run them too. In the lab, four jobs of 94 tasks took 145 to 340 attempts a site each.
 A new job waits for the turns, even with a deadline. A job that cannot fit holds the others up for its run and 2 minutes, ever more rarely. Alone, it keeps the disks full until it is cancelled.
 A full store, or a job that only prints a full disk's error, starts turns too. The engine's `Trouble` has a new field; nothing between sites has changed.
+
+## What is left
+
+A tester found in the simulation that striped jobs can still stall. A site that waits for its turn steps aside, its peers take over its stripes, and no site ever gives a stripe back.
+In its turn the job then needs room for more stripes than it would alone. `ScratchScenarioTest` expects that to fail.
+The tester also suspects that a lone correction can stall because the few maps that it reuses keep their whole shuffle on the disk. That was not shown: the control stalled too.

@@ -24,5 +24,5 @@ A damaged folder is hashed twice. `verify` finds no receipt until the last drive
 
 ## What is left
 
-What a driver deletes or renames itself is not guarded. The system drops a process's locks on a file when it closes that file, so a driver that opens `_SUCCESS` gives up its byte.
-It may then see the receipt of a repeat that ends first, or of a `get`, though not through Hadoop's listings.
+A `get` into the folder of a running driver puts the receipt there, though Hadoop's listings hide it. Drivers that use different homes [do not take turns](drivers-take-turns.md). Between them, what a driver deletes or renames
+is not guarded, and a driver that opens `_SUCCESS` gives up its byte, since the system drops a process's locks on a file when it closes that file.

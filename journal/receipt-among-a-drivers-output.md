@@ -23,3 +23,8 @@ A driver that is killed leaves parts and `_SUCCESS` without a receipt. `get` and
 ## What it costs
 
 A program that watches for `_SUCCESS` cannot `verify` the folder until the driver has ended. The output of an earlier command keeps its receipt, which only Hadoop's listings hide.
+
+## What is left
+
+A tester found two outputs that end without a receipt. Hadoop's `rename` copies a folder if the target's parent is missing, which looks like a deletion and so gives no warning.
+A folder that the driver has made read-only gives one. The parts are right in both, and `get` fetches them with the receipt into another folder.

@@ -113,6 +113,13 @@ final class HadoopCommand implements Callable<Integer> {
     @Override
     public Integer call() {
         Main main = Main.of(command);
+        Client.readFederation(main.home());
+        try (DriverTurn unused = DriverTurn.await(main.home(), id, timeout, main.terminal()::note)) {
+            return runDriver(main);
+        }
+    }
+
+    private int runDriver(Main main) {
         // Hadoop takes as long to start as the connections do.
         CompletableFuture<Client> connecting = CompletableFuture.supplyAsync(main::connect, THREADS);
         // Any question will do to make them, and nobody waits for the answer.
@@ -120,7 +127,6 @@ final class HadoopCommand implements Callable<Integer> {
         for (String name : likelyDatasets()) {
             unused = connecting.thenAcceptAsync(client -> client.filesOf(name), THREADS);
         }
-        Client.readFederation(main.home());
         return new AtSites(main.terminal(), connecting).launch(jar, words, splitBytes);
     }
 

@@ -13,6 +13,7 @@ import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.logging.Logger;
@@ -44,6 +45,24 @@ class EarlyRefusalTest {
         }
         assertThat(err.toString(StandardCharsets.UTF_8).lines().distinct().limit(3))
                 .containsExactly("quorate: cannot read none: there is no such file or folder");
+    }
+
+    /** The jar is missing, so a command that gets as far as its driver exits with 2. */
+    @Test
+    void aRepeatDoesNotStartItsDriverWhileTheFirstRuns(@TempDir Path home) throws IOException {
+        try (ServerSocket mute = new ServerSocket(0, 0, InetAddress.getLoopbackAddress())) {
+            writeFederation(home, mute.getLocalPort());
+            try (DriverTurn unused = DriverTurn.await(home, "night", Duration.ZERO, note -> {})) {
+                assertThat(hadoop(home, "night")).isEqualTo(4);
+                assertThat(hadoop(home, "other")).isEqualTo(2);
+            }
+            assertThat(hadoop(home, "night")).isEqualTo(2);
+        }
+    }
+
+    private static int hadoop(Path home, String id) {
+        PrintStream ignored = new PrintStream(new ByteArrayOutputStream(), true, StandardCharsets.UTF_8);
+        return new Main(ignored, ignored).run("hadoop", "--home=" + home, "--timeout=1s", id, "none.jar", "Driver");
     }
 
     private static void writeFederation(Path home, int port) throws IOException {

@@ -228,6 +228,23 @@ class GetTest extends WithFakeSites {
     }
 
     @Test
+    @ExpectedToFail(
+            value = "a folder that was copied and deleted looks like one that was only deleted",
+            withExceptions = AssertionError.class)
+    void theReceiptFollowsAnOutputThatItsDriverMovesByCopying() throws IOException {
+        WithheldReceipts receipts = new WithheldReceipts();
+        federation.client().getForDriver("job", result, true, receipts, AMPLE);
+        Path moved = Files.createDirectory(result.resolveSibling("moved"));
+        for (String name : result.toFile().list()) {
+            Files.copy(result.resolve(name), moved.resolve(name));
+            Files.delete(result.resolve(name));
+        }
+        Files.delete(result);
+        receipts.restoreAll(warning -> {});
+        assertThat(moved.resolve("_RECEIPT")).exists();
+    }
+
+    @Test
     void aDriverDoesNotRenameThePartsThatGetHasWritten() throws IOException {
         assertGetsTheResult();
         assertFails(

@@ -1,6 +1,7 @@
 package io.quorate.hadoop.streaming;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
@@ -113,6 +114,14 @@ class StreamingFilesTest {
             withExceptions = AssertionError.class)
     void aCommandThatOnlyListsItsFolderCannotGoOnWithoutAFile() {
         aCommandThatMissesAFileFails("ls | (grep -x $name || true)");
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "a trace does not show whether a missed file matters",
+            withExceptions = AssertionError.class)
+    void aCommandMayGoOnWithoutAFileThatItDoesNotNeed() {
+        assertThatCode(() -> run.result("[ -f euro ]; cat", "NONE")).doesNotThrowAnyException();
     }
 
     @Test

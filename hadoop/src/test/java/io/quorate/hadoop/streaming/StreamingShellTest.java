@@ -1,6 +1,7 @@
 package io.quorate.hadoop.streaming;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
@@ -212,6 +213,15 @@ class StreamingShellTest {
             withExceptions = AssertionError.class)
     void aLastStageThatFailsInAnArgumentOfATestedCommandFailsTheCommand() {
         aStageThatFailsInAnyPipelineFailsTheCommand("echo \"$(cat | @)\" && true");
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "the trap knows a grep only by the first word of its command",
+            withExceptions = AssertionError.class)
+    void aGrepAfterAnAssignmentMayFindNothing() {
+        assertThatCode(() -> run.result("count=$(cat | LC_ALL=C grep -c z); echo $count", "NONE"))
+                .doesNotThrowAnyException();
     }
 
     @Test

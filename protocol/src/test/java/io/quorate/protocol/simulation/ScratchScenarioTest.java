@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.OptionalInt;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Every site's scratch disks hold one job's intermediate data and a fifth more. No site is faulty. */
 class ScratchScenarioTest {
@@ -53,6 +54,23 @@ class ScratchScenarioTest {
         commitTogether(IntStream.range(0, 3)
                 .mapToObj(index -> scenario.stripedJob("night-" + index, 6, List.of(2, 1)))
                 .toList());
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "a site keeps the stripes that it took over while its peers waited for their turns",
+            withExceptions = AssertionError.class)
+    void stripedJobsCommitTogetherOnDisksThatHoldOnlyASitesOwnStripes() {
+        scenario.world.nodes().forEach(node -> node.engine().scratchOutputs = OptionalInt.of(60));
+        scenario.run(scenario.stripedJob("alone", 6, List.of(2, 1)));
+        List<FakeJob> jobs = IntStream.range(0, 3)
+                .mapToObj(index -> scenario.stripedJob("night-" + index, 6, List.of(2, 1)))
+                .toList();
+        jobs.forEach(scenario::submit);
+
+        scenario.world.timeline().runUntil(() -> jobs.stream().allMatch(scenario::hasEnded), HOUR_MILLIS);
+
+        assertThat(jobs).allMatch(scenario::hasEnded);
     }
 
     @Test
