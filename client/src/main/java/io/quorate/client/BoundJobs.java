@@ -30,6 +30,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /** All that can be done with a job once its ID is bound. */
 final class BoundJobs {
@@ -73,8 +74,8 @@ final class BoundJobs {
 
     JobStatus status(String id) {
         Register.Proof binding = find(id, Patience.after(sites.patience().answer()));
-        Future<Replies<JobView>> views =
-                sites.meanwhile(() -> views(id, false, sites.patience().report()));
+        Future<Replies<JobView>> views = sites.meanwhile(
+                () -> againIfUnheard(() -> views(id, false, sites.patience().report())));
         Optional<Register.Proof> outcome = Optional.empty();
         Optional<String> doubt = Optional.empty();
         try {
@@ -90,6 +91,12 @@ final class BoundJobs {
         return doubt.filter(any -> status.state() == JobState.RUNNING)
                 .map(status::withWarning)
                 .orElse(status);
+    }
+
+    /** A short wait in which too few sites were heard may have passed while this process was paused. */
+    private Replies<JobView> againIfUnheard(Supplier<Replies<JobView>> look) {
+        Replies<JobView> first = look.get();
+        return first.asked().stream().filter(first::isHeard).count() < sites.allButFaulty() ? look.get() : first;
     }
 
     /** An outcome may be far larger than a view, so sites that have shown theirs are given more time. */
@@ -126,11 +133,12 @@ final class BoundJobs {
 
     Corrections.Standing standing(String id) {
         Register.Proof binding = find(id, Patience.after(sites.patience().answer()));
-        Replies<JobView> views;
-        try (Canvass<JobView> canvass = sites.canvass(site -> viewIfAny(site, id))) {
-            views = canvass.gather(
-                    sites.allButFaulty(), Patience.after(sites.patience().report()));
-        }
+        Replies<JobView> views = againIfUnheard(() -> {
+            try (Canvass<JobView> canvass = sites.canvass(site -> viewIfAny(site, id))) {
+                return canvass.gather(
+                        sites.allButFaulty(), Patience.after(sites.patience().report()));
+            }
+        });
         if (views.answers().size() < sites.allButFaulty()) {
             throw views.shortfall("the corrections of job " + id, sites.allButFaulty(), sites.federation());
         }

@@ -16,6 +16,8 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 
 /** A site that has not answered yet has not said "no". */
@@ -85,6 +87,25 @@ class SilenceTest extends WithFakeSites {
         federation.client().removeOutput("job");
         slowDownLookups();
         assertFails(REFUSED, "was removed", () -> federation.client(QUICK_LOOKS).get("job", folder.resolve("result")));
+    }
+
+    /** As to a client that is paused while it waits. */
+    @Test
+    void oneLookThatNobodyAnswersInTimeDoesNotMakeAJobStalled() {
+        Client client = federation.client(new Patience(AMPLE, Duration.ofSeconds(3), Duration.ofMillis(100), AMPLE));
+        client.status("job");
+        federation.commit("job", "x", "y");
+
+        darkenForASecond();
+        assertThat(client.status("job").state()).isEqualTo(JobState.COMMITTED);
+        darkenForASecond();
+        assertThat(client.standing("job").current()).containsExactly("job");
+    }
+
+    private void darkenForASecond() {
+        federation.sites.values().forEach(site -> site.dark = true);
+        CompletableFuture.delayedExecutor(1, TimeUnit.SECONDS)
+                .execute(() -> federation.sites.values().forEach(site -> site.dark = false));
     }
 
     @Test
