@@ -1,7 +1,9 @@
 package io.quorate.protocol.voting;
 
+import io.quorate.protocol.core.Backoff;
 import io.quorate.protocol.core.Context;
 import io.quorate.protocol.model.Federation;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
@@ -14,6 +16,9 @@ final class Diagnosis {
     /** One wrong attempt and a right one make two votes; a third shows that a site cannot repeat itself. */
     static final int VOTES_THAT_SHOW_RANDOMNESS = 3;
 
+    /** A search of the open tasks takes 30 ms if a liar has disputed 90,000, so not every step may make one. */
+    private static final long SEARCH_EVERY_MILLIS = 1_000;
+
     private final Federation federation;
     private final BoundJob job;
     private final JobClock clock;
@@ -23,7 +28,9 @@ final class Diagnosis {
     private final Progress progress;
     private final Findings findings;
     private final Jobs.Host host;
+    private final Backoff searches = new Backoff(SEARCH_EVERY_MILLIS, SEARCH_EVERY_MILLIS);
     private OptionalInt randomTask = OptionalInt.empty();
+    private boolean hasFoundCause;
 
     Diagnosis(
             Context context,
@@ -47,13 +54,18 @@ final class Diagnosis {
     }
 
     /** Whether 2f+1 sites have each given the task several results, no two of them alike. */
-    boolean showsNondeterminism(int task) {
+    boolean looksRandom(int task) {
         Ballot ballot = tally.ballot(task);
-        boolean shows = tally.settled(task).isEmpty()
+        return tally.settled(task).isEmpty()
                 && ballot.participants().stream()
                                 .filter(site -> ballot.resultsOf(site) >= VOTES_THAT_SHOW_RANDOMNESS)
                                 .count()
                         >= federation.correctMajority();
+    }
+
+    /** The same, and the first such task is remembered as the reason for a stall. */
+    boolean showsNondeterminism(int task) {
+        boolean shows = looksRandom(task);
         if (shows && nondeterministicTask().isEmpty()) {
             randomTask = OptionalInt.of(task);
         }
@@ -64,7 +76,24 @@ final class Diagnosis {
         return randomTask.stream().filter(task -> tally.settled(task).isEmpty()).findFirst();
     }
 
+    /** Whether there is a {@link #stallReason}, for a caller that asks in every step. It may be a second behind. */
+    boolean isStalled() {
+        if (plainCause().isPresent()) {
+            return true;
+        }
+        if (!standsStill()) {
+            hasFoundCause = false;
+        } else if (searches.fire(clock.millis())) {
+            hasFoundCause = causeAmongTasks().isPresent();
+        }
+        return hasFoundCause;
+    }
+
     Optional<String> stallReason() {
+        return plainCause().or(() -> standsStill() ? causeAmongTasks() : Optional.empty());
+    }
+
+    private Optional<String> plainCause() {
         if (tally.conflict().isPresent()) {
             return Optional.of(
                     "the job is nondeterministic: %s has two different results, each computed by %d sites. Cancel it, mend it, and submit it under a new ID"
@@ -91,9 +120,15 @@ final class Diagnosis {
                                     + " numbers, clocks and identity hashes in it. If it has none, every site has bad machines; it is retried meanwhile")
                             .formatted(job.describe(nondeterministicTask().getAsInt())));
         }
-        return !progress.hasEnded() && progress.millisWithoutProgress() > clock.allowanceMillisAt(0)
-                ? disagreement().or(this::missingVotes)
-                : Optional.empty();
+        return Optional.empty();
+    }
+
+    private boolean standsStill() {
+        return !progress.hasEnded() && progress.millisWithoutProgress() > clock.allowanceMillisAt(0);
+    }
+
+    private Optional<String> causeAmongTasks() {
+        return disagreement().or(this::missingVotes);
     }
 
     /** Believes no site's claim to be working on it, once every standby has had the time for a whole run. */
@@ -123,12 +158,11 @@ final class Diagnosis {
     private Optional<String> disagreement() {
         List<String> present = lineup.present(job.order());
         BitSet unagreed = tally.unagreed();
-        List<String> tasks = unagreed.stream()
-                .filter(task -> findings.disputed().get(task)
-                        && tally.ballot(task).participants().containsAll(present))
-                .mapToObj(job::describe)
-                .toList();
-        if (tasks.isEmpty()) {
+        unagreed.and(findings.disputed());
+        int[] tasks = unagreed.stream()
+                .filter(task -> tally.ballot(task).participants().containsAll(present))
+                .toArray();
+        if (tasks.length == 0) {
             return Optional.empty();
         }
         String absences = lineup.describeAbsences(job.order());
@@ -136,8 +170,11 @@ final class Diagnosis {
                 "no %d sites agree on %s%s: sites %s computed different results%s. It is retried; mend the machines of those sites"
                         .formatted(
                                 federation.witnesses(),
-                                Texts.list(tasks.subList(0, Math.min(TASKS_NAMED, tasks.size()))),
-                                tasks.size() > TASKS_NAMED ? " and " + (tasks.size() - TASKS_NAMED) + " more" : "",
+                                Texts.list(Arrays.stream(tasks)
+                                        .limit(TASKS_NAMED)
+                                        .mapToObj(job::describe)
+                                        .toList()),
+                                tasks.length > TASKS_NAMED ? " and " + (tasks.length - TASKS_NAMED) + " more" : "",
                                 Texts.list(present),
                                 absences.isEmpty() ? "" : ", and " + absences));
     }

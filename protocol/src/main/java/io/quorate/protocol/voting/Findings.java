@@ -3,6 +3,7 @@ package io.quorate.protocol.voting;
 import io.quorate.protocol.wire.Attempt;
 import io.quorate.protocol.wire.FailureKind;
 import io.quorate.protocol.wire.Incident;
+import io.quorate.protocol.wire.Mended;
 import io.quorate.protocol.wire.TaskResult;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -147,6 +148,19 @@ final class Findings {
             trust.forgive(job.id());
             ofJob("The job looks nondeterministic: " + job.describe(task)
                     + " does not repeat itself at any site. No site or machine is blamed.");
+        }
+    }
+
+    void mended(Mended mended) {
+        String predicate = "has a damaged segment, and is run again: " + mended.getDescription() + ".";
+        String disk = mended.getMachineWithDiskError();
+        if (!disk.isEmpty()) {
+            String cause = "met a disk error on machine " + disk + ", which this job avoids for a minute: ";
+            ofTask(mended.getTask(), disk, cause + mended.getDescription() + ".");
+        } else if (mended.getMachineAtFault().isEmpty()) {
+            ofTask(mended.getTask(), predicate);
+        } else {
+            machineAtFault(mended.getMachineAtFault(), mended.getTask(), predicate);
         }
     }
 }

@@ -342,8 +342,7 @@ final class Job {
 
     /** Whether no stripe can move. A job with one stripe that is stuck keeps its place until the others are certified. */
     boolean isStalled() {
-        return standstill.reason().isPresent()
-                || unfinished().stream().allMatch(stripe -> stripe.stallReason().isPresent());
+        return standstill.reason().isPresent() || unfinished().stream().allMatch(Stripe::isStalled);
     }
 
     /** How long the job may stand still before it is worth giving up what the engine has computed. */

@@ -27,6 +27,23 @@ final class JobViews {
                 .build();
     }
 
+    static JobView.Builder running(BoundJob stripe, Tally tally, Lineup lineup, boolean isCertified) {
+        JobView.Builder view = JobView.newBuilder()
+                .setJobId(stripe.id())
+                .setIntermediateBytes(tally.intermediateBytes())
+                .addStripes(describe(stripe)
+                        .addAllActiveSites(lineup.running())
+                        .setMapsAgreed(tally.mapsAgreed())
+                        .setReducesAgreed(tally.reducesAgreed())
+                        .setCertified(isCertified));
+        stripe.order()
+                .forEach(each -> view.putAttempts(each, lineup.claimOf(each).getAttempts()));
+        stripe.order().stream()
+                .filter(each -> lineup.claimOf(each).getReusedMaps() != 0)
+                .forEach(each -> view.putReusedMaps(each, lineup.claimOf(each).getReusedMaps()));
+        return view;
+    }
+
     static StripeView.Builder describe(BoundJob stripe) {
         return StripeView.newBuilder().addAllOrder(stripe.order()).setOwners(stripe.replicas());
     }

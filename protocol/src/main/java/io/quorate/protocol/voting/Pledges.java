@@ -114,10 +114,11 @@ final class Pledges {
                 .orElse(!isStale(other));
     }
 
-    /** The old results of a site that has long been wrong would use up all its tries, and leave none for when it is mended. */
+    /** Once either site has long been wrong, the peer's old results would use up its tries, and leave none for the right one. */
     private boolean isStale(Entry pledge) {
         List<Entry> ofSite = of(pledge.site());
-        return ofSite.size() == Ballot.MAX_VOTES_PER_SITE && !pledge.equals(Iterables.getLast(ofSite));
+        return Math.max(ofSite.size(), own().size()) == Ballot.MAX_VOTES_PER_SITE
+                && !pledge.equals(Iterables.getLast(ofSite));
     }
 
     /** Whether the result is not pledged yet, or a peer's confirmation may still show it equal. */

@@ -3,15 +3,17 @@ package io.quorate.protocol.voting;
 import io.quorate.protocol.core.Backoff;
 
 /**
- * Decides which new results of one stripe's stuck tasks are pledged, so that a stalled job's traffic has an end.
+ * Decides which results of a task are pledged after its first three, so that a stalled job's traffic has an end, and passing
+ * errors do not use up the four tries that a peer's right result gives this site.
  *
  * <p>Nothing tells a site that its machines were mended, so it runs a stuck task again twice a minute for as long as the stall
  * lasts. That costs no traffic. A new result that no site is known to have is pledged:
  *
  * <ul>
- *   <li>at first, until the job's {@link Allowance} is used up;
- *   <li>later only if it has come twice, as a mended machine's does and a random one never. Each such pledge doubles the
- *       wait for the next. Results that two machines agree on have a wait of their own, which bad machines cannot lengthen.
+ *   <li>at once only if the task looks random at 2f+1 sites, and no result has come twice here. That holds for a stuck task
+ *       until the job's {@link Allowance} is used up, and for its first run after it is released;
+ *   <li>otherwise only if it has come twice, as a mended machine's does and a random one never. If the task is stuck, each
+ *       such pledge doubles the wait for the next. Results that two machines agree on have a wait of their own, which bad machines cannot lengthen.
  * </ul>
  */
 final class ProbeReports {
@@ -39,8 +41,12 @@ final class ProbeReports {
     }
 
     /** Whether the task's latest result may be pledged now. If so, it must be. */
-    boolean admit(TaskState task) {
-        if (allowance.pledges > 0) {
+    boolean admit(TaskState task, boolean isStuck, boolean looksRandom) {
+        boolean mayBeJustMended = looksRandom && !task.hasAnyRecurred();
+        if (!isStuck) {
+            return (mayBeJustMended && task.redos() <= 1) || task.hasRecurred();
+        }
+        if (mayBeJustMended && allowance.pledges > 0) {
             allowance.pledges--;
             return true;
         }

@@ -53,7 +53,7 @@ final class Recovery {
     private final BitSet awaitingTieBreak = new BitSet();
     private final BitSet paused = new BitSet();
     private final BitSet stuck = new BitSet();
-    /** The stuck tasks whose last probe gave a new result, which no peer had voted for yet. */
+    /** The stuck tasks whose last probe, or the one before, gave a new result, which no peer had voted for yet. */
     private final BitSet changedByProbe = new BitSet();
 
     private final PriorityQueue<Reminder> reminders =
@@ -173,6 +173,7 @@ final class Recovery {
         review(task);
     }
 
+    /** @param endsTrouble the task has got further than before, which a rerun that takes turns with a bad machine has not */
     void answered(Attempt attempt, boolean endsTrouble) {
         int task = attempt.getTask();
         engine.answered(task);
@@ -186,7 +187,9 @@ final class Recovery {
         } else if (stuck.get(task) && (endsTrouble || results.matches(task))) {
             releaseStuck();
         } else {
-            changedByProbe.set(task, stuck.get(task) && results.state(task).timesAlike() == 1);
+            // A new result may be pledged only when the next probe has repeated it.
+            int probesSinceChange = changedByProbe.get(task) ? 2 : 1;
+            changedByProbe.set(task, stuck.get(task) && results.state(task).timesAlike() <= probesSinceChange);
         }
     }
 
@@ -335,7 +338,7 @@ final class Recovery {
         }
         for (int task = stuck.nextSetBit(0); task >= 0; task = stuck.nextSetBit(task + 1)) {
             Optional<Attempt> trouble = results.state(task).trouble();
-            if (trouble.isPresent() && !trouble.get().getTrouble().hasDamagedInput()) {
+            if (trouble.isPresent() && !trouble.get().getTrouble().hasDamagedInput() && !hasOpenOutput(task)) {
                 return Optional.of("it cannot run " + job.describe(task) + ": "
                         + trouble.get().getTrouble().getDescription());
             }
@@ -344,6 +347,14 @@ final class Recovery {
             }
         }
         return Optional.empty();
+    }
+
+    /** Such a task is only run again to settle a dispute. A site would step aside and back as its machines took turns. */
+    private boolean hasOpenOutput(int task) {
+        return tally.agreed(task).isEmpty()
+                && results.votable(task)
+                        .filter(attempt -> !Tally.isFailure(attempt.getResult()))
+                        .isPresent();
     }
 
     /**

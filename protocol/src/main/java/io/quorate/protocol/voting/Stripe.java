@@ -151,6 +151,7 @@ final class Stripe {
             chart.ranAgainHere(task);
         }
         boolean hadTrouble = state.trouble().isPresent();
+        boolean endsTrouble = hadTrouble && !state.hasOutcomeLike(attempt);
         results.counters().add(attempt);
         state.record(attempt.toBuilder().clearCounters().build());
         if (attempt.hasTrouble()) {
@@ -163,7 +164,7 @@ final class Stripe {
             }
             takeStance(task);
         }
-        recovery.answered(attempt, hadTrouble);
+        recovery.answered(attempt, endsTrouble);
         if (engine.isRoundAnswered(layout.roundOf(task))) {
             announcer.hurry();
             claims.roundAnswered();
@@ -185,16 +186,7 @@ final class Stripe {
     }
 
     void onMended(Mended mended) {
-        String predicate = "has a damaged segment, and is run again: " + mended.getDescription() + ".";
-        String disk = mended.getMachineWithDiskError();
-        if (!disk.isEmpty()) {
-            String cause = "met a disk error on machine " + disk + ", which this job avoids for a minute: ";
-            findings.ofTask(mended.getTask(), disk, cause + mended.getDescription() + ".");
-        } else if (mended.getMachineAtFault().isEmpty()) {
-            findings.ofTask(mended.getTask(), predicate);
-        } else {
-            findings.machineAtFault(mended.getMachineAtFault(), mended.getTask(), predicate);
-        }
+        findings.mended(mended);
     }
 
     void engineReplaced() {
@@ -233,7 +225,10 @@ final class Stripe {
     }
 
     private void vote(int task) {
-        if (recovery.isStuck(task) && voter.hasYetAnotherResult(task) && !probeReports.admit(results.state(task))) {
+        boolean isStuck = recovery.isStuck(task);
+        if ((isStuck || disputes(task))
+                && voter.hasYetAnotherResult(task)
+                && !probeReports.admit(results.state(task), isStuck, diagnosis.looksRandom(task))) {
             return;
         }
         Voter.Said said = voter.vote(task);
@@ -455,6 +450,10 @@ final class Stripe {
         return standby;
     }
 
+    boolean isStalled() {
+        return diagnosis.isStalled();
+    }
+
     Optional<String> stallReason() {
         return diagnosis.stallReason();
     }
@@ -481,19 +480,8 @@ final class Stripe {
 
     JobView view() {
         claims.current();
-        JobView.Builder view = JobView.newBuilder()
-                .setJobId(job.id())
-                .setDisputes(findings.disputes())
-                .setIntermediateBytes(tally.intermediateBytes())
-                .addStripes(JobViews.describe(job)
-                        .addAllActiveSites(lineup.running())
-                        .setMapsAgreed(tally.mapsAgreed())
-                        .setReducesAgreed(tally.reducesAgreed())
-                        .setCertified(isCertified()));
-        job.order().forEach(each -> view.putAttempts(each, lineup.claimOf(each).getAttempts()));
-        job.order().stream()
-                .filter(each -> lineup.claimOf(each).getReusedMaps() != 0)
-                .forEach(each -> view.putReusedMaps(each, lineup.claimOf(each).getReusedMaps()));
+        JobView.Builder view =
+                JobViews.running(job, tally, lineup, isCertified()).setDisputes(findings.disputes());
         standby.forecast().warning().ifPresent(view::addWarnings);
         return view.build();
     }

@@ -62,6 +62,13 @@ final class TaskState {
         return Optional.ofNullable(trouble);
     }
 
+    /** Whether the same input has already given an output, or a failure, as it has in this attempt. The results may differ. */
+    boolean hasOutcomeLike(Attempt attempt) {
+        return latest != null
+                && latest.getConsumed().equals(attempt.getConsumed())
+                && Tally.isFailure(latest.getResult()) == Tally.isFailure(attempt.getResult());
+    }
+
     /** The attempts that have not yet been compared with an agreed result, oldest first. */
     List<Attempt> takeUnjudged() {
         List<Attempt> taken = List.copyOf(unjudged);
@@ -106,6 +113,11 @@ final class TaskState {
     /** Whether an earlier attempt, on any machine, had the latest result too. */
     boolean hasRecurred() {
         return unjudged.stream().filter(this::isAlike).count() > 1;
+    }
+
+    /** Whether any two of the recent attempts had the same result. */
+    boolean hasAnyRecurred() {
+        return unjudged.stream().map(Attempt::getResult).distinct().count() < unjudged.size();
     }
 
     /** Whether the same input has given this site two results. */

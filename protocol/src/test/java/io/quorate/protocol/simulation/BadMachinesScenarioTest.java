@@ -1,0 +1,120 @@
+package io.quorate.protocol.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.quorate.protocol.simulation.Machine.Defect;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/**
+ * Only sites a and b can compute, and each has one bad machine of two. Neither can reproduce a result on another machine,
+ * so each votes only once a comparison shows that the other has it too.
+ */
+class BadMachinesScenarioTest {
+    private static final long MINUTE_MILLIS = 60_000;
+
+    private final Scenario scenario = new Scenario(World.Shape.of(1, 2), 4);
+
+    @BeforeEach
+    void leaveTwoSites() {
+        scenario.afflictAll("c", Defect.FULL_DISK);
+        scenario.world.network().cut(scenario.site("d"));
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "FLIPS_BITS, REPEATS_ERROR",
+        "FLIPS_BITS, FULL_DISK",
+        "REPEATS_ERROR, REPEATS_ERROR",
+        "FULL_DISK, REPEATS_ERROR",
+        "FULL_DISK, FULL_DISK"
+    })
+    void passingErrorsLeaveATryForTheRightResult(Defect atA, Defect atB) {
+        machine("a", 0).afflict(atA);
+        machine("b", 0).afflict(atB);
+        machine("a", 1).afflict(Defect.FLIPS_BITS);
+        FakeJob job = scenario.submit(scenario.job("night"));
+        scenario.pass(10 * MINUTE_MILLIS);
+
+        machine("a", 1).repair();
+
+        assertCommitsWithin(job, 10 * MINUTE_MILLIS);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "a site cannot tell a peer with many lasting errors from a liar that guesses",
+            withExceptions = AssertionError.class)
+    void aLastingErrorAfterThreePassingOnesLeavesATryForTheRightResult() {
+        FakeJob job = useUpTheTriesOfSiteA();
+
+        assertCommitsWithin(job, 60 * MINUTE_MILLIS);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "while three sites give random results, a site pledges each of its errors at once",
+            withExceptions = AssertionError.class)
+    void aSiteThatIsMendedFirstKeepsATryForTheNextThoughThreeWereWrong() {
+        Stream.of("a", "b", "c").forEach(site -> scenario.afflictAll(site, Defect.FLIPS_BITS));
+        FakeJob job = scenario.submit(scenario.job("night"));
+        scenario.pass(MINUTE_MILLIS);
+        machine("a", 1).repair();
+        scenario.pass(20 * MINUTE_MILLIS);
+        machine("b", 1).repair();
+
+        assertCommitsWithin(job, 60 * MINUTE_MILLIS);
+    }
+
+    @Test
+    void aJobWhoseTriesAreUsedUpGoesOnOnceABadMachineIsMended() {
+        FakeJob job = useUpTheTriesOfSiteA();
+
+        machine("b", 0).repair();
+
+        assertCommitsWithin(job, 10 * MINUTE_MILLIS);
+    }
+
+    @Test
+    void aDisputedTaskThatTakesTurnsWithAFullDiskIsRetriedRarelyAndInSilence() {
+        scenario.afflictAll("a", Defect.FLIPS_BITS);
+        machine("b", 0).afflict(Defect.FULL_DISK);
+        FakeJob job = scenario.submit(scenario.job("night"));
+        TrafficMeter traffic = scenario.world.oracle().traffic();
+        scenario.pass(33 * MINUTE_MILLIS);
+        int attempts = scenario.attempts("b").size();
+        long bytes = traffic.bytesOf(job.id());
+
+        scenario.pass(32 * MINUTE_MILLIS);
+
+        assertThat(scenario.attempts("b").size() - attempts).as("two a minute").isLessThan(70);
+        assertThat(traffic.bytesOf(job.id()) - bytes).isLessThan(5_000);
+    }
+
+    /** In the end each site has one sound machine. */
+    private FakeJob useUpTheTriesOfSiteA() {
+        scenario.afflictAll("a", Defect.FLIPS_BITS);
+        machine("b", 0).afflict(Defect.FULL_DISK);
+        FakeJob job = scenario.submit(scenario.job("night"));
+        scenario.pass(5 * MINUTE_MILLIS);
+        machine("a", 0).afflict(Defect.REPEATS_ERROR);
+        scenario.pass(5 * MINUTE_MILLIS);
+        machine("a", 1).repair();
+        return job;
+    }
+
+    private Machine machine(String site, int index) {
+        return scenario.engine(site).machines().get(index);
+    }
+
+    private void assertCommitsWithin(FakeJob job, long millis) {
+        assertThat(scenario.world.timeline().runUntil(() -> scenario.hasEnded(job), millis))
+                .as("the job has ended")
+                .isTrue();
+        scenario.awaitCommit(job);
+    }
+}
