@@ -1,9 +1,8 @@
 package io.quorate.protocol.core;
 
 import com.google.common.primitives.Ints;
-import io.quorate.protocol.wire.JobProgress;
+import io.quorate.protocol.wire.HeartbeatOrBuilder;
 import io.quorate.protocol.wire.PeerMessage;
-import java.util.List;
 import java.util.zip.CRC32C;
 
 /** What the two ends of a link compare, to see whether all has arrived. They find accidents, and prove nothing. */
@@ -20,14 +19,15 @@ public final class Checksums {
         return (int) checksum.getValue();
     }
 
-    /** These are chained, since a claim replaces the one before it. */
-    public static int after(int before, List<JobProgress> claims) {
-        if (claims.isEmpty()) {
+    /** These are chained, since a claim or a deferral replaces the one before it. */
+    public static int after(int before, HeartbeatOrBuilder heartbeat) {
+        if (heartbeat.getJobsCount() == 0 && heartbeat.getDeferralsCount() == 0) {
             return before;
         }
         CRC32C checksum = new CRC32C();
         checksum.update(Ints.toByteArray(before));
-        claims.forEach(claim -> checksum.update(claim.toByteArray()));
+        heartbeat.getJobsList().forEach(claim -> checksum.update(claim.toByteArray()));
+        heartbeat.getDeferralsList().forEach(deferral -> checksum.update(deferral.toByteArray()));
         return (int) checksum.getValue();
     }
 }

@@ -2,6 +2,7 @@ package io.quorate.protocol.voting;
 
 import io.quorate.protocol.core.Checksums;
 import io.quorate.protocol.core.Context;
+import io.quorate.protocol.wire.Deferral;
 import io.quorate.protocol.wire.Heartbeat;
 import io.quorate.protocol.wire.JobProgress;
 import io.quorate.protocol.wire.PeerMessage;
@@ -16,7 +17,7 @@ import java.util.function.Supplier;
 /**
  * Tells the peers that this site lives, whether it can compute, and how far its jobs are.
  *
- * <p>A claim is sent once, when it changes, so a stalled job adds nothing to a heartbeat. Other messages are repeated ever
+ * <p>A claim or a deferral is sent once, when it changes, so a stalled job adds nothing to a heartbeat. Other messages are repeated ever
  * more rarely. That is safe because a heartbeat has checksums of all that was sent before it. A site that has missed
  * something says so, and both ends then repeat at their usual pace for as long as the losses go on.
  */
@@ -54,6 +55,7 @@ public final class Heartbeats {
     private final LossListener listener;
     private final SortedMap<String, Peer> peers = new TreeMap<>();
     private Set<JobProgress> lastProgress = Set.of();
+    private Set<Deferral> lastDeferrals = Set.of();
     private long dueAtMillis;
     private long ableAtMillis;
     private long jobsArrived;
@@ -79,7 +81,7 @@ public final class Heartbeats {
             peer.needsRepeat = false;
             peer.hasSpokenEarly = false;
         }
-        peer.claimsReceived = Checksums.after(peer.claimsReceived, heartbeat.getJobsList());
+        peer.claimsReceived = Checksums.after(peer.claimsReceived, heartbeat);
         peer.lacksClaims = peer.claimsReceived != heartbeat.getClaimsChecksum();
         peer.mismatches = peer.messagesReceived == heartbeat.getMessagesChecksum() ? 0 : peer.mismatches + 1;
         if (peer.mismatches == MISMATCHES_THAT_SHOW_A_LOSS) {
@@ -93,6 +95,9 @@ public final class Heartbeats {
         peer.hasSpokenEarly |= heartbeat.getJobsList().stream()
                 .map(JobProgress::getJobId)
                 .anyMatch(id -> !jobs.isOpen(id) && !jobs.hasEnded(id));
+        peer.hasSpokenEarly |= heartbeat.getDeferralsList().stream()
+                .map(Deferral::getJobId)
+                .anyMatch(id -> !jobs.isUnended(id) && !jobs.hasEnded(id));
         jobs.onHeartbeat(from, heartbeat);
     }
 
@@ -110,7 +115,7 @@ public final class Heartbeats {
             ableAtMillis = nowMillis;
         }
         dueAtMillis = nowMillis + context.timing().heartbeatMillis();
-        Heartbeat.Builder heartbeat = Heartbeat.newBuilder().addAllDeferrals(jobs.deferrals());
+        Heartbeat.Builder heartbeat = Heartbeat.newBuilder();
         if (nowMillis - ableAtMillis > context.timing().silenceMillis() / 2) {
             heartbeat.setImpediment(Texts.fromPeer(impediment.orElseThrow()));
         }
@@ -118,11 +123,19 @@ public final class Heartbeats {
         List<JobProgress> progress = jobs.progress();
         progress.stream().filter(job -> !lastProgress.contains(job)).forEach(heartbeat::addJobs);
         lastProgress = new HashSet<>(progress);
-        peers.keySet().forEach(name -> send(name, heartbeat.clone(), progress, nowMillis));
+        List<Deferral> deferrals = jobs.deferrals();
+        deferrals.stream().filter(each -> !lastDeferrals.contains(each)).forEach(heartbeat::addDeferrals);
+        lastDeferrals = new HashSet<>(deferrals);
+        peers.keySet().forEach(name -> send(name, heartbeat.clone(), progress, deferrals, nowMillis));
     }
 
     /** Nothing is asked of a silent peer, and its last request has lapsed: the link may be down one way only, and for long. */
-    private void send(String name, Heartbeat.Builder heartbeat, List<JobProgress> progress, long nowMillis) {
+    private void send(
+            String name,
+            Heartbeat.Builder heartbeat,
+            List<JobProgress> progress,
+            List<Deferral> deferrals,
+            long nowMillis) {
         Peer peer = peers.get(name);
         boolean isHeard = !presence.isSilent(name);
         if (isHeard && peer.asksForRepeat && nowMillis >= peer.mayRepeatAtMillis) {
@@ -130,6 +143,7 @@ public final class Heartbeats {
                     nowMillis + BEATS_PER_REPEAT * context.timing().heartbeatMillis();
             peer.claimsSent = 0;
             heartbeat.clearJobs().addAllJobs(progress).setComplete(true);
+            heartbeat.clearDeferrals().addAllDeferrals(deferrals);
         }
         if (peer.hasMissedMessages) {
             peer.hasMissedMessages = false;
@@ -139,7 +153,7 @@ public final class Heartbeats {
             peer.beatsToTellOfLoss--;
             heartbeat.setMissedMessages(true);
         }
-        peer.claimsSent = Checksums.after(peer.claimsSent, heartbeat.getJobsList());
+        peer.claimsSent = Checksums.after(peer.claimsSent, heartbeat);
         heartbeat
                 .setClaimsChecksum(peer.claimsSent)
                 .setMessagesChecksum(context.outbox().checksumOfSent(name))

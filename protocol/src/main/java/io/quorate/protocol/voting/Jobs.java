@@ -384,6 +384,11 @@ public final class Jobs {
                         .build());
     }
 
+    /** Whether the job is bound and has no outcome, in memory or not. */
+    boolean isUnended(String jobId) {
+        return specificationBytes.containsKey(jobId);
+    }
+
     /** Grows whenever a job is bound or begins here, and so has a use for claims that came too early. */
     long arrivals() {
         return arrivals;

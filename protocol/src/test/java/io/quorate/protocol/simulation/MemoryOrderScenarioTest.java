@@ -82,6 +82,34 @@ class MemoryOrderScenarioTest {
     }
 
     @Test
+    void aJobThatWasDeferredFallsQuiet() {
+        FakeJob stalled = bind(job("stalled", 1).nondeterministicAt(0));
+        scenario.run(job("sound", 2));
+        TrafficMeter traffic = scenario.world.oracle().traffic();
+        scenario.pass(33 * 60_000);
+        long before = traffic.bytesOf(stalled.id());
+
+        scenario.pass(32 * 60_000);
+
+        assertThat(traffic.bytesOf(stalled.id()) - before).isLessThan(10_000);
+    }
+
+    @Test
+    void aSiteThatMissedADeferralLearnsOfItOnItsReturn() {
+        bind(job("stalled", 1).nondeterministicAt(0));
+        scenario.site("d").crash();
+        FakeJob sound = bind(job("sound", 2));
+        scenario.await(() -> runsAt("a", sound));
+        scenario.pass(2_000);
+        scenario.site("c").crash();
+        scenario.site("d").start();
+
+        scenario.await(() -> runsAt("d", sound) || scenario.hasEnded(sound));
+
+        assertThat(scenario.hasEnded(sound)).isFalse();
+    }
+
+    @Test
     void aLiarCannotHaveARunningJobDeferred() {
         FakeJob night = bind(job("night", 1));
         FakeJob later = bind(job("later", 2));

@@ -8,6 +8,7 @@ import io.quorate.protocol.model.Names;
 import io.quorate.protocol.site.SiteCore;
 import io.quorate.protocol.wire.CustodyMessage;
 import io.quorate.protocol.wire.Fetch;
+import io.quorate.protocol.wire.Heartbeat;
 import io.quorate.protocol.wire.PeerMessage;
 import io.quorate.protocol.wire.RegisterMessage.Standing;
 import java.util.HashMap;
@@ -63,14 +64,16 @@ final class TrafficMeter {
         totalMessages++;
         switch (message.getKindCase()) {
             case VOTING -> charge(message.getVoting().getJobId(), bytes);
-            case HEARTBEAT ->
-                message.getHeartbeat()
-                        .getJobsList()
-                        .forEach(claim -> charge(claim.getJobId(), claim.getSerializedSize()));
+            case HEARTBEAT -> sent(message.getHeartbeat());
             case REGISTER -> sent(from, to, message.getRegister().getStanding(), bytes);
             case CUSTODY -> sent(from, message.getCustody(), bytes);
             case KIND_NOT_SET -> throw new IllegalStateException(from + " sent an empty message");
         }
+    }
+
+    private void sent(Heartbeat heartbeat) {
+        heartbeat.getJobsList().forEach(claim -> charge(claim.getJobId(), claim.getSerializedSize()));
+        heartbeat.getDeferralsList().forEach(deferral -> charge(deferral.getJobId(), deferral.getSerializedSize()));
     }
 
     private void sent(Node from, String to, Standing standing, int bytes) {
