@@ -2,6 +2,8 @@ package io.quorate.protocol.simulation;
 
 import static io.quorate.protocol.simulation.Violation.Promise.OUTPUT_IS_STORED;
 
+import io.quorate.protocol.evidence.Decisions;
+import io.quorate.protocol.model.Names;
 import java.util.List;
 import java.util.TreeMap;
 import java.util.stream.Stream;
@@ -67,7 +69,8 @@ final class DiskReplacer {
             return;
         }
         Stream.concat(
-                        world.oracle().signedInOpenJobs(node).stream(),
+                        world.oracle().signedInOpenJobs(node).stream()
+                                .filter(part -> !hasEndedWithoutOutput(node, part.getJobId())),
                         world.oracle().acknowledgedParts().stream().filter(node.store()::hasEverLost))
                 .forEach(part -> Violation.require(
                         node.store().holds(part) || nemesis.hasEnoughCopies(part),
@@ -78,5 +81,14 @@ final class DiskReplacer {
                         part.getJobId()));
         isWaiting = false;
         replaceNext();
+    }
+
+    /** The oracle reads and checks a site's decisions once its step is synced, and the operator may look before that. */
+    private boolean hasEndedWithoutOutput(Node node, String jobId) {
+        return node.core()
+                .decision(Names.OUTCOME + jobId)
+                .flatMap(decision -> Decisions.open(world.keys().notary(), decision))
+                .filter(outcome -> !outcome.hasCommitted())
+                .isPresent();
     }
 }
