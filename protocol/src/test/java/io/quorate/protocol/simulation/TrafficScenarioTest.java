@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.quorate.protocol.model.TrafficBound;
 import java.util.List;
+import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -44,6 +45,26 @@ class TrafficScenarioTest {
                         "bytes sent for a job of which site a says: %s",
                         stalled.view("a", job).getStallReason())
                 .isLessThan(TrafficBound.bytes(4, Scenario.TASKS, job.intermediateBytes()));
+    }
+
+    /** The oracle objects as soon as the bound is passed. */
+    @Test
+    @ExpectedToFail(
+            value = "a site with a new disk is sent the job's votes again, and sends its own again",
+            withExceptions = AssertionError.class)
+    void aSmallJobKeepsToTheFloorWhileOneDiskAfterAnotherIsReplaced() {
+        Scenario scenario = new Scenario();
+        FakeJob job = scenario.stripedJob("night", 6, List.of(1)).writing(1_000, 1_000);
+        scenario.submit(job.nondeterministicAt(Scenario.FIRST_REDUCE));
+
+        for (int turn = 0; turn < 20; turn++) {
+            scenario.pass(30_000);
+            Node node = scenario.world.nodes().get(turn % 4);
+            node.crash();
+            node.replaceJournal(new TreeMap<>());
+            node.engine().forgetEverything();
+            node.start();
+        }
     }
 
     private static long totalBytes(Scenario scenario) {
