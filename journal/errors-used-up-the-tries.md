@@ -3,7 +3,7 @@
 ## How it showed
 
 Two sites kept computing the right result of a task, and never agreed on it. Each had one bad machine of two, and no other site could help.
-The authors of other fixes found it, on new seeds of the simulation. A sweep over pairs of defects then showed it in 19 of 156 cases.
+The authors of other fixes found it, on new seeds of the simulation. A sweep over pairs of defects then showed it in 20 of 156 cases.
 
 ## The cause
 
