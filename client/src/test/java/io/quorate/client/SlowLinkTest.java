@@ -12,6 +12,8 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A download may take far longer than a client waits for an answer. */
 @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -62,7 +64,32 @@ class SlowLinkTest extends WithFakeSites {
     }
 
     @Test
-    void aHolderThatHasRestartedIsAskedAgainWhenTheOtherGoesDown() {
+    void makingADatasetOfAnOutputEndsAtItsTimeoutThoughBytesArrive() {
+        federation.commit("job", "x".repeat(8 << 20), "");
+        AtomicBoolean sentAll = new AtomicBoolean();
+        for (FakeSite site : federation.sites.values()) {
+            site.download = (bytes, out) -> {
+                for (int piece = 0; piece < 128; piece++) {
+                    if (((ServerCallStreamObserver<?>) out).isCancelled()) {
+                        return;
+                    }
+                    out.onNext(FakeSite.piece(bytes.substring(piece << 16, (piece + 1) << 16)));
+                    Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(200));
+                }
+                sentAll.set(true);
+                out.onCompleted();
+            };
+        }
+        assertFails(
+                QuorateException.Kind.NO_ANSWER,
+                "at the timeout",
+                () -> federation.client().datasetFromJob("copy", "job", Duration.ofSeconds(3)));
+        assertThat(sentAll).isFalse();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aHolderThatHasRestartedIsAskedAgainWhenTheOtherGoesDown(boolean inSilence) {
         federation.commit("job", "x".repeat(8 << 20), "");
         List.of("c", "d").forEach(site -> federation.site(site).parts.clear());
         AtomicBoolean restarted = new AtomicBoolean();
@@ -81,7 +108,9 @@ class SlowLinkTest extends WithFakeSites {
                 Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(100));
             }
             restarted.set(true);
-            out.onError(Status.UNAVAILABLE.asException());
+            if (!inSilence) {
+                out.onError(Status.UNAVAILABLE.asException());
+            }
         };
         federation.client(PATIENCE).get("job", folder.resolve("result"));
         assertThat(folder.resolve("result").resolve(ResultFolder.partName(0))).hasSize(8 << 20);
