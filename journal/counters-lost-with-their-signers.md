@@ -25,4 +25,4 @@ Older statements do not say so, and older receipts verify as before. The outside
 
 The totals cross each link with a statement, and again wherever an outcome is fetched: about 25 bytes each time for a stripe of settlement.
 A small job whose totals take tens of kilobytes can exceed the floor of the traffic bound with them.
-A job that ended before this change still has its totals at its signers only.
+The totals of a job that ended before this change are [copied from its signers](counters-from-before-the-upgrade.md).

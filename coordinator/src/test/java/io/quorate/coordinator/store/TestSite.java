@@ -10,6 +10,7 @@ import io.quorate.protocol.model.Digests;
 import io.quorate.protocol.model.Manifests;
 import io.quorate.protocol.model.Notary;
 import io.quorate.protocol.wire.Attempt;
+import io.quorate.protocol.wire.Counter;
 import io.quorate.protocol.wire.CustodyMessage;
 import io.quorate.protocol.wire.EngineCommand;
 import io.quorate.protocol.wire.ManifestFile;
@@ -257,6 +258,14 @@ final class TestSite implements Custody.Host {
     public boolean recomputeSigned(String jobId, BitSet parts) {
         return false;
     }
+
+    @Override
+    public List<Counter> countersOf(String jobId, int stripe) {
+        return List.of();
+    }
+
+    @Override
+    public void keepCounters(String jobId, int stripe, List<Counter> totals) {}
 
     @Override
     public void incident(String jobId, String plainWords) {

@@ -10,6 +10,7 @@ import io.quorate.protocol.evidence.Limits;
 import io.quorate.protocol.model.Names;
 import io.quorate.protocol.wire.Announcement;
 import io.quorate.protocol.wire.Attempt;
+import io.quorate.protocol.wire.Counter;
 import io.quorate.protocol.wire.CustodyMessage;
 import io.quorate.protocol.wire.CustodyView;
 import io.quorate.protocol.wire.DamagedInput;
@@ -61,6 +62,7 @@ public final class Custody {
     private final Readiness readiness;
     private final OpenOutputs openOutputs;
     private final OutputKeeper outputs;
+    private final OldCounters oldCounters;
     private final PieceServer server;
     private String jobOnOneDisk = "";
     private final Tidier tidier;
@@ -94,6 +96,12 @@ public final class Custody {
         /** Has the running job compute these parts again, even in a certified stripe. False if it has not begun here. */
         boolean recomputeSigned(String jobId, BitSet parts);
 
+        /** What this site shows as the totals of a job that has ended. Unchecked, and empty if it has none. */
+        List<Counter> countersOf(String jobId, int stripe);
+
+        /** Journals them, and shows them from now on. */
+        void keepCounters(String jobId, int stripe, List<Counter> totals);
+
         /** The job may have ended. */
         void incident(String jobId, String plainWords);
     }
@@ -116,6 +124,7 @@ public final class Custody {
         readiness = new Readiness(site, journal);
         openOutputs = new OpenOutputs(site, readiness, journal);
         outputs = new OutputKeeper(services, inputs, recomputer, recentJobs, readiness);
+        oldCounters = new OldCounters(site, readiness);
         server = new PieceServer(site, this::job, outputs);
         tidier = new Tidier(site, blobs, inputs, outputs, openJobs.values());
         ledgersLost = journal.entries().containsKey(LEDGERS_LOST);
@@ -194,6 +203,10 @@ public final class Custody {
             case STATEMENT_REPORT -> openOutputs.onReport(from, message.getStatementReport());
             case INTENT -> openOutputs.onIntent(from, message.getIntent());
             case INTENT_RECORDED -> openOutputs.onIntentRecorded(from, message.getIntentRecorded());
+            case COUNTERS_REQUEST ->
+                outputs.endedJob(message.getCountersRequest().getJobId())
+                        .ifPresent(ended -> oldCounters.onRequest(from, message.getCountersRequest()));
+            case COUNTERS_REPORT -> oldCounters.onReport(from, message.getCountersReport());
             case KIND_NOT_SET -> {}
         }
     }
@@ -385,7 +398,9 @@ public final class Custody {
         Job job = openJobs.remove(id);
         checkState(job != null, "the outcome of job %s was decided twice, or before its binding", id);
         job.dataset().ended(job);
-        job.budget().end(new JobOutput(outcome.getCommitted()).intermediateBytes());
+        JobOutput output = new JobOutput(outcome.getCommitted());
+        job.budget().end(output.intermediateBytes());
+        oldCounters.committed(id, output);
         if (started) {
             job.budget().save();
         }

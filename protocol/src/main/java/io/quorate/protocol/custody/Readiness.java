@@ -1,11 +1,14 @@
 package io.quorate.protocol.custody;
 
 import io.quorate.protocol.core.Recovered;
+import io.quorate.protocol.wire.CountersRequest;
 import io.quorate.protocol.wire.CustodyView;
 import io.quorate.protocol.wire.LossesMadeUp;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 
@@ -18,6 +21,7 @@ final class Readiness {
 
     private final Surroundings site;
     private final SortedMap<String, Loss.State> awaited = new TreeMap<>();
+    private final Set<CountersRequest> awaitedCounters = new LinkedHashSet<>();
     private final OwedParts owedParts;
     private boolean journalWasLost;
     private boolean journalKnownLost;
@@ -71,6 +75,19 @@ final class Readiness {
         saveOnceMadeUp();
     }
 
+    void reportCounters(CountersRequest stripe, boolean isAwaited) {
+        if (isAwaited) {
+            awaitedCounters.add(stripe);
+        } else {
+            awaitedCounters.remove(stripe);
+        }
+        saveOnceMadeUp();
+    }
+
+    boolean awaitsCounters() {
+        return !awaitedCounters.isEmpty();
+    }
+
     void describe(CustodyView.Builder view, InputKeeper inputs) {
         List<String> waits = new ArrayList<>();
         describe("it is checking its copy of the output of %s", waits, Loss.State.UNCHECKED);
@@ -82,6 +99,13 @@ final class Readiness {
         describe(
                 "the output of %s has too few copies",
                 waits, Loss.State.RESTORING, Loss.State.UNRECOVERABLE, Loss.State.OVERDUE);
+        List<String> uncounted = awaitedCounters.stream()
+                .map(CountersRequest::getJobId)
+                .distinct()
+                .toList();
+        if (!uncounted.isEmpty()) {
+            waits.add("it is asking its peers for the counters of job " + uncounted.get(0) + andMore(uncounted));
+        }
         List<HeldInput> unconfirmed = inputs.owed(InputLoss.State.UNCONFIRMED);
         if (!unconfirmed.isEmpty()) {
             waits.add("it is checking who holds dataset "
@@ -132,7 +156,7 @@ final class Readiness {
     }
 
     private void saveOnceMadeUp() {
-        if (started && !saved && awaited.isEmpty()) {
+        if (started && !saved && awaited.isEmpty() && !awaitsCounters()) {
             saved = true;
             journalKnownLost = false;
             site.outbox().save(KEY, LossesMadeUp.getDefaultInstance());

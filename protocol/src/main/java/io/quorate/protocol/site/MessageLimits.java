@@ -84,6 +84,8 @@ public final class MessageLimits {
             .put("StatementRequest.job_id", NAME)
             .put("StatementReport.job_id", NAME)
             .put("StatementReport.stored_parts", Limits.MAX_PARTITIONS / Byte.SIZE)
+            .put("CountersRequest.job_id", NAME)
+            .put("CountersReport.job_id", NAME)
             .put("Challenge.job_id", NAME)
             .put("Challenge.nonce", Digests.BYTES)
             .put("StorageProof.job_id", NAME)

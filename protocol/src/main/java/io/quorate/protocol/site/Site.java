@@ -19,6 +19,7 @@ import io.quorate.protocol.voting.QueueLimits;
 import io.quorate.protocol.voting.SiteOrder;
 import io.quorate.protocol.voting.Trust;
 import io.quorate.protocol.wire.Blame;
+import io.quorate.protocol.wire.Counter;
 import io.quorate.protocol.wire.DamagedInput;
 import io.quorate.protocol.wire.Decision;
 import io.quorate.protocol.wire.EngineEvent;
@@ -361,6 +362,16 @@ public final class Site implements SiteCore {
         @Override
         public void inputRepaired(String jobId) {
             jobs.inputRepaired(jobId);
+        }
+
+        @Override
+        public List<Counter> countersOf(String jobId, int stripe) {
+            return jobs.countersOf(jobId, stripe);
+        }
+
+        @Override
+        public void keepCounters(String jobId, int stripe, List<Counter> totals) {
+            jobs.keepCounters(jobId, stripe, totals);
         }
 
         @Override

@@ -3,6 +3,7 @@ package io.quorate.protocol.voting;
 import com.google.common.base.Strings;
 import io.quorate.protocol.core.Archive;
 import io.quorate.protocol.core.JournalKeys;
+import io.quorate.protocol.wire.Counter;
 import io.quorate.protocol.wire.Incident;
 import io.quorate.protocol.wire.JobChart;
 import io.quorate.protocol.wire.JobView;
@@ -89,6 +90,25 @@ final class History {
                     .ifPresent(kept -> view.getStripesBuilder(0).addAllCounters(kept.getCountersList()));
         }
         return view.build();
+    }
+
+    /** Empty if the job has no last view, or no such stripe. A view of one stripe lists none. */
+    List<Counter> countersOf(String jobId, int stripe) {
+        JobView view = lastView(jobId).orElse(JobView.getDefaultInstance());
+        if (stripe < view.getStripesCount()) {
+            return view.getStripes(stripe).getCountersList();
+        }
+        return stripe == 0 ? view.getCountersList() : List.of();
+    }
+
+    void keepCounters(String jobId, int stripe, List<Counter> totals) {
+        JobView.Builder view = lastView(jobId).orElseThrow().toBuilder();
+        if (view.getStripesCount() == 0) {
+            view.clearCounters().addAllCounters(totals);
+        } else {
+            view.getStripesBuilder(stripe).clearCounters().addAllCounters(totals);
+        }
+        ended(view.build());
     }
 
     private static String countersKey(String jobId, int stripe) {

@@ -8,6 +8,7 @@ import io.quorate.protocol.evidence.Requests;
 import io.quorate.protocol.model.Federation;
 import io.quorate.protocol.wire.Attempt;
 import io.quorate.protocol.wire.BindDataset;
+import io.quorate.protocol.wire.Counter;
 import io.quorate.protocol.wire.DamagedInput;
 import io.quorate.protocol.wire.Deferral;
 import io.quorate.protocol.wire.EngineCommand;
@@ -418,6 +419,15 @@ public final class Jobs {
                         .setSentBytes(view.getSentBytes() + site.host().bulkBytesSent(jobId))
                         .addAllIncidents(withIncidents ? history.incidentsOf(jobId) : List.of())
                         .build());
+    }
+
+    /** Of a job that has ended. */
+    public List<Counter> countersOf(String jobId, int stripe) {
+        return history.countersOf(jobId, stripe);
+    }
+
+    public void keepCounters(String jobId, int stripe, List<Counter> totals) {
+        history.keepCounters(jobId, stripe, totals);
     }
 
     public Optional<JobChart> chart(String jobId) {
