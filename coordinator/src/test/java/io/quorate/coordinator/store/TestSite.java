@@ -235,6 +235,11 @@ final class TestSite implements Custody.Host {
     }
 
     @Override
+    public boolean canCompute() {
+        return true;
+    }
+
+    @Override
     public boolean isDeciding() {
         return false;
     }

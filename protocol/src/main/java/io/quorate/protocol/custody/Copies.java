@@ -31,6 +31,7 @@ final class Copies {
     private final Map<String, BitSet> signed = new HashMap<>();
     private final Map<String, BitSet> stored = new HashMap<>();
     private final Set<String> restoring = new HashSet<>();
+    private final Set<String> unable = new HashSet<>();
     private final Map<String, Set<String>> accusations = new HashMap<>();
     private final List<String> sites;
     private final int partsInEachStripe;
@@ -61,6 +62,7 @@ final class Copies {
         for (String each : site.federation().sites()) {
             RestingOutput.Holder.Builder holder = resting.addHoldersBuilder()
                     .setRestoring(restoring.contains(each))
+                    .setCannotRecompute(unable.contains(each))
                     .addAllAccused(accusations.getOrDefault(each, Set.of()));
             if (!stored.get(each).equals(signed.get(each))) {
                 holder.setStoredParts(ByteString.copyFrom(stored.get(each).toByteArray()));
@@ -76,6 +78,7 @@ final class Copies {
                     each,
                     holder.hasStoredParts() ? partsIn(holder.getStoredParts()) : signed.get(each),
                     holder.getRestoring());
+            setUnable(each, holder.getCannotRecompute());
             setAccused(each, holder.getAccusedList());
         }
     }
@@ -120,6 +123,15 @@ final class Copies {
         boolean partsChanged = !held.equals(stored.put(holder, held));
         boolean promiseChanged = isRestoring ? restoring.add(holder) : restoring.remove(holder);
         return partsChanged || promiseChanged;
+    }
+
+    /** A site's word that it cannot recompute counts for itself alone. Returns whether this is news. */
+    boolean setUnable(String each, boolean isUnable) {
+        return isUnable ? unable.add(each) : unable.remove(each);
+    }
+
+    boolean isUnable(String each) {
+        return unable.contains(each);
     }
 
     /** Returns whether this is news. */
@@ -178,7 +190,7 @@ final class Copies {
     }
 
     boolean isUnrecoverable(int part) {
-        return count(sites, each -> holds(each, part)) == 0 && isBeyondRecomputing(part);
+        return count(sites, each -> holds(each, part)) == 0 && count(sites, each -> hasInputFor(each, part)) == 0;
     }
 
     /** Short, even if every site that ranks before this one finishes what it says it is restoring. */
@@ -225,6 +237,10 @@ final class Copies {
     }
 
     private boolean couldRecompute(String each, int part) {
+        return hasInputFor(each, part) && !isUnable(each);
+    }
+
+    private boolean hasInputFor(String each, int part) {
         return !holds(each, part) && !job.dataset().isRemoved() && job.dataset().isHeldBy(each);
     }
 

@@ -75,6 +75,9 @@ public final class Custody {
     public interface Host {
         boolean isSilent(String site);
 
+        /** Whether this site has an engine with a machine that can run a task. */
+        boolean canCompute();
+
         /** Whether the register is at work on some name, whose files may be needed any moment. */
         boolean isDeciding();
 

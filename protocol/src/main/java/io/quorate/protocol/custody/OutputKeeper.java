@@ -136,6 +136,9 @@ final class OutputKeeper {
                 jobs.withOutput().forEach(EndedJobs.Entry::reconsider);
             }
         }
+        if (recomputer.watchEngine(graceMillis)) {
+            jobs.withOutput().forEach(EndedJobs.Entry::reconsider);
+        }
         jobs.tick();
     }
 

@@ -13,6 +13,7 @@ import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
@@ -40,6 +41,8 @@ final class Recomputer {
     private final Agenda.Timer starting;
     private final Agenda.Timer watchdog;
     private Optional<Run> open = Optional.empty();
+    private OptionalLong engineMissedSinceMillis = OptionalLong.empty();
+    private boolean isEngineGone;
     private int wrongRuns;
 
     Recomputer(Surroundings site, BlobKeeper blobs, InputKeeper inputs) {
@@ -68,6 +71,21 @@ final class Recomputer {
 
     Set<String> openJobs() {
         return open.map(run -> Set.of(run.job.id())).orElse(Set.of());
+    }
+
+    /** Whether this site has been unable to run any task for longer than a restart takes. */
+    boolean isEngineGone() {
+        return isEngineGone;
+    }
+
+    /** Returns whether {@link #isEngineGone} has changed. */
+    boolean watchEngine(long graceMillis) {
+        boolean wasGone = isEngineGone;
+        engineMissedSinceMillis = site.host().canCompute()
+                ? OptionalLong.empty()
+                : OptionalLong.of(engineMissedSinceMillis.orElse(site.nowMillis()));
+        isEngineGone = site.nowMillis() - engineMissedSinceMillis.orElse(site.nowMillis()) >= graceMillis;
+        return isEngineGone != wasGone;
     }
 
     void engineAttached() {

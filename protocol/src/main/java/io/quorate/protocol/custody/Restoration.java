@@ -100,6 +100,11 @@ final class Restoration {
                         || isFlowing());
     }
 
+    /** Until a run succeeds, though the site tries again in each scrub period. */
+    boolean isUnableToRecompute() {
+        return failedRuns >= FAILED_RUNS_TO_REST || recomputer.isEngineGone();
+    }
+
     boolean isUnderWay() {
         return recomputing || awaitingRun || isFlowing();
     }
@@ -244,6 +249,7 @@ final class Restoration {
                 && failedPasses > 0
                 && site.nowMillis() - neededSinceMillis >= site.timing().scrubMillis();
         return rested
+                && !recomputer.isEngineGone()
                 && (isLastResort || hasAskedInVain || !job.dataset().isRemoved())
                 && job.dataset().isHeldBy(site.self());
     }

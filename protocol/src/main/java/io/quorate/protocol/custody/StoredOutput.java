@@ -214,7 +214,8 @@ final class StoredOutput implements Scrubber.Subject {
         boolean holdingsChanged =
                 copies.set(peer, copies.partsIn(announcement.getStoredParts()), announcement.getRestoring());
         boolean accusationsChanged = copies.setAccused(peer, announcement.getAccusedList());
-        if (loss.heardFrom(peer) || holdingsChanged || accusationsChanged) {
+        boolean abilityChanged = copies.setUnable(peer, announcement.getCannotRecompute());
+        if (loss.heardFrom(peer) || holdingsChanged || accusationsChanged || abilityChanged) {
             reconsider(peer);
         }
         if (announcement.getAsking() && !services.announcer().hasAnnounced(announcement.getName())) {
@@ -302,6 +303,7 @@ final class StoredOutput implements Scrubber.Subject {
             restoration.hurry();
         }
         BitSet needed = neededNow();
+        copies.setUnable(site.self(), doubtfulSinceMillis.isPresent() && restoration.isUnableToRecompute());
         // A store that cannot be read would waste its peers' budget on copies that it cannot keep.
         boolean able = failedScrubs == 0;
         restoration.pursue(able ? needed : new BitSet(), able && needed.isEmpty() ? slack() : new BitSet());
@@ -359,6 +361,7 @@ final class StoredOutput implements Scrubber.Subject {
         boolean restoring = restoration.isPromising();
         if (mustAnnounce
                 || restoring
+                || copies.isUnable(site.self())
                 || loss.isAsking()
                 || !audit.accused().isEmpty()
                 || !copies.isAsSigned()
@@ -368,6 +371,7 @@ final class StoredOutput implements Scrubber.Subject {
                             .setName(name)
                             .setStoredParts(ByteString.copyFrom(copies.own().toByteArray()))
                             .setRestoring(restoring)
+                            .setCannotRecompute(copies.isUnable(site.self()))
                             .setAsking(loss.isAsking())
                             .addAllAccused(audit.accused()));
             // What a site says at its start belongs to catching up.

@@ -335,6 +335,11 @@ public final class Site implements SiteCore {
         }
 
         @Override
+        public boolean canCompute() {
+            return engineAbsence.isEmpty() && trust.whyNoMachineWorks().isEmpty();
+        }
+
+        @Override
         public boolean isDeciding() {
             return register.isDeciding();
         }
