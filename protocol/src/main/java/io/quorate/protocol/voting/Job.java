@@ -346,6 +346,11 @@ final class Job {
                 || unfinished().stream().allMatch(stripe -> stripe.stallReason().isPresent());
     }
 
+    /** With a standby left, a job that seems stalled may only be waiting for a busy site. */
+    boolean isStalledAtEverySite() {
+        return !standstill.hasAStandbyLeft() && isStalled();
+    }
+
     /** How long the job may stand still before it is worth giving up what the engine has computed. */
     long patienceMillis() {
         return clock.allowanceMillis();

@@ -1,5 +1,6 @@
 package io.quorate.protocol.voting;
 
+import com.google.common.collect.Maps;
 import com.google.protobuf.ByteString;
 import io.quorate.protocol.core.Context;
 import io.quorate.protocol.core.Recovered;
@@ -64,6 +65,7 @@ public final class Jobs {
     private final Map<String, Long> specificationBytes = new HashMap<>();
 
     private Set<String> working = Set.of();
+    private Set<String> stalled = Set.of();
     private long arrivals;
 
     /** What running jobs need from the rest of the site: its files, and the register. */
@@ -176,9 +178,11 @@ public final class Jobs {
         context.outbox().command(EngineCommand.newBuilder().setCloseJob(id).build());
     }
 
+    /** A stalled job takes next to none of a site's time, so it is no excuse for lag in another. */
     private int jobsBeside(String jobId, String name) {
         return (int) open.entrySet().stream()
-                .filter(each -> !each.getKey().equals(jobId) && each.getValue().isActiveAt(name))
+                .filter(each -> !each.getKey().equals(jobId) && !stalled.contains(each.getKey()))
+                .filter(each -> each.getValue().isActiveAt(name))
                 .count();
     }
 
@@ -331,6 +335,7 @@ public final class Jobs {
                     !queue.ids().isEmpty() || !site.host().recomputingJobs().isEmpty();
             scratch.advance(open.values(), isOtherWorkDue, nowMillis);
         }
+        stalled = Set.copyOf(Maps.filterValues(open, Job::isStalledAtEverySite).keySet());
         open.forEach((id, job) -> job.claims().get(0).engineWorks(working.contains(id)));
         open.values().forEach(job -> job.advance(nowMillis, engineAttached));
     }

@@ -86,10 +86,14 @@ final class Standstill {
         long allowanceMillis = clock.allowanceMillisAt(movedAtMillis);
         boolean isAStandbyToCome =
                 stripes.stream().filter(each -> !each.progress().hasEnded()).allMatch(Standstill::hasBeenRun)
-                        && stripes.stream().anyMatch(Standstill::hasAStandbyLeft);
+                        && hasAStandbyLeft();
         return Math.max(
                 LEAST_MILLIS,
                 isAStandbyToCome ? federation.size() * (allowanceMillis + movedAtMillis) : allowanceMillis);
+    }
+
+    boolean hasAStandbyLeft() {
+        return stripes.stream().anyMatch(stripe -> hasAStandbyLeft(stripe));
     }
 
     private static boolean hasBeenRun(Standby stripe) {

@@ -6,6 +6,7 @@ import io.quorate.protocol.simulation.Machine.Defect;
 import io.quorate.protocol.simulation.Setting.Sharing;
 import io.quorate.protocol.wire.Incident;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -140,6 +141,36 @@ class StandbyScenarioTest {
         scenario.awaitCommit(other);
 
         assertThat(scenario.tasksRunAt("d")).isEmpty();
+    }
+
+    @Test
+    void stalledJobsGiveALiarNoMoreTime() {
+        Scenario scenario = new Scenario();
+        List<FakeJob> stalled = IntStream.range(0, 6)
+                .mapToObj(number -> scenario.submit(
+                        scenario.job("stalled-" + number).nondeterministicAt(0).taking(10)))
+                .toList();
+        scenario.pass(120_000);
+        assertThat(stalled)
+                .allMatch(job -> !scenario.view("c", job).getStallReason().isEmpty());
+        scenario.site("b").turnByzantine().withheld.addAll(List.of(Liar.Withheld.STATEMENTS, Liar.Withheld.REGISTER));
+
+        assertThat(scenario.run(scenario.job("tiny").taking(10))).isLessThan(12_000);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "a site that is active in many jobs gets the least allowance once for each",
+            withExceptions = AssertionError.class)
+    void aLiarHoldsUpManyTinyJobsNoLongerThanOne() {
+        Scenario scenario = new Scenario();
+        scenario.site("b").turnByzantine().withheld.addAll(List.of(Liar.Withheld.STATEMENTS, Liar.Withheld.REGISTER));
+        List<FakeJob> jobs = IntStream.range(0, 12)
+                .mapToObj(
+                        number -> scenario.submit(scenario.job("tiny-" + number).taking(10)))
+                .toList();
+
+        assertThat(scenario.awaitCommit(jobs.get(0))).isLessThan(20_000);
     }
 
     @Test
