@@ -345,6 +345,11 @@ final class Job {
         return standstill.reason().isPresent() || unfinished().stream().allMatch(Stripe::isStalled);
     }
 
+    /** With a standby left, a job that seems stalled may only be waiting for a busy site. */
+    boolean isStalledAtEverySite() {
+        return !standstill.hasAStandbyLeft() && isStalled();
+    }
+
     /** How long the job may stand still before it is worth giving up what the engine has computed. */
     long patienceMillis() {
         return clock.allowanceMillis();
