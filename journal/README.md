@@ -155,6 +155,7 @@ One file for each bug that was fixed: how it showed, who found it, the cause, th
 - [A compressed file without a suffix left map numbers unused](compressed-file-without-a-suffix.md)
 - [A copy of removed output could not be refilled](copy-of-removed-output-not-refilled.md)
 - [A driver's counters and settings were not Hadoop's](counters-and-settings-of-a-driver.md)
+- [Counters from before the upgrade](counters-from-before-the-upgrade.md)
 - [Counters filled an engine's heap](counters-in-the-engine.md)
 - [Counters that were lost with their signers' disks](counters-lost-with-their-signers.md)
 - [A daemon outlived its task](daemon-outlived-its-task.md)
@@ -162,6 +163,7 @@ One file for each bug that was fixed: how it showed, who found it, the cause, th
 - [A digest was remembered for a file that had been swapped](digest-remembered-for-a-swapped-file.md)
 - [A distant client's `get` missed a removal](distant-get-missed-a-removal.md)
 - [Silence gave an empty log](empty-log-from-silence.md)
+- [Passing errors used up the tries that the right result needed](errors-used-up-the-tries.md)
 - [An executor could read the site's keys, and nothing said so](executors-that-can-read-the-keys.md)
 - [A failed stage of an earlier pipeline passed](failed-stage-of-an-earlier-pipeline.md)
 - [A flipped counter was certified, or stalled its job](flipped-counter.md)
@@ -200,6 +202,7 @@ One file for each bug that was fixed: how it showed, who found it, the cause, th
 - [A scrub counted a part that a power cut could still take](part-counted-before-its-sync.md)
 - [A job committed with a part that no site held](part-lost-before-the-commit.md)
 - [A ready site had a part on one disk](part-on-one-disk.md)
+- [A client that was paused called a committed job stalled](paused-client-saw-a-stall.md)
 - [A named pipe in a file's place hung the hashing of its folder](pipe-swapped-for-a-file.md)
 - [A prepared layout made the sites refuse the job](prepared-layout-refused.md)
 - [A late purge deleted a dataset that had just been put](purge-of-a-reused-upload.md)
@@ -222,12 +225,14 @@ One file for each bug that was fixed: how it showed, who found it, the cause, th
 - [The second of two corrections could not be refilled](second-correction-not-refilled.md)
 - [A Hadoop job's own setting was dropped](setting-dropped-by-its-prefix.md)
 - [A site hung up on a slow download](site-hung-up-on-a-slow-download.md)
+- [Sites that could not recompute](sites-that-could-not-recompute.md)
 - [A slow answer was taken for "no"](slow-answer-taken-for-no.md)
 - [A slow link was taken for stalled sites](slow-link-taken-for-stalled-sites.md)
 - [A slow outcome was taken for a running job](slow-outcome-taken-for-a-running-job.md)
 - [A stage failed unseen in the background, or in a subshell](stage-that-failed-unseen.md)
 - [A job stood still, and said that it was running](stall-without-a-reason.md)
 - [A stalled job kept sending](stalled-job-kept-sending.md)
+- [Stalled jobs gave a liar time](stalled-jobs-gave-a-liar-time.md)
 - [A standby started beside a site that was only slow](standby-beside-a-slow-site.md)
 - [A stranger at Spark's ports could fill the logs and 2 GB of buffers](strangers-at-sparks-ports.md)
 - [A streaming job cut files that Hadoop leaves whole](streaming-cut-whole-files.md)
@@ -236,6 +241,7 @@ One file for each bug that was fixed: how it showed, who found it, the cause, th
 - [Stripes changed a user's result](stripes-changed-a-users-result.md)
 - [A superseded result was called current](superseded-result-called-current.md)
 - [The slices' sample failed a correct map](the-sample-failed-a-map.md)
+- [Three loops beside a stalled job](three-loops-beside-a-stall.md)
 - [A job with too many counters killed every coordinator](too-many-counters.md)
 - [Transfers ignored the timeout](transfers-ignored-the-timeout.md)
 - [A task went on without a file that was not shipped](unshipped-files.md)
