@@ -1,5 +1,6 @@
 package io.quorate.protocol.voting;
 
+import com.google.common.collect.Maps;
 import com.google.protobuf.ByteString;
 import io.quorate.protocol.core.Context;
 import io.quorate.protocol.core.Recovered;
@@ -8,6 +9,7 @@ import io.quorate.protocol.evidence.Requests;
 import io.quorate.protocol.model.Federation;
 import io.quorate.protocol.wire.Attempt;
 import io.quorate.protocol.wire.BindDataset;
+import io.quorate.protocol.wire.Counter;
 import io.quorate.protocol.wire.DamagedInput;
 import io.quorate.protocol.wire.Deferral;
 import io.quorate.protocol.wire.EngineCommand;
@@ -63,6 +65,7 @@ public final class Jobs {
     private final Map<String, Long> specificationBytes = new HashMap<>();
 
     private Set<String> working = Set.of();
+    private Set<String> stalled = Set.of();
     private long arrivals;
 
     /** What running jobs need from the rest of the site: its files, and the register. */
@@ -180,9 +183,11 @@ public final class Jobs {
         return suspended.resumptions();
     }
 
+    /** A stalled job takes next to none of a site's time, so it is no excuse for lag in another. */
     private int jobsBeside(String jobId, String name) {
         return (int) open.entrySet().stream()
-                .filter(each -> !each.getKey().equals(jobId) && each.getValue().isActiveAt(name))
+                .filter(each -> !each.getKey().equals(jobId) && !stalled.contains(each.getKey()))
+                .filter(each -> each.getValue().isActiveAt(name))
                 .count();
     }
 
@@ -335,6 +340,7 @@ public final class Jobs {
                     !queue.ids().isEmpty() || !site.host().recomputingJobs().isEmpty();
             scratch.advance(open.values(), isOtherWorkDue, nowMillis);
         }
+        stalled = Set.copyOf(Maps.filterValues(open, Job::isStalledAtEverySite).keySet());
         open.forEach((id, job) -> job.claims().get(0).engineWorks(working.contains(id)));
         open.values().forEach(job -> job.advance(nowMillis, engineAttached));
     }
@@ -389,6 +395,11 @@ public final class Jobs {
                         .build());
     }
 
+    /** Whether the job is bound and has no outcome, in memory or not. */
+    boolean isUnended(String jobId) {
+        return specificationBytes.containsKey(jobId);
+    }
+
     /** Grows whenever a job is bound or begins here, and so has a use for claims that came too early. */
     long arrivals() {
         return arrivals;
@@ -423,6 +434,15 @@ public final class Jobs {
                         .setSentBytes(view.getSentBytes() + site.host().bulkBytesSent(jobId))
                         .addAllIncidents(withIncidents ? history.incidentsOf(jobId) : List.of())
                         .build());
+    }
+
+    /** Of a job that has ended. */
+    public List<Counter> countersOf(String jobId, int stripe) {
+        return history.countersOf(jobId, stripe);
+    }
+
+    public void keepCounters(String jobId, int stripe, List<Counter> totals) {
+        history.keepCounters(jobId, stripe, totals);
     }
 
     public Optional<JobChart> chart(String jobId) {
