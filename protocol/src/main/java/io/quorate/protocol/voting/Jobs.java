@@ -178,6 +178,11 @@ public final class Jobs {
         context.outbox().command(EngineCommand.newBuilder().setCloseJob(id).build());
     }
 
+    /** A job that resumes has forgotten what its peers claimed. */
+    long resumptions() {
+        return suspended.resumptions();
+    }
+
     /** A stalled job takes next to none of a site's time, so it is no excuse for lag in another. */
     private int jobsBeside(String jobId, String name) {
         return (int) open.entrySet().stream()

@@ -2,15 +2,18 @@ package io.quorate.protocol.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import io.quorate.protocol.wire.Announcement;
 import io.quorate.protocol.wire.PeerMessage;
 import java.util.List;
+import java.util.SortedMap;
 import java.util.TreeMap;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An operator takes "ready" as leave to take down the next site. Sites a and b have signed for output too large to copy. */
 class ReadinessScenarioTest {
@@ -185,6 +188,29 @@ class ReadinessScenarioTest {
         node.crash();
         node.start();
         assertThat(scenario.world.timeline().runUntil(node::isReady, 600_000)).isFalse();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "a site that is rolled back does not know that it had been refilled",
+            withExceptions = AssertionError.class)
+    void norIsASiteThatIsRolledBackToBeforeItWasRefilled() {
+        Node d = wipe("d");
+        scenario.await(d::isReady);
+        scenario.pass(10_000);
+        SortedMap<String, ByteString> backup = d.copyOfJournal();
+        d.refill(scenario.dataset);
+        scenario.pass(10_000);
+        scenario.await(wipe("a")::isReady);
+
+        d.crash();
+        d.replaceJournal(backup);
+        d.store().input().wipe();
+        d.start();
+
+        assertThat(scenario.world.timeline().runUntil(d::isReady, 600_000))
+                .as("ready with two holders left")
+                .isFalse();
     }
 
     @Test
