@@ -162,6 +162,7 @@ One file for each bug that was fixed: how it showed, who found it, the cause, th
 - [Three delays that stay](delays-that-stay.md)
 - [A digest was remembered for a file that had been swapped](digest-remembered-for-a-swapped-file.md)
 - [A distant client's `get` missed a removal](distant-get-missed-a-removal.md)
+- [A driver could delete what its repeat was reading](drivers-take-turns.md)
 - [Silence gave an empty log](empty-log-from-silence.md)
 - [Passing errors used up the tries that the right result needed](errors-used-up-the-tries.md)
 - [An executor could read the site's keys, and nothing said so](executors-that-can-read-the-keys.md)

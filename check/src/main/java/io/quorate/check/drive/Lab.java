@@ -27,6 +27,9 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /** Gives the lab orders, and looks at what lies outside the nodes: links, stores and taps. */
@@ -34,7 +37,10 @@ final class Lab {
     /** Far longer than any of the checker's jobs takes to reach its statements. */
     private static final long STATEMENT_MILLIS = 60_000;
 
+    private static final Pattern LOSES_INPUT = Pattern.compile("(?:wipe|rollback|damage) ([a-z]+)");
+
     private final Session session;
+    private final Set<String> hasLostInput = ConcurrentHashMap.newKeySet();
     private final Map<String, URI> stores = new TreeMap<>();
 
     Lab(Session session) {
@@ -43,6 +49,10 @@ final class Lab {
     }
 
     boolean strike(String command) {
+        Matcher loss = LOSES_INPUT.matcher(command);
+        if (loss.lookingAt() && (command.contains("--input") || !command.startsWith("damage"))) {
+            hasLostInput.add(loss.group(1));
+        }
         return order("lab " + command, true);
     }
 
@@ -50,7 +60,10 @@ final class Lab {
         return order("lab " + command, false);
     }
 
-    /** Ends all faults, and says whether every site came back. One that needs input has, and is refilled next. */
+    /**
+     * Ends all faults, and says whether every site came back. A site may need input only if a fault has taken some from it,
+     * since the check does not refill the datasets that it is done with.
+     */
     boolean heal(List<String> touched) {
         tend("heal");
         Parallel.forEach(touched, touched.size(), site -> tend("restart " + site));
@@ -60,7 +73,7 @@ final class Lab {
         do {
             behind = each(status(), "sites")
                     .filter(site -> !site.get("ready").getAsBoolean()
-                            && !site.get("needsInput").getAsBoolean())
+                            && !(site.get("needsInput").getAsBoolean() && hasLostInput.contains(text(site, "name"))))
                     .map(site -> text(site, "name"))
                     .toList();
         } while (!behind.isEmpty() && System.currentTimeMillis() < deadline);
