@@ -223,6 +223,7 @@ One file for each bug that was fixed: how it showed, who found it, the cause, th
 - [A class that was rewritten behaved otherwise than on Hadoop](rewritten-class-differed.md)
 - [On some S3 servers nothing was ever deleted](s3-deleted-nothing.md)
 - [An object whose key is no path was left out of a dataset](s3-key-that-is-no-path.md)
+- [One object's key stopped every coordinator](s3-key-that-led-back-up.md)
 - [The second of two corrections could not be refilled](second-correction-not-refilled.md)
 - [A Hadoop job's own setting was dropped](setting-dropped-by-its-prefix.md)
 - [A site hung up on a slow download](site-hung-up-on-a-slow-download.md)

@@ -180,6 +180,10 @@ final class HadoopVolume implements Volume {
         RemoteIterator<? extends FileStatus> entries = entriesOf(folder);
         while (entries.hasNext()) {
             FileStatus status = entries.next();
+            if (status.getPath().depth() <= folder.depth()) {
+                // An object store's key with ".." in it, which leads back up.
+                continue;
+            }
             String name = status.getPath().getName();
             String path = prefix + (escaped ? name.replace("%3A", ":").replace("%25", "%") : name);
             if (status.isDirectory()) {

@@ -39,6 +39,16 @@ class ObjectStoreTest {
             return RemoteIterators.remoteIteratorFromIterable(objects);
         }
 
+        /** S3A lists the prefix {@code bank/../} as a folder, under its tidied path. */
+        @Override
+        public FileStatus[] listStatus(Path folder) throws IOException {
+            List<FileStatus> entries = new ArrayList<>(List.of(super.listStatus(folder)));
+            if (folder.getName().equals("bank") && getConf().get("odd.key").startsWith("bank/../")) {
+                entries.add(new FileStatus(0, true, 1, 1, 0, folder.getParent()));
+            }
+            return entries.toArray(FileStatus[]::new);
+        }
+
         @Override
         public boolean delete(Path path, boolean recursive) throws IOException {
             if (getConf().getBoolean("fs.s3a.multiobjectdelete.enable", true)) {
@@ -58,12 +68,21 @@ class ObjectStoreTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"other//b.csv", "./other/b.csv", "bank//a.csv", "../beside.csv"})
+    @ValueSource(strings = {"other//b.csv", "./other/b.csv", "bank//a.csv", "../beside.csv", "bank/../b.csv"})
     void aDeliveredObjectWhoseKeyIsNoPathIsRefused(String key) throws IOException {
         try (HadoopVolume volume = open(key)) {
             assertThatThrownBy(() -> volume.listWithoutGaps("night", new FileListLimit("night", Long.MAX_VALUE)))
                     .isInstanceOf(IllegalArgumentException.class)
                     .hasMessageContaining(".csv cannot be read");
+        }
+    }
+
+    @Test
+    void suchAnObjectBesideABoundDatasetIsPassedOver() throws IOException {
+        try (HadoopVolume volume = open("bank/../b.csv")) {
+            assertThat(volume.list("night", new FileListLimit("night", Long.MAX_VALUE)))
+                    .extracting(StoredFile::path)
+                    .containsExactly("bank/a.csv");
         }
     }
 
