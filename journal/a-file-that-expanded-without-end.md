@@ -4,6 +4,8 @@
 
 One bank delivered two files of 332 bytes: zstd inside bzip2 inside bzip2, each of 236 TB of line feeds. Their maps held every core at every site, and always showed progress.
 
+The review of commit 4742309 reported it.
+
 ## The cause
 
 The kernel bounded the layers of compression, but not the bytes. An inner decoder could also work through empty members for ever, without yielding a byte.

@@ -5,6 +5,8 @@
 Both active sites had 80 MiB of scratch space left, and a streaming mapper sorted 120 MB through temporary files. A mapper that checked the exit code of `sort` failed
 its job for ever. One that did not check committed a wrong result, with a valid receipt.
 
+The review of commit 4742309 reported it.
+
 ## The cause
 
 The disk was checked once, after the task's files had been deleted, when it had room again. A failure whose text named the disk's error was reported to the planner, but still voted on.

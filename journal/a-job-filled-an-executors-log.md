@@ -4,6 +4,8 @@
 
 All that a task printed stayed in its executor's `stderr`, which Spark does not cut while the engine runs.
 
+The review of commit 4742309 reported it.
+
 ## The cause
 
 What a child JVM printed was copied to the log without a limit. Only the embedded engine's log is rotated.

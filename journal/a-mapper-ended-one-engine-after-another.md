@@ -4,6 +4,8 @@
 
 Every map of a job filled the heap. The embedded engines died again and again, and the job was slow to fail.
 
+The review of commit 4742309 reported it.
+
 ## The cause
 
 A new engine isolated only the tasks that had been running when the last one died. The job's other maps started in the engine's own JVM before a suspect had been seen to fail.

@@ -4,6 +4,8 @@
 
 A task wrote a temporary file, met a limit that the disk's free space does not show, hid the error and deleted the file. Its wrong output was reported as a result.
 
+The developers found it while they checked earlier fixes.
+
 ## The cause
 
 [The watch on the scratch disk](a-full-disk-was-voted-on.md) knew only the free space and what the task printed. A user's quota, a lack of inodes and a limit on the size of files show in neither.

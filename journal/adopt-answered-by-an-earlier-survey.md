@@ -4,6 +4,8 @@
 
 Coordinators restarted during a long `dataset hash`, a last file came, and `adopt` bound 20 of 21 files.
 
+The review of commit 4742309 reported it.
+
 ## The cause
 
 The engine outlives its coordinator, and merged equal requests. So a call could be answered by a survey that had begun before it.

@@ -4,6 +4,8 @@
 
 With no fault at all, a `dataset hash` that had waited for a core listed the folder while one bank's files were moved aside. The `adopt` that followed bound 6 of 7 files.
 
+The review of commit 4742309 reported it.
+
 ## The cause
 
 The coordinator shared a running survey if its own two listings were equal, though the engine lists the folder later, and reads it later still.

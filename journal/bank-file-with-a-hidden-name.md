@@ -4,6 +4,8 @@
 
 A night with a file named `_late.csv` was settled without it. The first `submit` warned, but exited 0, and the receipt was valid.
 
+The review of commit 4742309 found it admitted in the documents.
+
 ## The cause
 
 Every job follows Hadoop's rule that a name which starts with `_` or `.` is not input. Settlement has to net every file that the banks deliver.

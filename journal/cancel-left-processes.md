@@ -4,6 +4,8 @@
 
 A start script put a process in the background and returned. After `cancel`, that process lived on at every site that had run the task.
 
+The review of commit 4742309 reported it.
+
 ## The cause
 
 A guard process kills a command's session when the task's JVM is gone. The engine killed all of the JVM's descendants, the guard among them. A process whose parent had ended was no descendant, so nothing killed it.

@@ -4,6 +4,8 @@
 
 One bank's valid lines cost 38.7 CPU-seconds for 10 MB, and the time grew with the square of their number.
 
+The review of commit 4742309 reported it.
+
 ## The cause
 
 `TotalsTable` probed without a bound, under a fixed hash that can be inverted.

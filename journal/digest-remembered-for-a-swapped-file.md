@@ -5,6 +5,8 @@
 A bank's folder was swapped for a correction while `prepare` or `dataset hash` ran, and swapped back before it ended. On HDFS the same was done with one file. `adopt` then bound
 the withdrawn correction's digest, and the job certified its result from the kept maps.
 
+The review of commit 4742309 reported it.
+
 ## The cause
 
 The stamp came from a listing before the reads and from one after them. Renaming a folder, or a file on HDFS, changes no stamp, so both listings showed the original.

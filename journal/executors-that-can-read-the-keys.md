@@ -5,6 +5,8 @@
 A Spark worker on the coordinator's machine ran as the coordinator's user. Its executors are outside the engine's sandbox, so any job could open
 `identity.toml`. `doctor` called the keys `ok`.
 
+The review of commit 4742309 found it admitted in the documents.
+
 ## The cause
 
 The guide asked for another user, and nothing checked.

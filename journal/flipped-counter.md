@@ -5,6 +5,8 @@
 One bit flipped in a counter at a correct site, and a liar signed that site's statement as its own. The receipt vouched for 0 rejected lines in place of 4,096.
 Without a liar, flips at two sites beside a dark one left no two statements alike, for ever.
 
+The review of commit 4742309 reported it.
+
 ## The cause
 
 A task's digest covers its counters, but nothing tied the counters that were reported beside it to that digest. The coordinator added them up once, and never checked the sum.

@@ -7,6 +7,8 @@ The pledges described here were later replaced by a private equality test: see [
 One bit flipped once at a correct site. Its peer, a liar, tried each single bit of its own part against the site's seal, found the error in 0.3 s,
 and voted for it. The wrong total got a valid receipt. We had first narrowed the fault model to fit this. That is undone.
 
+The review of commit 4742309 reported it.
+
 ## The cause
 
 A seal holds no secret, so it confirms a guess. Size is no defence: only one segment of a map's output changes, the likely bits can be tried first,

@@ -4,6 +4,8 @@
 
 A compressed file had been appended to a text file. Its bytes were read as lines, and its payments were missing from a certified result.
 
+The review of commit 4742309 found it admitted in the documents.
+
 ## The cause
 
 Only the start of a file was checked for compression.

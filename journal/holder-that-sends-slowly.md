@@ -4,6 +4,8 @@
 
 In a test, a lying holder sent a part at a little over 256 KiB/s. `get` heard it out, although the other holder could send at once. A part of 2 GB would have taken two hours.
 
+The developers found it while they checked earlier fixes.
+
 ## The cause
 
 A second holder was asked only if the first fell below a fixed speed. The client never learned what the other holders could do.

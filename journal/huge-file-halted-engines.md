@@ -4,6 +4,8 @@
 
 `prepare` of a night with a sparse file of 3,300 GiB halted the engine of every site as soon as its first map ended. All kept maps were lost, and the work of every running job.
 
+The review of commit 4742309 reported it.
+
 ## The cause
 
 The engine joins the sums of a file's chunks, 40 bytes for each 64 KiB. It made room for all of them at once, inside the planner, where any error halts the process.

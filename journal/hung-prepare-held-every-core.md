@@ -4,6 +4,8 @@
 
 The mapper of a `prepare` never returned, or reported progress for ever. Its maps kept all cores after the command had timed out. No job ran, a `put` of six bytes hung, and the sites said `ready`.
 
+The review of commit 4742309 reported it.
+
 ## The cause
 
 Nothing could end a preparation: the coordinator did not tell the engine that the caller had gone, and `cancel` cannot name one. Spark shares cores fairly only as tasks end.

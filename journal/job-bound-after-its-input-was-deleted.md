@@ -4,6 +4,8 @@
 
 A cut-off site took a job. The others then removed its dataset and deleted the files. When the link was back, the job was bound, and stalled for ever with four healthy sites.
 
+The review of commit 4742309 reported it.
+
 ## The cause
 
 Sites refuse a job on a removed dataset only when a client offers it. The register cannot refuse it later: a value that some sites have supported must stay valid.

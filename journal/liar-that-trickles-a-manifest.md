@@ -4,6 +4,8 @@
 
 With a dataset of 4,000 files, site a sent garbage at 288 KiB/s in place of the manifest. `submit` used up its time, exited 4 and blamed the correct sites. So did every repeat.
 
+The review of commit 4742309 reported it.
+
 ## The cause
 
 A large manifest was asked of one site at a time, in order of name. That rate counts as brisk, and a manifest's length is known only within a wide bound.

@@ -5,6 +5,8 @@
 One site signed for a manifest of a million files that all had one hash code. `adopt` then ran for hours, past its `--timeout`, only to word a warning; `put`, `hash` and `prepare` share that code.
 195,000 job names with one hash code did the same to `status`.
 
+The review of commit 4742309 reported it.
+
 ## The cause
 
 The client put what a site sent into hash tables that degrade to lists: a `HashSet` of messages, and `Set.copyOf`. It also parsed a site's manifest whole, so four bytes could take hundreds in the heap.

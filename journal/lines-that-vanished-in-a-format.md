@@ -4,6 +4,8 @@
 
 Eight bytes before a bank's text made it one skippable frame of zstd. Its lines were neither used nor rejected, and the result was certified.
 
+The review of commit 4742309 reported it.
+
 ## The cause
 
 Decoders pass over some fields without a word: zstd's skippable frames, and gzip's name, comment and extra field.

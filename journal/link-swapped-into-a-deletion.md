@@ -5,6 +5,8 @@
 By reading, and then in a test: a folder of a `file://` store was replaced by a link just after its path was checked, and the site deleted, made or
 replaced a file outside. Banks deliver into the store, and no guide confined them to a folder, so they could also delete `outputs/` at every site.
 
+The review of commit 4742309 found it admitted in the documents.
+
 ## The cause
 
 Reads went down from the store's top through open folders. Writes, renames and deletions were checked, and then made by path.

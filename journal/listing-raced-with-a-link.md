@@ -4,6 +4,8 @@
 
 It was found by reading. A test then swapped a bank's folder and a link at chosen steps of a listing, which returned the name of one file outside the store and the size of another.
 
+The developers found it while they checked earlier fixes.
+
 ## The cause
 
 The listing walked by path. It opened a folder, checked afterwards where its path led, and asked for each file's size by path again.

@@ -4,6 +4,8 @@
 
 With healthy sites whose lists took longer than the client's patience, `dataset list` exited 4 and said that no site answers. So would `jobs`, which reads every outcome there has been.
 
+The developers found it while they checked earlier fixes.
+
 ## The cause
 
 A listing had 15 s in all, and it grows every night.

@@ -4,6 +4,8 @@
 
 Both DataNodes of a site got new disks, and its NameNode stayed. Repeating `put` exited 0 with a warning, and the site never became a holder again. The check from outside found it.
 
+The developers found it while they checked earlier fixes.
+
 ## The cause
 
 The NameNode still listed the manifest. Reading it failed with another exception than a damaged manifest gives, so the site said "try again" and not "send it again". Purges failed for the same reason.

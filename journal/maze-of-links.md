@@ -4,6 +4,8 @@
 
 One bank delivered 120 links among 13 folders. `dataset hash` of that night never ended, and `adopt` and `put` of other large datasets hung behind it at all sites.
 
+The review of commit 4742309 reported it.
+
 ## The cause
 
 The listing followed links and counted only files, so it walked 10^12 paths, while it held the coordinator's one lock for large listings.

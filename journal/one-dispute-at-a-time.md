@@ -4,6 +4,8 @@
 
 In the simulation, a liar voted wrongly on one reduce after another, each just before its partner had run the last one again. A job that takes 107 s took 885 s, and no standby started.
 
+The review of commit 4742309 reported it.
+
 ## The cause
 
 A site runs its own stripes before it takes over another's, and a stripe is overdue only after some site has said that its run is over. With one task always running again,

@@ -4,6 +4,8 @@
 
 A test renamed a pipe over a bank's file between the site's last check and its open. The thread never came back. The same worked with a folder.
 
+The developers found it while they checked earlier fixes.
+
 ## The cause
 
 Opening a pipe waits for its writer. Java has neither `O_NONBLOCK` nor `O_DIRECTORY`, and cannot interrupt an open, so a check before the open always leaves a gap.

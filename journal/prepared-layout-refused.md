@@ -4,6 +4,8 @@
 
 A night grew far beyond what its first `prepare` had seen. Every `submit` was then refused for too many tasks, though the same job was accepted with `--no-reuse`.
 
+The review of commit 4742309 reported it.
+
 ## The cause
 
 The client judged a kept layout by the protocol's limit on tasks. A site's own limit is lower, and depends on its heap, which the client does not know.

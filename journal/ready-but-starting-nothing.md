@@ -4,6 +4,8 @@
 
 With Spark's master down, a driver was paused for 12 s. In two runs of three it never started a task again, while its site said `ready`.
 
+The review of commit 4742309 reported it.
+
 ## The cause
 
 Spark set the silent executors aside, and could not have the master remove them. They went on beating and passing their probes, which do not pass through the scheduler.

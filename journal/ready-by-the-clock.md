@@ -5,6 +5,8 @@
 A wiped site said that it was ready while a part had one copy or none: when the part was lost, after three hours without progress, and after two
 minutes without a peer's answer. An operator takes that as leave to take down the next site.
 
+The review of commit 4742309 found it admitted in the documents.
+
 ## The cause
 
 Each wait had a time limit, so that no liar could keep a site unready. The limit was then taken for an answer.

@@ -4,6 +4,8 @@
 
 A nondeterministic job has one task retried until it is cancelled. Each retry left its output on a scratch disk, until that was full.
 
+The review of commit 4742309 found it admitted in the documents.
+
 ## The cause
 
 A task that runs again writes a new shuffle, and a job's shuffles were deleted only when it was closed.

@@ -4,6 +4,8 @@
 
 Found after the fix for [slow answers](slow-answer-taken-for-no.md), and shown in a test: `status` called an ended job running if its outcome took over 4 s to arrive.
 
+The developers found it while they checked earlier fixes.
+
 ## The cause
 
 An outcome may be far larger than a site's view of the job. The client gave both the same time, and took a missing outcome for none.

@@ -4,6 +4,8 @@
 
 Fifty calls without the secret, at each of a site's four ports, each left a stack trace in a log. A request that claimed to have 1 GiB was buffered as it came.
 
+The review of commit 4742309 found it admitted in the documents.
+
 ## The cause
 
 Spark looks for its secret only in a whole request. Release 0.1.0 had a filter for that. It read Spark's private fields, and so [went with our own scheduler](spark-stages.md).

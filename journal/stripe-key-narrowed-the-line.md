@@ -4,6 +4,8 @@
 
 A job whose stripe key moved its view of the line had a certified result that lacked lines, in six stripes but not in one.
 
+The review of commit 4742309 reported it.
+
 ## The cause
 
 The view that the job's code had moved was handed on to the mapper.

@@ -4,6 +4,8 @@
 
 A `ValidatingMapper` that overrode `map` had 600 of 600 totals wrong in six stripes, with a valid receipt.
 
+The review of commit 4742309 reported it.
+
 ## The cause
 
 With stripes the kernel called `mapValid` and `mapInvalid` itself, and never `map`.

@@ -5,6 +5,8 @@
 A job had one certified result in one stripe and another in six. Its mapper remembered a header line, and saw it in one stripe only, so 502 of 600 totals were wrong.
 [A stripe key that narrowed the line](stripe-key-narrowed-the-line.md) and [an overridden `map`](stripes-bypassed-map.md) had the same cause.
 
+The review of commit 4742309 reported it.
+
 ## The cause
 
 There were two ways to map. With stripes, each stripe had a mapper of its own, which saw only that stripe's lines. That is the same only for code that carries nothing from line to line,

@@ -4,6 +4,8 @@
 
 `status` exited 0 and named a superseded job as `current`, without a warning, when the links stood still for 4 s, or when only a site that had missed the correction answered.
 
+The review of commit 4742309 reported it.
+
 ## The cause
 
 The client asked the sites which jobs to look at, and went on with whatever had come in 4 s, even nothing. Its lookups of those jobs' outcomes did the same.

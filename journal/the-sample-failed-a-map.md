@@ -4,6 +4,8 @@
 
 A `SplitMapper` that read blocks of 4 KiB, each starting with its length, was right for every split of its job. With little memory for the task, its map ran out of memory.
 
+The review of commit 4742309 reported it.
+
 ## The cause
 
 To find the bounds of slices, the kernel called the mapper at offsets that no split has. It read a length from the middle of a block.

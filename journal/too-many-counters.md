@@ -4,6 +4,8 @@
 
 A job kept a counter for each account, within the limits for one task. It exhausted the heap of each coordinator that ran it, then those of the standbys, and again after each restart.
 
+The review of commit 4742309 reported it.
+
 ## The cause
 
 The totals had no bound across tasks. Besides, every attempt kept its counters in the coordinator until its task was agreed.

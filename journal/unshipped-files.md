@@ -4,6 +4,8 @@
 
 A task looked for a table of rates by a computed name, an absolute path or reflection, found none, and went on. Every site did the same, and 100 was certified for 700.
 
+The review of commit 4742309 reported it.
+
 ## The cause
 
 The client looked only for literal names, and only warned of absolute ones. The rewriting of a Hadoop job's classes saw only direct calls.

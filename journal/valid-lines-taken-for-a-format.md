@@ -4,6 +4,8 @@
 
 A valid line with `ustar` at byte 257 was taken for tar, and failed the night. So did valid lines in a file named `.br`, `.pdf` or `.gz`, or after one line in UTF-16.
 
+The review of commit 4742309 reported it.
+
 ## The cause
 
 Tar was known by eight bytes that lie where a line's free text can be, and other formats by a file's name alone.

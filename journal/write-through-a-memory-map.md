@@ -4,6 +4,8 @@
 
 With the store on tmpfs, an amount was corrected through a memory map after `prepare`. `adopt` bound the former bytes, which no site had any more, and the job certified their result.
 
+The review of commit 4742309 reported it.
+
 ## The cause
 
 The time of change was trusted on every local file system. A write through a map moves it only when the page faults. On tmpfs a page faults once. On ext4 it faults again after
