@@ -29,6 +29,5 @@ A full store, or a job that only prints a full disk's error, starts turns too. T
 
 ## What is left
 
-A tester found in the simulation that striped jobs can still stall. A site that waits for its turn steps aside, its peers take over its stripes, and no site ever gives a stripe back.
-In its turn the job then needs room for more stripes than it would alone. `ScratchScenarioTest` expects that to fail.
-The tester also suspects that a lone correction can stall because the few maps that it reuses keep their whole shuffle on the disk. That was not shown: the control stalled too.
+Striped jobs needed [one more rule](takeovers-outgrew-a-turn.md). A tester suspects that a lone correction can stall because the few maps that it reuses keep their whole shuffle on the disk.
+That was not shown: the control, without reuse, stalled too.

@@ -66,6 +66,7 @@ final class Job {
     private final Standstill standstill;
     private boolean hasBlobs;
     private boolean hasOutcome;
+    private boolean hasWaitedForScratch;
 
     /** When a task last got its first output, or the engine was given the job. */
     private long outputAtMillis;
@@ -205,6 +206,7 @@ final class Job {
             note("Site " + site.context().self()
                     + " drops the job's intermediate data, since its scratch disks are full.");
         }
+        hasWaitedForScratch = true;
         engine.suspend(reason);
     }
 
@@ -278,7 +280,7 @@ final class Job {
         standstill.advance();
         stripes.forEach(Stripe::followTakeover);
         boolean mayAsk = engineAttached && stripes.stream().anyMatch(Stripe::wantsAnything) && hasWhatTasksRead();
-        stripes.forEach(stripe -> stripe.act(mayAsk));
+        act(mayAsk);
         outputAtMillis = engine.isOpened() ? outputAtMillis : clock.millis();
         workedAtMillis = inAnyRun(Recovery::isAtWork) ? clock.millis() : workedAtMillis;
         engine.flush();
@@ -303,6 +305,23 @@ final class Job {
                         tallies.sum(Tally::intermediateBytes),
                         (int) tallies.sum(Tally::mapsAgreed),
                         announcer.sentBytes());
+    }
+
+    /**
+     * While jobs take turns, sites take over each other's stripes, and the disks may not hold them all. So a job that has had
+     * to wait runs this site's own stripes first. They fit if the job fits alone, and once certified are not run again.
+     */
+    private void act(boolean mayAsk) {
+        Predicate<Stripe> goesFirst =
+                stripe -> !hasWaitedForScratch || stripe.standby().isActive();
+        stripes.stream().filter(goesFirst).forEach(stripe -> stripe.act(mayAsk));
+        boolean mayAskForMore = mayAsk
+                && hasWaitedForScratch
+                && stripes.stream()
+                        .filter(goesFirst)
+                        .noneMatch(stripe ->
+                                stripe.wantsAnything() && stripe.recovery().isAtWork());
+        stripes.stream().filter(goesFirst.negate()).forEach(stripe -> stripe.act(mayAskForMore));
     }
 
     private Optional<Proposal.Builder> outcome() {

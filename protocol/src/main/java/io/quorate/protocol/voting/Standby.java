@@ -169,6 +169,10 @@ final class Standby {
         return state == State.ACTIVE && !lineup.claimOf(self).getHasRun();
     }
 
+    boolean isActive() {
+        return state == State.ACTIVE;
+    }
+
     boolean hasTakenOver() {
         return state == State.TAKEN_OVER;
     }

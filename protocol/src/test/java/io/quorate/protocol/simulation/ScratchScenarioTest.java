@@ -9,7 +9,6 @@ import java.util.List;
 import java.util.OptionalInt;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Every site's scratch disks hold one job's intermediate data and a fifth more. No site is faulty. */
 class ScratchScenarioTest {
@@ -57,9 +56,6 @@ class ScratchScenarioTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "a site keeps the stripes that it took over while its peers waited for their turns",
-            withExceptions = AssertionError.class)
     void stripedJobsCommitTogetherOnDisksThatHoldOnlyASitesOwnStripes() {
         scenario.world.nodes().forEach(node -> node.engine().scratchOutputs = OptionalInt.of(60));
         scenario.run(scenario.stripedJob("alone", 6, List.of(2, 1)));
