@@ -20,6 +20,7 @@ command's text would serve both, but a misread quote would then change a result 
 
 A tester then got three more forms certified, on running processes. Bash runs no trap on EXIT for a loop, `if` or list in the background, and a subshell of only groups never sets that trap. Both are refused.
 And in `grep x | while ...` Bash names the `grep` as the failed command, so a command with such a pipeline has no exception for `grep`.
+The tester also saw a correct `n=$(a | LC_ALL=C grep -c x)` fail. The exception now allows for plain assignments.
 
 ## What stays open
 

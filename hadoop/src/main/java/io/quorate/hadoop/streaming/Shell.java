@@ -3,6 +3,7 @@ package io.quorate.hadoop.streaming;
 import java.nio.file.Path;
 import java.util.Map;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 
 /** The text with which Bash runs a command. */
 final class Shell {
@@ -52,7 +53,7 @@ final class Shell {
               fi
             }
             quorate_shell_pid=$BASHPID
-            trap 'case ${#PIPESTATUS[@]}:$?:$((BASH_SUBSHELL > 0)):${BASH_COMMAND%%%% *} in 1:*%s) ;; *) quorate_shell_check "${PIPESTATUS[@]}" 0 "$_";; esac' ERR
+            trap 'case $((${#PIPESTATUS[@]} > 1)):$?:$((BASH_SUBSHELL > 0)):$BASH_COMMAND in 0:*%s) ;; *) quorate_shell_check "${PIPESTATUS[@]}" 0 "$_";; esac' ERR
             set -o functrace -o errtrace
             trap 'case ${#PIPESTATUS[@]} in 1) ;; *) quorate_shell_check "${PIPESTATUS[@]}" "$_";; esac' RETURN
             trap 'case ${#PIPESTATUS[@]}:$BASHPID in "1:$quorate_shell_pid") ;; *) quorate_shell_check "${PIPESTATUS[@]}" "$_";; esac' DEBUG
@@ -61,7 +62,8 @@ final class Shell {
             exit
             """;
 
-    private static final String GREP_FOUND_NOTHING = "|*:1:1:grep|*:1:1:[ef]grep";
+    /** With the plain assignments before it, as in {@code LC_ALL=C grep}. */
+    private static final Pattern GREP = Pattern.compile("\\b(?:\\w++=[\\w.-]*+ ++)*+[ef]?grep\\b");
 
     /** Group 1 is the action, and group 2 the signals. */
     private static final Pattern TRAP =
@@ -112,7 +114,7 @@ final class Shell {
         StringBuilder text = new StringBuilder();
         variables.forEach((name, value) ->
                 text.append("export ").append(quoted(name + "=" + value)).append('\n'));
-        String excused = UnseenPipelines.hasGroupAfterGrep(command) ? "" : GREP_FOUND_NOTHING;
+        String excused = UnseenPipelines.hasGroupAfterGrep(command) ? "" : grepsThatFoundNothing(command);
         String checked = CHECK_STAGES.formatted(quoted(failedStages.toString()), excused, command);
         return text
                 + WRAPPER.formatted(
@@ -120,6 +122,15 @@ final class Shell {
                         quoted(checked),
                         quoted(failedStages.toString()),
                         allowUnreadInput ? DISCARD_INPUT : REFUSE_INPUT);
+    }
+
+    /** More patterns for the trap on ERR. Bash shows it a command with one space between words. */
+    private static String grepsThatFoundNothing(String command) {
+        return GREP.matcher(command)
+                .results()
+                .map(grep -> "|\"1:1:1:" + grep.group().replaceAll(" +", " ") + " \"*")
+                .distinct()
+                .collect(Collectors.joining());
     }
 
     private static String quoted(String word) {

@@ -148,6 +148,9 @@ final class UnseenPipelines {
     private void readWord(String word) {
         Matcher definition = ShellTokens.FUNCTION.matcher(word);
         if (!level.atCommandStart) {
+            if (level.lastSimpleStage.contains("=") && GREPS.contains(word)) {
+                level.lastSimpleStage = word;
+            }
             // A function's name may follow assignments or redirections.
             level.current = level.current.and(functions.getOrDefault(word, Statuses.NONE));
         } else if (CLOSING_WORDS.containsKey(word)) {

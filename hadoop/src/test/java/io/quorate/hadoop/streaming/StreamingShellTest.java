@@ -201,9 +201,10 @@ class StreamingShellTest {
         assertThatThrownBy(() -> run.result(command, "NONE")).hasMessageContaining("`:;`");
     }
 
-    @Test
-    void aLoopThatFailsAfterAGrepIsNotTakenForAGrepThatFoundNothing() {
-        String command = "{ grep x | while read -r word; do echo $word; false; done; echo end; } | sort";
+    @ParameterizedTest
+    @ValueSource(strings = {"grep", "LC_ALL=C grep"})
+    void aLoopThatFailsAfterAGrepIsNotTakenForAGrepThatFoundNothing(String grep) {
+        String command = "{ " + grep + " x | while read -r word; do echo $word; false; done; echo end; } | sort";
         assertThatThrownBy(() -> run.result(command, "NONE")).hasMessageContaining("exited with 1");
     }
 
@@ -216,9 +217,6 @@ class StreamingShellTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "the trap knows a grep only by the first word of its command",
-            withExceptions = AssertionError.class)
     void aGrepAfterAnAssignmentMayFindNothing() {
         assertThatCode(() -> run.result("count=$(cat | LC_ALL=C grep -c z); echo $count", "NONE"))
                 .doesNotThrowAnyException();
