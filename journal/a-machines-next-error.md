@@ -24,6 +24,7 @@ The record of openings is deleted, and with it every second run that it caused.
 | Of a peer that has had four results, the old ones are not compared | Two sites that were mended after a long stall used up their tries on old errors, and waited 30 s more |
 | After a mismatch a site waits up to 0.5 s for its other comparisons | A new result can no longer be compared without a round trip. One flip cost two reruns, and a tie-breaker called in the next standby: 698 s for 533 s |
 | At most 1,024 curve operations for a job in one turn of the core | The same thread sends heartbeats |
+| The map from a result to the curve has no branch, and is tested with the vectors of RFC 9380 | At first it called a square root of variable time, which could tell one bit of a hash of the result. No test measures the time |
 | `explain` shows no digest of an attempt that lost | Whoever read it could search for the error |
 
 An earlier attempt doubted every pledge until a machine's earlier results had proved right. It made every flip cost several reruns, and was undone.

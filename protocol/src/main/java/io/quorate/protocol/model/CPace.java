@@ -34,7 +34,7 @@ public final class CPace implements KeyExchange {
 
     /**
      * Elligator 2, as in RFC 9380, section 6.7.1. A plain hash would lie on the curve's twist half of the time, and a share
-     * would give that bit away.
+     * would give that bit away. So would the time, if anything branched on it.
      */
     static ByteString mapToCurve(ByteString hash) {
         int[] one = X25519Field.create();
@@ -60,12 +60,28 @@ public final class CPace implements KeyExchange {
         X25519Field.addOne(square);
         X25519Field.mul(square, u, square);
         X25519Field.negate(other, other);
-        X25519Field.cmov(X25519Field.sqrtRatioVar(square, one, X25519Field.create()) ? 0 : -1, other, 0, u, 0);
+        X25519Field.cmov(~squareMask(square), other, 0, u, 0);
 
         byte[] point = new byte[X25519.POINT_SIZE];
         X25519Field.carry(u);
         X25519Field.normalize(u);
         X25519Field.encode(u, point, 0);
         return ByteString.copyFrom(point);
+    }
+
+    /**
+     * All ones if x is a square, and otherwise zero. This is Euler's criterion: (p - 1) / 2 is 2^254 - 10, so x is a square
+     * if x^(2^254) = x^10.
+     */
+    private static int squareMask(int[] x) {
+        int[] high = X25519Field.create();
+        X25519Field.sqr(x, 254, high);
+        X25519Field.normalize(high);
+        int[] tenth = X25519Field.create();
+        X25519Field.sqr(x, 2, tenth);
+        X25519Field.mul(tenth, x, tenth);
+        X25519Field.sqr(tenth, tenth);
+        X25519Field.normalize(tenth);
+        return X25519Field.areEqual(high, tenth);
     }
 }
