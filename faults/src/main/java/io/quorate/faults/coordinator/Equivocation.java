@@ -5,6 +5,7 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import io.quorate.protocol.core.Effects;
 import io.quorate.protocol.model.Digests;
 import io.quorate.protocol.voting.Confirmation;
+import io.quorate.protocol.voting.Pledge;
 import io.quorate.protocol.wire.FailureStatement;
 import io.quorate.protocol.wire.Precommit;
 import io.quorate.protocol.wire.Prevote;
@@ -49,6 +50,11 @@ record Equivocation(Plot plot) implements Deceit {
                         batch -> batch.toBuilder()
                                 .setSeals(bend(batch.getSeals(), story))
                                 .build())));
+        if (message.hasPledges()) {
+            told.setPledges(Pledge.pack(Pledge.unpack(message.getPledges()).stream()
+                    .map(each -> bend(each, story))
+                    .toList()));
+        }
         if (message.hasConfirmations() && story != 0) {
             told.setConfirmations(Confirmation.pack(Confirmation.unpack(message.getConfirmations()).stream()
                     .map(each -> new Confirmation(each.task(), each.pair(), each.tag() + story))
@@ -124,6 +130,13 @@ record Equivocation(Plot plot) implements Deceit {
         } catch (InvalidProtocolBufferException anotherLiars) {
             return Optional.empty();
         }
+    }
+
+    /** Keeps the first bytes, by which a confirmation names the pledge, so that the peer does compare it. */
+    private static Pledge bend(Pledge pledge, int story) {
+        ByteString share = pledge.share();
+        return new Pledge(
+                pledge.task(), share.substring(0, Integer.BYTES).concat(bend(share.substring(Integer.BYTES), story)));
     }
 
     /** Changes each of the joined digests, the same way every time. */

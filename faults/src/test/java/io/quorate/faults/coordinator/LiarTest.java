@@ -20,6 +20,8 @@ import io.quorate.protocol.model.Notary;
 import io.quorate.protocol.model.Signer;
 import io.quorate.protocol.site.Event;
 import io.quorate.protocol.site.SiteCore;
+import io.quorate.protocol.voting.Confirmation;
+import io.quorate.protocol.voting.Pledge;
 import io.quorate.protocol.wire.JobBinding;
 import io.quorate.protocol.wire.PeerMessage;
 import io.quorate.protocol.wire.Prevote;
@@ -73,6 +75,21 @@ class LiarTest {
                 .hasSize(3)
                 .doesNotHaveDuplicates()
                 .contains(VOTES);
+    }
+
+    @Test
+    void anEquivocatorSendsEachPeerAnotherPledgeThatItsConfirmationsStillName() throws IOException {
+        order(Fault.Trick.EQUIVOCATE, List.of(), List.of());
+        Pledge honest = new Pledge(5, Digests.sha256(ByteString.EMPTY));
+
+        assertThat(broadcast(
+                        Plot.wrap(VotingMessage.newBuilder().setJobId("job").setPledges(Pledge.pack(List.of(honest))))))
+                .flatMap(message -> Pledge.unpack(message.getVoting().getPledges()))
+                .hasSize(3)
+                .doesNotHaveDuplicates()
+                .contains(honest)
+                .allMatch(told -> told.task() == honest.task())
+                .allMatch(told -> Confirmation.pair(told.share(), honest.share()) == 0);
     }
 
     @Test
