@@ -19,7 +19,7 @@ On tasks that the site had run, a peer was heard beyond its budget: four pledges
 | Begin a second large job only on the word of f+1 peers | A correct site may have learned of it first, and the liar makes that f+1 |
 | Never begin a second large job | Sites that chose differently wait for each other for ever |
 | Order by ID or size | A new job would take the memory of one that has run for hours |
-| **Order by the time that the client signs** | Chosen (`JobOrder`). No site has a say in it, and a running job gives way only after a race or to a wrong clock |
+| **Order by the time that the client signs** | Chosen (`JobOrder`). No site has a say in it, and a running job gives way only after a race, to a wrong clock, or [once it has been deferred](job-that-passed-was-suspended.md#what-remains) |
 
 A job that loses its memory is *suspended*: its votes stay in the journal, and it resumes as after a restart. A stalled job must not keep others out for ever, so sites *defer* it together,
 as they would change views. Each asks once it has seen the stall for an allowance, or when f+1 have asked, and defers the job when 2f+1 have. The wait doubles each time.

@@ -4,6 +4,7 @@ import io.quorate.protocol.core.Context;
 import io.quorate.protocol.core.Recovered;
 import io.quorate.protocol.wire.Deferral;
 import io.quorate.protocol.wire.DeferralRecord;
+import java.math.BigInteger;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -15,9 +16,9 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 
 /**
- * Decides which of the bound jobs may be in a site's memory. They get it in the order in which their clients signed them,
- * and a job that does not fit lets later ones pass. No peer has a say in that order, so all correct sites come to hold the
- * same jobs, and no liar can add one.
+ * Decides which of the bound jobs may be in a site's memory. They get it in the order in which their clients signed them.
+ * A job passes one that waits only if it will never be in that one's way, so the end of a job takes no other's memory. No
+ * peer has a say in that order, so all correct sites come to hold the same jobs, and no liar can add one.
  *
  * <p>A job may stay stalled for ever, so it can be <em>deferred</em>: it then comes after all jobs that were deferred less
  * often. Sites do that together, as they change views in Byzantine consensus. A site asks for a deferral when it sees the
@@ -164,17 +165,25 @@ final class JobOrder {
                 .toList();
     }
 
+    /** Each job must fit beside the heaviest set of earlier jobs that fit together, whether or not those have memory now. */
     private void admit() {
         admitted.clear();
         isAnyKeptOut = false;
-        long room = capacity;
-        for (Entry entry : entries.values().stream().sorted(ORDER).toList()) {
-            if (entry.weight <= room) {
-                room -= entry.weight;
+        // Bit n is set if some of the earlier jobs weigh n together, and n is at most the capacity.
+        BigInteger loads = BigInteger.ONE;
+        for (Entry entry : entries.values().stream()
+                .filter(each -> each.weight <= capacity)
+                .sorted(ORDER)
+                .toList()) {
+            BigInteger loadsWithIt = loads.shiftLeft(entry.weight);
+            if (loadsWithIt.bitLength() - 1 <= capacity) {
                 admitted.add(entry.id);
             } else {
-                isAnyKeptOut |= entry.weight <= capacity;
+                isAnyKeptOut = true;
+                loadsWithIt = loadsWithIt.and(
+                        BigInteger.TWO.shiftLeft(Math.toIntExact(capacity)).subtract(BigInteger.ONE));
             }
+            loads = loads.or(loadsWithIt);
         }
     }
 }

@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.OptionalInt;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The sites have memory for one of these jobs, and not for two. */
 class MemoryOrderScenarioTest {
@@ -50,6 +51,48 @@ class MemoryOrderScenarioTest {
 
         assertThat(endOf(night)).isLessThan(endOf(later));
         assertThat(scenario.explanation("a", night)).doesNotContain("suspends");
+    }
+
+    @Test
+    void aJobThatWouldHaveToGiveWayDoesNotPassOneThatWaits() {
+        FakeJob first =
+                bind(scenario.stripedJob("first", 1, List.of(40)).taking(2_000).submittedAt(1));
+        FakeJob huge = bind(scenario.stripedJob("huge", 8, List.of(24)).submittedAt(2));
+        FakeJob third =
+                bind(scenario.stripedJob("third", 1, List.of(40)).taking(20_000).submittedAt(3));
+        assertThat(scenario.hasEnded(first)).isFalse();
+
+        List.of(first, huge, third).forEach(scenario::awaitCommit);
+
+        for (String site : scenario.world.federation().sites()) {
+            assertThat(scenario.explanation(site, third)).doesNotContain("suspends");
+        }
+    }
+
+    @Test
+    void aJobThatFitsBesideEachOfTwoLargeOnesPassesTheOneThatWaits() {
+        FakeJob night = bind(job("night", 1));
+        bind(job("next-night", 2));
+
+        scenario.run(scenario.job("small").submittedAt(3));
+
+        assertThat(scenario.hasEnded(night)).isFalse();
+    }
+
+    @Test
+    @ExpectedToFail(value = "a deferral is never taken back", withExceptions = AssertionError.class)
+    void aDeferredJobThatRunsAgainKeepsItsMemoryWhenALaterOneIsBound() {
+        limitScratchTo(60);
+        FakeJob deferred = bind(
+                scenario.stripedJob("deferred", 6, List.of(24, 2)).taking(5_000).submittedAt(1));
+        scenario.run(job("sound", 2));
+        scenario.world.nodes().forEach(node -> node.engine().scratchOutputs = OptionalInt.empty());
+        scenario.await(() -> runsAt("a", deferred)
+                && scenario.view("a", deferred).getStallReason().isEmpty());
+
+        FakeJob later = bind(job("later", 3));
+
+        assertThat(runsAt("a", later)).as("the later job has taken the memory").isFalse();
     }
 
     @Test
