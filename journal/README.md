@@ -177,6 +177,7 @@ One file for each bug that was fixed: how it showed, who found it, the cause, th
 - [A mapper's input file was no URI](input-file-was-no-uri.md)
 - [A job was bound after its input was deleted](job-bound-after-its-input-was-deleted.md)
 - [A job that was open during an upgrade got a wrong result](job-open-during-an-upgrade.md)
+- [A job that had passed a waiting one was suspended](job-that-passed-was-suspended.md)
 - [Jobs filled the scratch disks together](jobs-filled-the-scratch-disks-together.md)
 - [Sites took a new federation file that voided a receipt](key-change-voided-a-receipt.md)
 - [A large part could not be fetched](large-part-could-not-be-fetched.md)
@@ -242,6 +243,7 @@ One file for each bug that was fixed: how it showed, who found it, the cause, th
 - [Stripes bypassed an overridden `map`](stripes-bypassed-map.md)
 - [Stripes changed a user's result](stripes-changed-a-users-result.md)
 - [A superseded result was called current](superseded-result-called-current.md)
+- [Takeovers made a striped job too large for its turn](takeovers-outgrew-a-turn.md)
 - [The slices' sample failed a correct map](the-sample-failed-a-map.md)
 - [Three loops beside a stalled job](three-loops-beside-a-stall.md)
 - [A job with too many counters killed every coordinator](too-many-counters.md)
