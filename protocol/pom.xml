@@ -33,6 +33,13 @@
         <groupId>io.github.ascopes</groupId>
         <artifactId>protobuf-maven-plugin</artifactId>
       </plugin>
+      <plugin>
+        <artifactId>maven-surefire-plugin</artifactId>
+        <configuration>
+          <!-- Most scenarios use one core, and most other modules wait for this one. One JVM at least. -->
+          <forkCount>0.16C</forkCount>
+        </configuration>
+      </plugin>
     </plugins>
   </build>
 </project>
