@@ -15,7 +15,7 @@ The check counts only a peer's first four votes too.
 
 ## The test
 
-`ProbeOracleScenarioTest`.
+`ProbeOracleScenarioTest`. `NoOracleScenarioTest` runs each history twice, with a liar's late guesses right and wrong, and demands that the correct sites send the same.
 
 ## What it costs
 

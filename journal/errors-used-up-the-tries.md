@@ -35,3 +35,15 @@ Without the exception, sites that are mended together took 140 s to commit inste
 ## What it costs
 
 A site that has had three errors needs a second run before it pledges: one more probe, or two beside a bad machine. Nothing changes without a fault.
+
+## A stall that the fix has added
+
+A tester found it in the simulation. Once a site has had four results, two right ones are never compared if neither is its site's newest. It needs a faulty site, one without the input, and a bad
+machine at each of the other two. 16 of 80 timings then stalled for good (`StalePledgeScenarioTest`).
+
+| Tried | That case | Three sites with one bad machine each, after a stall |
+|---|---|---|
+| Compare older pledges again, or with up to two or three of the tries | commits | stalls for over an hour |
+| Spend at most one try on them | stalls | commits |
+
+The rule stays, since the second case needs no faulty site once the stall is over. Both come from the limit of four tries, which never renews.

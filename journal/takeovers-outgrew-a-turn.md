@@ -20,3 +20,8 @@ A job that has had to wait runs the site's own stripes first. It asks for the ot
 ## What it costs
 
 Such a job scans its input twice at a site that has taken over. On disks with no room to spare, the simulated jobs took up to 31 minutes, against 5 with a tenth more room.
+
+## What remains
+
+A second tester found in the simulation that this is not enough beside a site that flips bits. Three jobs that each commit alone had no outcome after an hour, with the fix or without.
+On larger disks they took 1,974 s with it and 536 s without, in one run.
