@@ -24,4 +24,5 @@ is the test of 0.1.0. `SparkVersionsIT` attacks three versions of Spark and the 
 
 ## What it costs
 
+The engine no longer uses only Spark's public calls: `SparkApiIT` now passes over `SparkPorts`, `HandshakeFilter` and `Strangers`, and over no other class.
 A new version of Spark may rename a field, and then runs unguarded. Nothing is added to a connection after its handshake. [security.md](../docs/security.md#what-a-stranger-gets-from-sparks-ports) lists what the filter does not cover.

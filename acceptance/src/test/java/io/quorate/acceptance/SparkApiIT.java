@@ -59,6 +59,13 @@ class SparkApiIT {
             "util.TaskCompletionListener",
             "util.TaskFailureListener");
 
+    /**
+     * The one exception: no public call keeps strangers from filling Spark's buffers. These classes touch no job's data, and the
+     * engine runs without them where they do not fit. {@link SparkVersionsIT} shows that they work on each Spark.
+     */
+    private static final String PORT_GUARD =
+            "io\\.quorate\\.engine\\.spark\\.(SparkPorts|HandshakeFilter|Strangers)(\\$.*)?";
+
     private static List<JavaClass> engine;
 
     @BeforeAll
@@ -66,7 +73,17 @@ class SparkApiIT {
         ArchConfiguration.get().setResolveMissingDependenciesFromClassPath(false);
         engine = new ClassFileImporter()
                 .importPath(Checkout.ROOT.resolve("engine/target/classes")).stream()
+                        .filter(type -> !type.getName().matches(PORT_GUARD))
                         .toList();
+    }
+
+    @Test
+    void theEngineAsksNothingOfThePortGuardButToStart() {
+        assertThat(engine.stream().flatMap(SparkApiIT::callsBy))
+                .filteredOn(call -> call.getOwner().getName().matches(PORT_GUARD))
+                .extracting(CodeUnitAccessTarget::getName)
+                .isNotEmpty()
+                .isSubsetOf("guardCalls", "guardBlocks");
     }
 
     @Test
