@@ -67,7 +67,19 @@ The 3,812 opens and closes go on a real holder, but only 512 of them here, where
 
 ## What it comes to
 
-The figures are in [docs/scale.md](../docs/scale.md#measured-a-reduce-of-many-blocks-on-one-host). The reduce saves 0.27 core-seconds, and a core ran two and a half of them.
+One reduce of 230 MB, in as many blocks as it got on 8, 50 and 250 machines. One process is the reader and every holder, over the loopback; the job's own code does next to nothing.
+Core-milliseconds of the whole process, in three sittings of old and new in turn, each the median of seven runs.
+
+| Blocks, holders | At b5db5bb | At 81fa8df | Garbage, MB |
+|---|---|---|---|
+| 125, 7 | 630, 650, 690 | 710, 690, 740 | 233, then 233 |
+| 766, 49 | 930, 890, 1,100 | 810, 790, 750 | 239, then 244 |
+| 3,812, 249 | 1,080, 1,080, 1,130 | 810, 790, 840 | 703, then 13 |
+
+Many blocks cost 1.66 times as much as few, and now cost 1.25 times what few did. The first row got 9% worse, though its code is the same. That shows only in a JVM that runs
+both kinds of reduce: alone, in a busier hour, it took 930, 1,060 and 1,040 before, and 900, 1,080 and 1,000 after.
+
+The reduce saves 0.27 core-seconds, and a core ran two and a half of them.
 By arithmetic that takes the job from 24.0 s to 23.3 s, and 62% to 64%. **The bar of 70% needs 21.3 s, so it is still missed.** On the machines the
 executor had only 3 of the reduces' 8 s; the rest was the tunnel, the guest's kernel and the hypervisor, which one host does not show.
 

@@ -80,6 +80,9 @@ public final class Main implements Callable<Integer> {
     @Option(names = "--judge", paramLabel = "DIR", description = "Runs nothing, and judges this record again.")
     private Path judged;
 
+    // Checks a federation on separate machines, where power can really be lost; there is no figure for that gain. Off
+    // since somebody else must then start the sites and bring the faults. Turn it on to check a real deployment. See
+    // journal/outside-check.md.
     @Option(names = "--attach", description = "Runs only the clients, against the home's own federation.")
     private boolean attach;
 

@@ -100,9 +100,9 @@ final class SparkSettings {
     }
 
     private static void setShuffleDefaults(SparkConf conf) {
-        // Pieces have checksums, and the kernel compresses them if the site wants that. So these two are off: they
-        // would do that work again, and no gain from them was measured. On a slow disk set engine.compression instead,
-        // which took a job from 6.3 s to 5.2 s. See journal/layout-and-slow-disks.md.
+        // Pieces have checksums, and the kernel compresses them. So these two are off: they would do that work again,
+        // and no gain from them was measured. Leave them so. For a slow disk there is engine.compression, which each
+        // machine chooses by default; it took a job from 6.3 s to 5.2 s. See journal/layout-and-slow-disks.md.
         conf.set("spark.shuffle.compress", "false");
         conf.set("spark.shuffle.checksum.enabled", "false");
         // The writer for few partitions would write a file for each, and then copy them all.
@@ -131,9 +131,9 @@ final class SparkSettings {
         conf.set("spark.ui.retainedJobs", "100");
         conf.set("spark.ui.retainedStages", "100");
         conf.set("spark.ui.retainedTasks", "1000");
-        // Spark's pages ask for no password, so a visitor must not be able to stop a stage or pause a JVM.
-        // These three help to examine a stuck executor, which was not measured. Turn them on only for that, and
-        // behind spark.ui.filters. See journal/providers-spark.md.
+        // Spark's pages ask for no password, so a visitor must not be able to stop a stage or pause a JVM. These three
+        // help to examine a stuck executor, which was not measured. Turn them on only for that, and behind
+        // spark.ui.filters. No journal entry weighs them; journal/providers-spark.md is about the pages.
         conf.set("spark.ui.killEnabled", "false");
         conf.set("spark.ui.threadDumpsEnabled", "false");
         conf.set("spark.ui.heapHistogramEnabled", "false");

@@ -55,6 +55,10 @@ final class SplitReading {
         this.stored = stored;
         jobsCodecs = configuration.get(CommonConfigurationKeys.IO_COMPRESSION_CODECS_KEY, "");
         CompressionCodec codec = new CompressionCodecFactory(configuration).getCodec(path);
+        // Raw input gives a reader the stored bytes, as a checksum needs. It gains no speed that was measured. It is
+        // off unless the format has a decoder, since a reader that looks for text would find none in a .gz, and say
+        // nothing. Turn it on if your reader decodes or wants the file as it is stored. See
+        // journal/what-a-hadoop-job-expects.md.
         raw = (codec != null && isDecodedByJob(codec)) || configuration.getBoolean(RAW_INPUT, hasDecoder(format, path));
         isReadAsBlocks = codec != null && SUFFIXES_OF_BLOCKS.contains(codec.getDefaultExtension());
         isDecodedInHadoopsPlace =

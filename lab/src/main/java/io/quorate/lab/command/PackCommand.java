@@ -31,8 +31,8 @@ final class PackCommand {
             @Option(names = "--copies", defaultValue = "2", paramLabel = "N", description = "Of each HDFS block (2).")
                     int copies,
             // Lets a test make sites on separate machines lie or err; there is no figure for that gain. Off since
-            // whoever can write an order can then spoil a site's results. Turn it on only for fault tests. See
-            // journal/scale.md.
+            // whoever can write an order can then spoil a site's results. Turn it on only for fault tests. No journal
+            // entry weighs it; journal/outside-check.md has a run on such machines.
             @Option(names = "--inject-faults", description = "Processes obey orders to misbehave.")
                     boolean injectsFaults,
             @Option(names = "--set", paramLabel = "[SITE:]KEY=VALUE", description = "A key of site.toml.")
