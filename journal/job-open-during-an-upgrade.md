@@ -17,7 +17,7 @@ a return to the former release in between. A coordinator also no longer adopts a
 
 ## The test
 
-`UpgradeTest`. The tester's case was run again by hand, since it needs two builds.
+`UpgradeTest`, also on a real coordinator and journal. The tester's case was run again by hand, since it needs two builds.
 
 ## What it costs
 

@@ -60,11 +60,13 @@ class SparkApiIT {
             "util.TaskFailureListener");
 
     /**
-     * The one exception: no public call keeps strangers from filling Spark's buffers. These classes touch no job's data, and the
-     * engine runs without them where they do not fit. {@link SparkVersionsIT} shows that they work on each Spark.
+     * The one exception: no public call keeps strangers from filling Spark's buffers. This class touches no job's data, and the
+     * engine runs without it where it does not fit. {@link SparkVersionsIT} shows that it works on each Spark.
      */
-    private static final String PORT_GUARD =
-            "io\\.quorate\\.engine\\.spark\\.(SparkPorts|HandshakeFilter|Strangers)(\\$.*)?";
+    private static final String PORT_GUARD = "io\\.quorate\\.engine\\.spark\\.SparkPorts(\\$.*)?";
+
+    /** The guard puts these into Spark's channels, so they may use Spark's Netty. Every other rule holds for them. */
+    private static final String FILTERS = "io\\.quorate\\.engine\\.spark\\.(HandshakeFilter|Strangers)(\\$.*)?";
 
     private static List<JavaClass> engine;
 
@@ -110,7 +112,8 @@ class SparkApiIT {
         try (URLClassLoader loader =
                 new URLClassLoader(own.toArray(URL[]::new), ClassLoader.getPlatformClassLoader())) {
             assertThat(Stream.concat(engine.stream(), beneath)
-                            .flatMap(SparkApiIT::typesUsedBy)
+                            .flatMap(user -> typesUsedBy(user)
+                                    .filter(type -> !(user.getName().matches(FILTERS) && type.startsWith("io.netty."))))
                             .distinct())
                     .filteredOn(
                             type -> !type.matches(

@@ -1,17 +1,28 @@
 package io.quorate.coordinator;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.net.HostAndPort;
 import com.google.protobuf.ByteString;
+import io.quorate.coordinator.core.Journal;
 import io.quorate.protocol.core.Effects;
 import io.quorate.protocol.core.JournalKeys;
 import io.quorate.protocol.core.Recovered;
+import io.quorate.transport.ConfigurationException;
+import io.quorate.transport.FederationFile;
+import io.quorate.transport.Identity;
+import io.quorate.transport.SiteEntry;
+import io.quorate.transport.Versions;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 class UpgradeTest {
     private static final Upgrade CURRENT = new Upgrade(7);
@@ -41,8 +52,42 @@ class UpgradeTest {
         assertThat(objection().orElseThrow()).contains("job second");
     }
 
+    @Test
+    void aCoordinatorNotesTheVersionOfItsJobsAndRefusesAJournalWithAnOlderOne(@TempDir Path folder) throws Exception {
+        SiteEntry entry = new SiteEntry(
+                Identity.create(folder.resolve("keys"), "a").member(), HostAndPort.fromParts("127.0.0.1", 7400));
+        FederationFile.create(0, List.of(entry), List.of()).write(folder.resolve(FederationFile.NAME));
+        SiteConfiguration site = SiteConfiguration.read(Files.writeString(folder.resolve("site.toml"), """
+                name = "a"
+                federation = "federation.toml"
+                identity = "keys"
+                state = "state"
+                listen = "127.0.0.1:7400"
+                [store]
+                uri = "%s"
+                [engine]
+                classpath = ["engine.jar"]
+                """.formatted(
+                        folder.resolve("store").toUri())));
+
+        try (Journal disk = Journal.open(folder.resolve("journal"), site.journalOwner())) {
+            new Coordinator(site, disk).save(List.of(decision("job/own")));
+            assertThat(new Upgrade(Versions.PROTOCOL).objectionTo(disk.reader()))
+                    .isEmpty();
+
+            disk.commit(List.of(decision("job/older")));
+            assertThatThrownBy(() -> new Coordinator(site, disk))
+                    .isInstanceOf(ConfigurationException.class)
+                    .hasMessageContaining("job older began under another version");
+        }
+    }
+
+    private static Effects.Put decision(String name) {
+        return new Effects.Put(JournalKeys.DECISIONS + name, ByteString.EMPTY);
+    }
+
     private void decide(String name, UnaryOperator<List<Effects.JournalChange>> release) {
-        release.apply(List.of(new Effects.Put(JournalKeys.DECISIONS + name, ByteString.EMPTY))).stream()
+        release.apply(List.of(decision(name))).stream()
                 .map(Effects.Put.class::cast)
                 .forEach(put -> journal.put(put.key(), put.value()));
     }

@@ -6,8 +6,6 @@ import com.google.common.io.Resources;
 import com.google.protobuf.ByteString;
 import io.quorate.protocol.wire.Attempt;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.net.URI;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -40,9 +38,7 @@ class ClusterFaultsTest {
     static void start(@TempDir Path folder) throws Exception {
         cluster = new StandaloneCluster(folder.resolve("spark"));
         cluster.start(1, "a1", "a2");
-        try (ServerSocket free = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-            pages = URI.create("http://127.0.0.1:" + free.getLocalPort());
-        }
+        pages = URI.create("http://127.0.0.1:" + StandaloneCluster.freePort());
         rig = new Rig(
                 folder,
                 List.of("-Xmx512m"),

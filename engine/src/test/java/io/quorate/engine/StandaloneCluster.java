@@ -110,7 +110,7 @@ final class StandaloneCluster implements Closeable {
     }
 
     /** Below the ports that the kernel hands out, so that no other process takes it meanwhile. */
-    private static int freePort() {
+    static int freePort() {
         while (true) {
             try (ServerSocket socket =
                     new ServerSocket(ThreadLocalRandom.current().nextInt(10_000, 12_000))) {
