@@ -533,6 +533,15 @@ class HadoopIT {
         assertUnservedFilesFail("try --hadoop", "tried-loaders", List.copyOf(SideFiles.LOADED.keySet()));
     }
 
+    @Test
+    @Execution(CONCURRENT)
+    @ExpectedToFail(
+            value = "only the job's own calls are checked, not the files that the JDK opens by itself",
+            withExceptions = AssertionError.class)
+    void aFileThatOnlyADocumentNamesIsCheckedToo() {
+        assertUnservedFilesFail("try --hadoop", "tried-entity", List.of("entity"));
+    }
+
     private static void assertUnservedFilesFail(String command, String folder, List<String> names) {
         List<String> lines =
                 sideFiles(command, folder, names).expect(1).out().lines().toList();

@@ -9,6 +9,7 @@ import java.io.InputStream;
 import java.io.OutputStream;
 import java.io.PrintWriter;
 import java.io.RandomAccessFile;
+import java.io.StringReader;
 import java.lang.invoke.MethodHandleProxies;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.MethodType;
@@ -16,6 +17,7 @@ import java.net.URI;
 import java.net.URL;
 import java.net.URLClassLoader;
 import java.nio.ByteBuffer;
+import java.nio.file.FileSystems;
 import java.nio.file.Files;
 import java.nio.file.Paths;
 import java.util.Arrays;
@@ -33,6 +35,7 @@ import java.util.jar.JarOutputStream;
 import java.util.jar.Manifest;
 import java.util.stream.Stream;
 import javax.xml.parsers.DocumentBuilderFactory;
+import javax.xml.parsers.SAXParserFactory;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.FileContext;
 import org.apache.hadoop.fs.FileSystem;
@@ -53,6 +56,7 @@ import org.apache.hadoop.mapreduce.lib.input.FileSplit;
 import org.apache.hadoop.mapreduce.lib.output.FileOutputFormat;
 import org.apache.hadoop.mapreduce.lib.output.MultipleOutputs;
 import org.apache.hadoop.util.GenericOptionsParser;
+import org.xml.sax.InputSource;
 
 /**
  * {@code SideFiles FOLDER CASE...}: runs a job for each way of reaching a file, and prints a line with its output or
@@ -80,6 +84,14 @@ public final class SideFiles extends Mapper<LongWritable, Text, Text, Text> {
 
     /** The cases in which code that the task has loaded itself looks for the file. */
     public static final Map<String, Case> LOADED = new LinkedHashMap<>();
+
+    /** The XML parser opens this file, which no call of the task's names. */
+    private static final Case ENTITY = new Case("/rates", task -> {
+        String document = "<!DOCTYPE a [<!ENTITY rates SYSTEM 'file:" + task.rates() + "'>]><a>&rates;</a>";
+        return DocumentBuilderFactory.newInstance()
+                .newDocumentBuilder()
+                .parse(new InputSource(new StringReader(document)));
+    });
 
     static {
         throughHadoop();
@@ -176,6 +188,19 @@ public final class SideFiles extends Mapper<LongWritable, Text, Text, Text> {
                 "url",
                 "/rates",
                 task -> read(URI.create("file:" + task.rates()).toURL().openStream()));
+        unserved(
+                "zip-by-uri",
+                "/rates",
+                task -> FileSystems.newFileSystem(URI.create("jar:file:" + task.rates()), Map.of()));
+        unserved("xml-reader", "./rates", task -> {
+            SAXParserFactory.newInstance().newSAXParser().getXMLReader().parse("rates");
+            return "parsed";
+        });
+        unserved("system-id", "/rates", task -> {
+            InputSource source = new InputSource();
+            source.setSystemId("file:" + task.rates());
+            return DocumentBuilderFactory.newInstance().newDocumentBuilder().parse(source);
+        });
         unserved("shared-tmp", "rates", task -> new File(System.getProperty("java.io.tmpdir"), "rates").exists());
         unserved("write-cached", "cannot write to ./link", task -> Files.writeString(Paths.get("link"), "x"));
         unserved(
@@ -291,6 +316,13 @@ public final class SideFiles extends Mapper<LongWritable, Text, Text, Text> {
     }
 
     private static void served() {
+        SERVED.put("own-zip", task -> {
+            URI zip = URI.create(
+                    "jar:" + Files.createTempDirectory("zip").resolve("a b.zip").toUri());
+            try (var files = FileSystems.newFileSystem(zip, Map.of("create", "true"))) {
+                return Files.readString(Files.writeString(files.getPath("rate"), "7"));
+            }
+        });
         SERVED.put("child-first", task -> lookWith(new ChildFirst(plugIn()), "link"));
         SERVED.put("version", task -> {
             try (URLClassLoader loader = new URLClassLoader(new URL[] {plugIn()}, null)) {
@@ -375,7 +407,7 @@ public final class SideFiles extends Mapper<LongWritable, Text, Text, Text> {
     }
 
     public static Case caseOf(String name) {
-        return LOADED.getOrDefault(name, UNSERVED.get(name));
+        return name.equals("entity") ? ENTITY : LOADED.getOrDefault(name, UNSERVED.get(name));
     }
 
     private static void unserved(String name, String shown, Access access) {

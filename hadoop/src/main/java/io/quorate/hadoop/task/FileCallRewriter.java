@@ -60,13 +60,18 @@ final class FileCallRewriter extends ClassVisitor {
     private static final Pattern MAKES_ABSOLUTE = Pattern.compile(
             "java/io/File\\.(get(Absolute|Canonical).*|toUR[IL])|java/nio/file/Path\\.(toAbsolutePath|toUri)");
 
-    /** If the first argument of one of these is a string, it is the name of a file. */
+    /** If the first argument of one of these is a string or a URI, it is the name of a file. */
     private static final Pattern TAKES_A_NAME = Pattern.compile(String.join(
             "|",
             "java/io/(File(Reader|Writer|InputStream|OutputStream)|RandomAccessFile|Print(Stream|Writer))\\.<init>",
             "java/util/(Formatter|zip/ZipFile|jar/JarFile|logging/FileHandler)\\.<init>",
             "javax/xml/parsers/.*\\.parse|javax/xml/transform/stream/.*\\.<init>|org/xml/sax/InputSource\\.<init>",
+            "org/xml/sax/(XMLReader|XMLFilter|Parser|helpers/.*)\\.parse|org/w3c/dom/ls/.*\\.(parseURI|writeToURI)",
+            "(org/xml/sax/InputSource|javax/xml/transform/stream/.*|org/w3c/dom/ls/.*)\\.setSystemId",
+            "java/nio/file/(FileSystems|spi/FileSystemProvider)\\.newFileSystem",
             "java/lang/(System|Runtime)\\.load"));
+
+    private static final Set<String> NAME_TYPES = Set.of("Ljava/lang/String;", "Ljava/net/URI;");
 
     private static final Pattern STARTS_A_PROCESS = Pattern.compile(
             "java/lang/(ProcessBuilder\\.start.*|Runtime\\.exec)|org/apache/hadoop/util/Shell.*\\.exec(ute|Command)");
@@ -303,7 +308,7 @@ final class FileCallRewriter extends ClassVisitor {
                 String type = operands.get(index).getDescriptor();
                 if (FILE_TYPES.contains(type)
                         ? is(MAKES_ABSOLUTE) || (is(NOT_REWRITTEN) && !is(ONLY_NAMES))
-                        : index == firstArgument && type.equals("Ljava/lang/String;") && is(TAKES_A_NAME)) {
+                        : index == firstArgument && NAME_TYPES.contains(type) && is(TAKES_A_NAME)) {
                     found.add(index);
                 }
             }

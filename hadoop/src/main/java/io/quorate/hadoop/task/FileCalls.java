@@ -3,6 +3,7 @@ package io.quorate.hadoop.task;
 import java.io.File;
 import java.io.IOException;
 import java.net.MalformedURLException;
+import java.net.URI;
 import java.net.URL;
 import java.net.URLClassLoader;
 import java.net.URLDecoder;
@@ -22,10 +23,21 @@ public final class FileCalls {
 
     public static String use(String name, String operation) throws MalformedURLException {
         // The XML parsers take a URL as well as a path.
-        if (name != null && name.matches("\\w+:.*") && operation.matches("parse|InputSource|Stream(Source|Result)")) {
+        if (name != null
+                && name.matches("\\w+:.*")
+                && operation.matches("parse|.*URI|setSystemId|InputSource|Stream(Source|Result)")) {
             return use(new URL(name), operation).toString();
         }
         return name == null ? null : files().check(Path.of(name), operation).toString();
+    }
+
+    /** The URI of a file system. Only a zip file's names a file. */
+    public static URI use(URI uri, String operation) throws MalformedURLException {
+        if (uri == null || !"jar".equalsIgnoreCase(uri.getScheme())) {
+            return uri;
+        }
+        String[] parts = uri.getRawSchemeSpecificPart().split("!/", 2);
+        return URI.create("jar:" + use(new URL(parts[0]), operation) + (parts.length > 1 ? "!/" + parts[1] : ""));
     }
 
     public static File use(File file, String operation) {

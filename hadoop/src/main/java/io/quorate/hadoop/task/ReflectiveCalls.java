@@ -10,6 +10,7 @@ import java.lang.reflect.Executable;
 import java.lang.reflect.Method;
 import java.lang.reflect.Modifier;
 import java.net.MalformedURLException;
+import java.net.URI;
 import java.net.URL;
 import java.nio.file.Path;
 import java.util.Arrays;
@@ -144,6 +145,8 @@ public final class ReflectiveCalls {
             return resolves ? FileCalls.resolve(path, operation) : FileCalls.use(path, operation);
         } else if (operand instanceof URL url) {
             return FileCalls.use(url, operation);
+        } else if (operand instanceof URI uri) {
+            return FileCalls.use(uri, operation);
         } else if (operand instanceof URL[] classPath) {
             return FileCalls.use(classPath, operation);
         }
