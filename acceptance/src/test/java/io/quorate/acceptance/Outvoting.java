@@ -1,14 +1,17 @@
 package io.quorate.acceptance;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.quorate.acceptance.harness.Finished;
 import io.quorate.acceptance.harness.Lab;
 import java.io.IOException;
+import java.io.OutputStreamWriter;
 import java.io.Writer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Random;
+import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -86,12 +89,33 @@ abstract class Outvoting {
         }
         lab().run("lab deliver %s spilling", folder).expect(0);
         lab().run("dataset adopt spilling spilling").expect(0);
-        String sort = "--input spilling --job sort --split-size 512M --partitions 1 --prefer a,b";
-        String faultFree = lab().commit("unspoiled", sort).resultDigest();
-        lab().run("lab corrupt a --at spill").expect(0);
+        expectMendedSpill("spilling", "--split-size 512M", "");
+    }
 
-        Finished.Status status = lab().commit("spoiled-spill", sort);
-        assertThat(lab().describe().toString()).contains("corrupt-spill");
+    /** Compressed files cannot be sampled, so sorted ones leave a reduce with one slice that exceeds its memory. */
+    @Test
+    void soIsOneInAReducesSpill() throws IOException {
+        Path folder = Files.createDirectories(lab().file("merging"));
+        for (int file = 0; file < 20; file++) {
+            try (Writer lines = new OutputStreamWriter(
+                    new GZIPOutputStream(Files.newOutputStream(folder.resolve(file + ".gz"))), UTF_8)) {
+                for (int line = 0; line < 100_000; line++) {
+                    lines.write(("k" + (10_000_000 + file * 100_000 + line)).repeat(16) + "\n");
+                }
+            }
+        }
+        lab().run("lab deliver %s merging", folder).expect(0);
+        lab().run("dataset adopt merging merging").expect(0);
+        expectMendedSpill("merging", "--split-size 1M", " --round 1");
+    }
+
+    private void expectMendedSpill(String dataset, String splits, String round) {
+        String sort = "--input " + dataset + " --job sort " + splits + " --partitions 1 --prefer a,b";
+        String faultFree = lab().commit("unspoiled-" + dataset, sort).resultDigest();
+        lab().run("lab corrupt a --at spill" + round).expect(0);
+
+        Finished.Status status = lab().commit("spoiled-" + dataset, sort);
+        assertThat(lab().describe().toString()).contains("corrupt-spill", "spoiled-" + dataset);
         assertThat(status.resultDigest()).isEqualTo(faultFree);
         assertThat(status.attempts()).containsEntry("c", 0).containsEntry("d", 0);
     }

@@ -55,7 +55,7 @@ class PlannerPropertiesTest {
     }
 
     /** Only a site of eight machines or more takes a slow run for its machine's fault. */
-    @Property(tries = 15, shrinking = ShrinkingMode.OFF)
+    @Property(tries = 50, shrinking = ShrinkingMode.OFF)
     void soItIsWhereASlowRunGivesItsTasksUp(@ForAll long seed) {
         String[] machines = IntStream.range(0, 8).mapToObj(index -> "a" + index).toArray(String[]::new);
         History history = new History(new FakeSpark(), seed, 300, machines);
