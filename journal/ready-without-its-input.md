@@ -35,7 +35,6 @@ Every seed ends by refilling the sites that need input, and demands that they be
 - A journal entry for each dataset that a site holds without having signed for it, or has lost. One announcement from each peer after a loss.
 - A new field in `CustodyView`, and a new state in `quorate sites`. The lab waits for `ready` or `needs input`.
 
-## What remains
+## What this missed
 
-A tester found on running processes that a site which is rolled back forgets that it held a dataset, and says `ready` beside two holders. By itself it cannot tell that from a restart,
-after which one liar must not keep it unready. Its peers could remember that it held the dataset, and tell it. That is not built.
+A site that was rolled back forgot that it had held a dataset. [That is mended too](ready-after-a-rollback.md).

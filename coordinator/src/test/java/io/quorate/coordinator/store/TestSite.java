@@ -244,6 +244,18 @@ final class TestSite implements Custody.Host {
         return false;
     }
 
+    /** There is no register here, and no test rolls a journal back. */
+    @Override
+    public void advanceMark() {}
+
+    @Override
+    public Signed ownMark() {
+        return Signed.getDefaultInstance();
+    }
+
+    @Override
+    public void noteMarkOf(String peer, Signed mark) {}
+
     @Override
     public List<Proposal> undecidedValues() {
         return federation.undecided;

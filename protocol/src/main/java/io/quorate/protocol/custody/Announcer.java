@@ -66,6 +66,7 @@ final class Announcer {
 
     /** News that comes after {@code mayWake} has turned false is not acknowledged, so the peer says it again. */
     void onAnnouncements(String from, Announcements announcements, BooleanSupplier mayWake) {
+        site.host().noteMarkOf(from, announcements.getMark());
         audiences.get(from).hear(announcements, mayWake);
     }
 
@@ -134,6 +135,10 @@ final class Announcer {
             }
             // To the back, so that names which the peer never acknowledges cannot hold up the others.
             message.getItemsList().forEach(item -> owed.add(item.getName()));
+            if (message.getItemsList().stream().anyMatch(Announcement::getHoldsDataset)) {
+                // Whoever counts this site as a holder can then expose a rollback to before it was one.
+                message.setMark(site.host().ownMark());
+            }
             site.send(peer, CustodyMessage.newBuilder().setAnnouncements(message));
             sentMillis = site.nowMillis();
             sending.after(resends.nextMillis());

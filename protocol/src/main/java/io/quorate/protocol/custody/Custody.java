@@ -84,6 +84,14 @@ public final class Custody {
         /** Whether this site has every decision that a quorum had at that time. If not, it sets out to get them. */
         boolean isCurrentAsOf(long millis);
 
+        /** From now on, {@link #ownMark} exposes a rollback to any earlier journal, which then counts as lost. */
+        void advanceMark();
+
+        Signed ownMark();
+
+        /** Journals what a peer shows as its mark. */
+        void noteMarkOf(String peer, Signed mark);
+
         /** What this site has supported in the register, and may see decided however long it has lain there. */
         List<Proposal> undecidedValues();
 

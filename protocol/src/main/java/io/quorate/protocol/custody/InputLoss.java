@@ -50,9 +50,11 @@ final class InputLoss {
     /** The store has been looked at. */
     void found(boolean isHeld) {
         checked = true;
-        if (isHeld) {
+        if (isHeld && !owed) {
             setOwed(true);
-        } else if (!lacking) {
+            // Only the journal tells of this debt, so a rollback to before it must show.
+            site.host().advanceMark();
+        } else if (!isHeld && !lacking) {
             lackingSinceMillis = site.nowMillis();
             reviewing.after(settlingMillis());
         }

@@ -70,10 +70,7 @@ final class CatchUp {
 
     /** A site answers others during its own catch-up, so that all can start together. */
     OpenInstances answer(String peer, Survey survey) {
-        if (survey.getAnnouncement().getSigner().equals(peer)) {
-            Vote.open(site.notary(), Vote.Step.PREVOTE, survey.getAnnouncement())
-                    .ifPresent(site.disk()::note);
-        }
+        site.disk().noteMarkOf(peer, survey.getAnnouncement());
         OpenInstances.Builder page = OpenInstances.newBuilder()
                 .setNonce(survey.getNonce())
                 .addAllMarks(site.disk().marks());

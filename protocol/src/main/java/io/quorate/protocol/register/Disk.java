@@ -77,9 +77,25 @@ final class Disk {
     void beginEra() {
         state.setSerial((eraOf(state.getSerial()) + 1) << ERA_SHIFT);
         save();
-        announcement =
-                Optional.of(Vote.sign(context.signer(), Vote.Step.PREVOTE, Vote.NO_NAME, 0, Vote.NIL, state.getSerial())
-                        .signed());
+        announcement = Optional.of(ownMark());
+    }
+
+    /** Uses up a serial without a vote, so that the next mark exposes every earlier copy of the journal. */
+    void advance() {
+        skipTo(state.getSerial() + 1);
+    }
+
+    /** A vote on no name, which only shows how far the journal has come. */
+    Signed ownMark() {
+        return Vote.sign(context.signer(), Vote.Step.PREVOTE, Vote.NO_NAME, 0, Vote.NIL, state.getSerial())
+                .signed();
+    }
+
+    /** Takes what a peer shows as its own mark. */
+    void noteMarkOf(String peer, Signed mark) {
+        if (mark.getSigner().equals(peer)) {
+            Vote.open(context.notary(), Vote.Step.PREVOTE, mark).ifPresent(this::note);
+        }
     }
 
     /** A mark of the era that this process began, unless a peer has since shown a later mark. */

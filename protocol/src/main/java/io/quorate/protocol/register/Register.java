@@ -17,6 +17,7 @@ import io.quorate.protocol.wire.Proposal;
 import io.quorate.protocol.wire.RegisterMessage;
 import io.quorate.protocol.wire.RegisterMessage.Fetched;
 import io.quorate.protocol.wire.RegisterMessage.Want;
+import io.quorate.protocol.wire.Signed;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashSet;
@@ -182,6 +183,21 @@ public final class Register {
     /** Whether the journal is empty or shown to be old. It stays so for at least one exchange with the peers. */
     public boolean isJournalLost() {
         return site.disk().isOld();
+    }
+
+    /** The journal now holds something else than a vote that a rollback must not take unseen. Show peers the new mark. */
+    public void advanceMark() {
+        site.disk().advance();
+    }
+
+    /** A peer that keeps this exposes any copy of the journal from before the last vote or {@link #advanceMark}. */
+    public Signed ownMark() {
+        return site.disk().ownMark();
+    }
+
+    /** Keeps a peer's {@link #ownMark}, to show it to that peer at each of its starts. */
+    public void noteMarkOf(String peer, Signed mark) {
+        site.disk().noteMarkOf(peer, mark);
     }
 
     /** For people: whom the site still waits for, and why. */

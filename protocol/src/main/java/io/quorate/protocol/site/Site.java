@@ -350,6 +350,21 @@ public final class Site implements SiteCore {
         }
 
         @Override
+        public void advanceMark() {
+            register.advanceMark();
+        }
+
+        @Override
+        public Signed ownMark() {
+            return register.ownMark();
+        }
+
+        @Override
+        public void noteMarkOf(String peer, Signed mark) {
+            register.noteMarkOf(peer, mark);
+        }
+
+        @Override
         public List<Proposal> undecidedValues() {
             return register.undecidedValues();
         }

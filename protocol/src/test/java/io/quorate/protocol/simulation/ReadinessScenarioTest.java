@@ -13,7 +13,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An operator takes "ready" as leave to take down the next site. Sites a and b have signed for output too large to copy. */
 class ReadinessScenarioTest {
@@ -191,9 +190,6 @@ class ReadinessScenarioTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "a site that is rolled back does not know that it had been refilled",
-            withExceptions = AssertionError.class)
     void norIsASiteThatIsRolledBackToBeforeItWasRefilled() {
         Node d = wipe("d");
         scenario.await(d::isReady);
@@ -203,14 +199,63 @@ class ReadinessScenarioTest {
         scenario.pass(10_000);
         scenario.await(wipe("a")::isReady);
 
-        d.crash();
-        d.replaceJournal(backup);
-        d.store().input().wipe();
-        d.start();
+        rollBack(d, backup);
 
         assertThat(scenario.world.timeline().runUntil(d::isReady, 600_000))
                 .as("ready with two holders left")
                 .isFalse();
+    }
+
+    /** Site b is dark at the refill, so site d tells it only after its own restart. Site a then gets a new disk. */
+    @ParameterizedTest
+    @ValueSource(strings = {"a", "b", "c"})
+    void whicheverPeerIsSlowToAnswerItAfterTheRollback(String slow) {
+        Node d = wipe("d");
+        scenario.await(d::isReady);
+        scenario.pass(10_000);
+        SortedMap<String, ByteString> backup = d.copyOfJournal();
+        scenario.site("b").crash();
+        d.refill(scenario.dataset);
+        scenario.pass(10_000);
+        d.crash();
+        scenario.site("b").start();
+        d.start();
+        scenario.await(d::isReady);
+        scenario.await(wipe("a")::isReady);
+
+        scenario.site(slow).crash();
+        rollBack(d, backup);
+        assertThat(scenario.world.timeline().runUntil(d::isReady, 60_000)).isFalse();
+        scenario.site(slow).start();
+        assertThat(scenario.world.timeline().runUntil(d::isReady, 600_000)).isFalse();
+
+        d.refill(scenario.dataset);
+        scenario.await(d::isReady);
+    }
+
+    @Test
+    void aRolledBackSiteIsReadyWithoutADatasetThatEnoughOthersHold() {
+        Node d = wipe("d");
+        scenario.await(d::isReady);
+        SortedMap<String, ByteString> backup = d.copyOfJournal();
+        d.refill(scenario.dataset);
+        scenario.pass(10_000);
+        rollBack(d, backup);
+
+        scenario.await(d::isReady);
+    }
+
+    @Test
+    void aRefillDoesNotMakeARestartLookLikeARollback() {
+        Node d = wipe("d");
+        scenario.await(d::isReady);
+        d.refill(scenario.dataset);
+        scenario.pass(10_000);
+        scenario.site("a").crash();
+        d.crash();
+        d.start();
+
+        scenario.await(d::isReady);
     }
 
     @Test
@@ -268,6 +313,13 @@ class ReadinessScenarioTest {
             }
             return lie.build();
         };
+    }
+
+    private static void rollBack(Node node, SortedMap<String, ByteString> backup) {
+        node.crash();
+        node.replaceJournal(backup);
+        node.store().input().wipe();
+        node.start();
     }
 
     private Node wipe(String site) {
