@@ -10,6 +10,7 @@ import io.quorate.acceptance.jobs.Watched;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -26,6 +27,11 @@ class RestartIT {
     private static final List<String> SITES = List.of("a", "b", "c", "d");
     private static final Map<String, String> FILES = Map.of("1", "x\n", "2", "z\n", "3", "y\n");
     private static final String SORTED = "x\ny\nz\n";
+
+    private static final String NIGHT = "--size 64M";
+
+    /** How to refill each dataset so far, since the tests share a lab. */
+    private static final List<Runnable> refills = new ArrayList<>();
 
     private static Lab lab;
 
@@ -87,7 +93,7 @@ class RestartIT {
 
     @Test
     void aSiteWithAnOldDiskLearnsWhatItMissedAndVotesAgain() {
-        lab.put("old", FILES);
+        put("old");
         lab.run("lab snapshot a").expect(0);
         Finished.Status missed = lab.commit("missed", "--input old --job sort --prefer a,b");
 
@@ -109,7 +115,8 @@ class RestartIT {
         lab.run("lab wipe a").expect(0);
         Lab.awaitUntil("a has restored its output", () -> hasRestoredOutput("a"));
         lab.run("lab heal").expect(0);
-        lab.put("future", FILES);
+        refillAndAwaitReady();
+        put("future");
 
         lab.run("lab cut b").expect(0);
 
@@ -118,10 +125,11 @@ class RestartIT {
 
     @Test
     void namesAndOutputSurviveWhenEachSiteIsWipedAsSoonAsTheLastHasRestoredItsOutput() {
-        String settled = lab.generate("night", "--size 64M");
+        String settled = lab.generate("night", NIGHT);
+        refills.add(() -> lab.generate("night", NIGHT));
         assertThat(settled.length()).as("a result beyond the budget for copies").isGreaterThan(1_000_000);
         lab.commit("settled", "--input night --job settlement");
-        lab.put("doomed", FILES);
+        put("doomed");
         Finished.Status first = lab.commit("survivor", "--input doomed --job sort");
 
         for (String site : SITES) {
@@ -137,11 +145,40 @@ class RestartIT {
         assertThat(lab.status("survivor").resultDigest()).isEqualTo(first.resultDigest());
         assertThat(lab.result("survivor")).isEqualTo(SORTED);
         assertThat(lab.result("settled")).isEqualTo(settled);
+
+        refillAndAwaitReady();
+    }
+
+    @Test
+    void aSiteThatIsRolledBackToBeforeItWasRefilledNeedsInput() {
+        put("refilled");
+        refillAndAwaitReady();
+        lab.run("lab wipe d").expect(0);
+        Lab.awaitUntil("d is ready", () -> is("ready", "d"));
+        lab.run("lab snapshot d").expect(0);
+        refillAndAwaitReady();
+        lab.run("lab wipe a").expect(0);
+        Lab.awaitUntil("a is ready", () -> is("ready", "a"));
+
+        lab.run("lab rollback d").expect(0);
+
+        assertThat(lab.run("lab restart d --wait").expect(0).err()).contains("needs input");
+        refillAndAwaitReady();
+    }
+
+    private static void put(String dataset) {
+        lab.put(dataset, FILES);
+        refills.add(() -> lab.put(dataset, FILES));
+    }
+
+    private static void refillAndAwaitReady() {
+        refills.parallelStream().forEach(Runnable::run);
+        Lab.awaitUntil("every site is ready", () -> SITES.stream().allMatch(site -> is("ready", site)));
     }
 
     /** Returns when a and b have run every map. No site can reduce yet. */
     private static void startAndMap(String id) {
-        lab.put(id, FILES);
+        put(id);
         Path folder = lab.write(id + "-watch", Map.of("made", ""));
         lab.run(
                         "submit %s --input %s --jar %s --class %s -D %s --partitions 1 --prefer a,b --detach",
@@ -176,11 +213,15 @@ class RestartIT {
         return List.of(Objects.requireNonNullElse(folder.toFile().list(), new String[0]));
     }
 
-    /** These tests refill no input, so from the second wipe on a site stops short of being ready. */
+    /** Without a refill, a site stops short of being ready from the second wipe on. */
     private static boolean hasRestoredOutput(String site) {
+        return is("needsInput", site) || is("ready", site);
+    }
+
+    private static boolean is(String state, String site) {
         JsonObject status =
                 lab.describe().getAsJsonArray("sites").get(SITES.indexOf(site)).getAsJsonObject();
-        return status.get("ready").getAsBoolean() || status.get("needsInput").getAsBoolean();
+        return status.get(state).getAsBoolean();
     }
 
     private static ProcessHandle process(String site, String pidFile) throws IOException {

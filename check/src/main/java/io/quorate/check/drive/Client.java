@@ -92,11 +92,14 @@ record Client(Session session, String name, Duration lifetime) {
 
     Call put(String as, Dataset files) {
         List<String> arguments = List.of("dataset", "put", as, files.folder().toString(), "--timeout", patience());
+        session.refills().add(as, client -> client.put(as, files));
         return call(Verb.PUT, as, files.manifestSha256(), arguments, null);
     }
 
     Call remove(Dataset dataset) {
-        return call(Verb.REMOVE, dataset.name(), null, List.of("dataset", "rm", dataset.name()), null);
+        Call call = call(Verb.REMOVE, dataset.name(), null, List.of("dataset", "rm", dataset.name()), null);
+        session.refills().removalEnded(call, client -> client.remove(dataset));
+        return call;
     }
 
     Call hash(String path) {
@@ -122,6 +125,7 @@ record Client(Session session, String name, Duration lifetime) {
 
     Call fromJob(Dataset parts, String id) {
         List<String> arguments = List.of("dataset", "from-job", parts.name(), id, "--timeout", patience());
+        session.refills().add(parts.name(), client -> client.fromJob(parts, id));
         return call(Verb.FROM_JOB, parts.name(), parts.manifestSha256(), arguments, null);
     }
 

@@ -168,6 +168,8 @@ final class Errands {
 
             Path put = scratch.resolve(name("put"));
             Dataset corrected = night.corrected(name("corrected"), path, put, random);
+            session.refills()
+                    .addAfter(night.name(), operator -> operator.insist(() -> operator.derive(corrected, night, put)));
             if (insistWithDelivery(lab, night, path, () -> client.derive(corrected, night, put))) {
                 // The other clients do not learn this ID, since they would submit it without the link.
                 String id = name("correction");
@@ -224,6 +226,10 @@ final class Errands {
     }
 
     private boolean adopt(Lab lab, Dataset files, String path) {
+        session.refills().add(files.name(), operator -> {
+            lab.deliver(files.folder(), path);
+            operator.insist(() -> operator.adopt(files, path));
+        });
         return insistWithDelivery(lab, files, path, () -> client.adopt(files, path));
     }
 

@@ -40,11 +40,14 @@ final class Lab {
     private static final Pattern LOSES_INPUT = Pattern.compile("(?:wipe|rollback|damage) ([a-z]+)");
 
     private final Session session;
+    private final Runnable refill;
     private final Set<String> hasLostInput = ConcurrentHashMap.newKeySet();
     private final Map<String, URI> stores = new TreeMap<>();
 
-    Lab(Session session) {
+    /** @param refill sends every live dataset again */
+    Lab(Session session, Runnable refill) {
         this.session = session;
+        this.refill = refill;
         findStores();
     }
 
@@ -61,19 +64,31 @@ final class Lab {
     }
 
     /**
-     * Ends all faults, and says whether every site came back. A site may need input only if a fault has taken some from it,
-     * since the check does not refill the datasets that it is done with.
+     * Ends all faults, and says whether every site became ready. A site that has just lost input must get as far as
+     * {@code needs input} by itself, and be ready after the refill.
      */
     boolean heal(List<String> touched) {
         tend("heal");
         Parallel.forEach(touched, touched.size(), site -> tend("restart " + site));
+        if (!hasLostInput.isEmpty()) {
+            Set<String> mayNeedInput = Set.copyOf(hasLostInput);
+            hasLostInput.clear();
+            if (!awaitReady(mayNeedInput)) {
+                return false;
+            }
+            refill.run();
+        }
+        return awaitReady(Set.of());
+    }
+
+    private boolean awaitReady(Set<String> mayNeedInput) {
         long deadline = System.currentTimeMillis() + session.patience().toMillis();
         long startMillis = System.currentTimeMillis();
         List<String> behind;
         do {
             behind = each(status(), "sites")
                     .filter(site -> !site.get("ready").getAsBoolean()
-                            && !(site.get("needsInput").getAsBoolean() && hasLostInput.contains(text(site, "name"))))
+                            && !(site.get("needsInput").getAsBoolean() && mayNeedInput.contains(text(site, "name"))))
                     .map(site -> text(site, "name"))
                     .toList();
         } while (!behind.isEmpty() && System.currentTimeMillis() < deadline);
@@ -177,6 +192,8 @@ final class Lab {
         long endMillis = System.currentTimeMillis();
         session.recorder()
                 .add(new Order(Order.AWAIT_READY, false, startMillis, endMillis, result.exit(), result.errors()));
+        // The lab also returns beside a site that needs input.
+        awaitReady(Set.of());
         findStores();
     }
 

@@ -15,7 +15,7 @@ import java.util.Random;
 import java.util.TreeMap;
 
 /** Carries out episodes: strikes, lets the auditor ask for what is owed, and restores the sites. */
-record Nemesis(Session session, Lab lab, Auditor auditor, Supplier supplier) {
+record Nemesis(Session session, Lab lab, Auditor auditor) {
     /** Returns false if the sites were not restored, after which another fault would be one too many */
     boolean play(Episode episode) {
         return play(episode, () -> {});
@@ -102,9 +102,6 @@ record Nemesis(Session session, Lab lab, Auditor auditor, Supplier supplier) {
         }
         if (episode.has("corrupt", "fill")) {
             lab.releaseMachines();
-        }
-        if (episode.losesData()) {
-            supplier.refill();
         }
         return lab.awaitCopies();
     }

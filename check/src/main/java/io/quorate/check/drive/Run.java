@@ -138,11 +138,11 @@ public final class Run {
     }
 
     private void exercise(Session session) throws IOException {
-        Lab lab = new Lab(session);
         Schedule schedule = new Schedule(fork(), session.sites(), options.workers(), options.manyLies());
         Supplier supplier = new Supplier(session, fork());
+        Lab lab = new Lab(session, supplier::refill);
         Auditor auditor = new Auditor(session, fork());
-        Nemesis nemesis = new Nemesis(session, lab, auditor, supplier);
+        Nemesis nemesis = new Nemesis(session, lab, auditor);
         Meter meter = new Meter(session, lab, supplier, fork());
         if (options.standingFault() != null && !lab.strike(options.standingFault())) {
             throw new IOException("the lab refused: " + options.standingFault());
@@ -307,6 +307,7 @@ public final class Run {
                 commandLine,
                 recorder,
                 new Ledger("s" + options.seed()),
+                new Refills(),
                 new Specifications(recorder, commandLine.scratch()),
                 federation.siteNames(),
                 federation.faults(),

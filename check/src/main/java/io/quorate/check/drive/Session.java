@@ -11,6 +11,7 @@ record Session(
         CommandLine commandLine,
         Recorder recorder,
         Ledger ledger,
+        Refills refills,
         Specifications specifications,
         List<String> sites,
         int faults,
@@ -18,7 +19,7 @@ record Session(
     /** The same run, for a client with another home. */
     Session at(Path home) {
         CommandLine elsewhere = new CommandLine(commandLine.launcher(), home, commandLine.scratch());
-        return new Session(elsewhere, recorder, ledger, specifications, sites, faults, patience);
+        return new Session(elsewhere, recorder, ledger, refills, specifications, sites, faults, patience);
     }
 
     Client client(String name) {

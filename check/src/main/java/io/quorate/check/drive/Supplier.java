@@ -48,16 +48,18 @@ final class Supplier {
         return Dataset.generate(name, session.commandLine().scratch(), sizeBytes, random);
     }
 
-    /** For work on data that is never refilled. After a site has lost its disk, the next fault waits for such work. */
+    /** For work that makes, changes and removes datasets of its own. A refill waits for such work, and holds it up. */
     void withOwnData(Runnable work) {
         holding(ownData.readLock(), work);
     }
 
+    /** Every dataset that was not removed, also those that no job will read again. */
     void refill() {
-        synchronized (this) {
-            Parallel.forEach(session.ledger().datasetsInUse(), 4, dataset -> client.put(dataset.name(), dataset));
-        }
-        holding(ownData.writeLock(), () -> {});
+        holding(ownData.writeLock(), () -> {
+            synchronized (this) {
+                Parallel.forEach(session.refills().all(), 4, refill -> refill.accept(client));
+            }
+        });
     }
 
     private static void holding(Lock lock, Runnable work) {
