@@ -51,6 +51,33 @@ class InputCustodyTest {
         assertThat(a.custody().view().getDatasets(0).getHoldersList()).containsExactly("a", "b", "c", "d");
     }
 
+    /** So little is cut off that a job's budget would mend it, but no job runs. */
+    @Test
+    void aCopyWithASmallGapServesJobsButCountsForNobodysReadiness() throws IOException {
+        federation.run(2_000);
+        cutOffAByte(a);
+        assertThat(a.custody().view().getNeedsInput()).isEmpty();
+        assertThat(federation.site("d").custody().holds("a", "night")).isTrue();
+        assertThat(a.custody().view().getDatasets(0).getProblem()).contains("missing, in ", "f1");
+        assertThat(a.custody().view().getDatasets(0).getHoldersList()).containsExactly("b", "c", "d");
+
+        TestSite b = federation.site("b");
+        cutOffAByte(b);
+        assertThat(b.custody().view().getNeedsInput()).contains("only 2 of its peers");
+
+        Files.write(file, original);
+        a.survey("in");
+        federation.run(20_000);
+        assertThat(b.custody().view().getNeedsInput()).isEmpty();
+        assertThat(b.custody().view().getDatasets(0).getHoldersList()).containsExactly("a", "c", "d");
+    }
+
+    private void cutOffAByte(TestSite site) throws IOException {
+        Files.write(site.folder.resolve("in/f1"), Arrays.copyOf(original, FILE_BYTES - 1));
+        site.restart();
+        federation.run(20_000);
+    }
+
     @Test
     void changedAndCutOffChunksAreRepairedFromSeveralPeersWithinTheirShares() throws IOException {
         startJob(INTERMEDIATE_BYTES, MAPS - 1);

@@ -444,7 +444,7 @@ public final class Custody {
         }
         Optional<HeldInput> input =
                 inputs.find(subject).filter(each -> announcement.getName().startsWith(Names.DATASET));
-        input.ifPresent(each -> each.heard(heard.from(), announcement.getHoldsDataset()));
+        input.ifPresent(each -> each.heard(heard.from(), announcement));
         return input.isPresent();
     }
 }

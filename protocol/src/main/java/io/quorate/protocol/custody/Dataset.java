@@ -22,6 +22,7 @@ final class Dataset {
     private final BindDataset binding;
     private final SortedSet<String> holders = new TreeSet<>();
     private final SortedMap<String, Job> openJobs = new TreeMap<>();
+    private final Set<String> withGaps = new HashSet<>();
     private final Set<String> signers;
     private final Runnable onChange;
     private final String self;
@@ -93,6 +94,16 @@ final class Dataset {
 
     boolean isHeldBy(String site) {
         return holders.contains(site);
+    }
+
+    /** A copy with a gap can serve a job only while others are whole, so it is no copy to rely on. */
+    boolean isWholeAt(String site) {
+        return isHeldBy(site) && !withGaps.contains(site);
+    }
+
+    /** Returns whether this is news. */
+    boolean setGap(String site, boolean hasGap) {
+        return hasGap ? withGaps.add(site) : withGaps.remove(site);
     }
 
     /** Returns whether this is news. */

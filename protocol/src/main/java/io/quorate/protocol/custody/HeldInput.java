@@ -22,8 +22,8 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 
 /**
- * This site's copy of one dataset. It is sound, under repair, or lost. A lost copy is announced,
- * and stays lost until the engine has hashed it again or a check finds nothing wrong any more.
+ * This site's copy of one dataset. It is sound, under repair, or lost, or it has a small gap that no job has met yet.
+ * A loss or a gap is announced, and stays until the engine has hashed the files again or a check finds nothing wrong.
  */
 final class HeldInput {
     static final String KEY = "custody/damage/";
@@ -48,6 +48,7 @@ final class HeldInput {
     private Optional<InputRepair> repair = Optional.empty();
     private KnownDamage saved;
     private String loss;
+    private String gap = "";
     private long damagedBytes;
     private boolean mustAnnounce;
     private boolean checked;
@@ -84,10 +85,11 @@ final class HeldInput {
     }
 
     /** A peer that lacks the dataset counts only the holders that it hears from, so it gets an answer. */
-    void heard(String peer, boolean holds) {
-        dataset.setHeld(peer, holds);
+    void heard(String peer, Announcement copy) {
+        dataset.setHeld(peer, copy.getHoldsDataset());
+        dataset.setGap(peer, copy.getHasGap());
         owed.heardFrom(peer);
-        if (!holds && dataset.isNeeded()) {
+        if (!dataset.isWholeAt(peer) && dataset.isNeeded()) {
             mustAnnounce = true;
             if (checked) {
                 publish();
@@ -100,12 +102,13 @@ final class HeldInput {
         return checked;
     }
 
-    /** Empty while the copy is sound, or may yet be repaired. */
+    /** For the operator. Empty while the copy is whole, as far as the site knows. */
     Optional<String> problem() {
-        return loss().map(words -> words + "; " + remedy());
+        return loss().or(() -> Optional.of(gap).filter(words -> !words.isEmpty()))
+                .map(words -> words + "; " + remedy());
     }
 
-    /** The same without the remedy, for peers, which take only a short text from each other. */
+    /** Empty while the copy is sound, or may yet be repaired. It is short, since peers take no long text. */
     Optional<String> loss() {
         return Optional.of(loss).filter(words -> !words.isEmpty());
     }
@@ -120,6 +123,7 @@ final class HeldInput {
         suspects.clear();
         damagedBytes = 0;
         loss = "";
+        gap = "";
         stopRepair();
         publish();
         release();
@@ -231,6 +235,7 @@ final class HeldInput {
             }
         } else if (sound && suspects.isEmpty()) {
             loss = "";
+            gap = "";
         } else if (!sound && loss.isEmpty()) {
             respondTo(found);
         }
@@ -256,6 +261,8 @@ final class HeldInput {
                                     / site.federation().size()
                     || (found.getMissingBytes() > 0 && !dataset.isHeldBy(site.self()))) {
                 lose(damage);
+            } else {
+                gap = damage;
             }
             return;
         }
@@ -315,7 +322,8 @@ final class HeldInput {
 
     private void publish() {
         checked = true;
-        owed.found(loss.isEmpty());
+        owed.found(loss.isEmpty() && gap.isEmpty());
+        mustAnnounce |= dataset.setGap(site.self(), !gap.isEmpty());
         KnownDamage damage =
                 KnownDamage.newBuilder().addAllSuspects(suspects).setLoss(loss).build();
         if (!damage.equals(saved)) {
@@ -327,7 +335,8 @@ final class HeldInput {
             services.announcer()
                     .announce(Announcement.newBuilder()
                             .setName(Names.DATASET + dataset.name())
-                            .setHoldsDataset(loss.isEmpty()));
+                            .setHoldsDataset(loss.isEmpty())
+                            .setHasGap(!gap.isEmpty()));
         }
     }
 

@@ -134,7 +134,9 @@ final class InputKeeper {
             if (!input.dataset().isRemoved()) {
                 view.addDatasetsBuilder()
                         .setName(input.dataset().name())
-                        .addAllHolders(input.dataset().holders())
+                        .addAllHolders(input.dataset().holders().stream()
+                                .filter(input.dataset()::isWholeAt)
+                                .toList())
                         .setProblem(input.problem().orElse(""));
             }
         }

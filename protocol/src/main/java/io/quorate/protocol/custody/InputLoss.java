@@ -84,7 +84,7 @@ final class InputLoss {
     /** Statements are too old to go by, and a silent peer may be getting a new disk. */
     long holders() {
         return heard.stream()
-                .filter(peer -> dataset.isHeldBy(peer) && !site.host().isSilent(peer))
+                .filter(peer -> dataset.isWholeAt(peer) && !site.host().isSilent(peer))
                 .count();
     }
 

@@ -105,7 +105,7 @@ final class Recomputer {
         if (!input.isChecked() && next.job.dataset().isRemoved()) {
             input.check();
         }
-        if (input.isChecked() && input.problem().isEmpty() && blobs.require(next.job.blobs())) {
+        if (input.isChecked() && input.loss().isEmpty() && blobs.require(next.job.blobs())) {
             open = Optional.of(next);
             site.incident(
                     next.job,
