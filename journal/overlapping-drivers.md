@@ -24,5 +24,5 @@ A damaged folder is hashed twice. `verify` finds no receipt until the last drive
 
 ## What is left
 
-A `get` into the folder of a running driver puts the receipt there, though Hadoop's listings hide it. Drivers that use different homes [do not take turns](drivers-take-turns.md). Between them, what a driver deletes or renames
+A `get` into the folder of a running driver [is refused](get-beside-a-running-driver.md). Drivers that use different homes [do not take turns](drivers-take-turns.md). Between them, what a driver deletes or renames
 is not guarded, and a driver that opens `_SUCCESS` gives up its byte, since the system drops a process's locks on a file when it closes that file.

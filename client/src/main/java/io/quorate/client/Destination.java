@@ -45,7 +45,10 @@ record Destination(Path folder, Naming naming, Optional<WithheldReceipts> withhe
      * @param fetch puts the parts, verified and synced, at these paths
      */
     void fill(Notary notary, Outcome outcome, Consumer<List<Path>> fetch, Supplier<Receipt> receipt) {
+        // Also before the lock, whose file the driver would see.
+        requireNoOtherDriver();
         try (FolderLock unused = FolderLock.take(folder)) {
+            requireNoOtherDriver();
             Set<String> names = ResultFolder.names(folder);
             // Without either mark, parts of maps may be Hadoop's own.
             boolean marked = names.contains(RECEIPT) || names.contains(SUCCESS);
@@ -85,6 +88,18 @@ record Destination(Path folder, Naming naming, Optional<WithheldReceipts> withhe
             finish(receipt.get());
         } catch (IOException e) {
             throw QuorateException.refused("write to " + folder, e);
+        }
+    }
+
+    /** A driver may take every file of its output for data, so only another driver may fill that folder meanwhile. */
+    private void requireNoOtherDriver() {
+        try {
+            if (withheld.isEmpty() && RunningDrivers.use(folder)) {
+                throw QuorateException.refused("a Hadoop driver is using " + folder
+                        + ", and adds the receipt when it ends; wait for that, or name another folder");
+            }
+        } catch (IOException e) {
+            throw QuorateException.refused("read " + folder, e);
         }
     }
 

@@ -217,14 +217,16 @@ class GetTest extends WithFakeSites {
     }
 
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
-    void aGetPutsNoReceiptAmongTheDataOfARunningDriver() {
+    void aGetPutsNoReceiptAmongTheDataOfARunningDriver() throws IOException {
         WithheldReceipts receipts = new WithheldReceipts();
         federation.client().getForDriver("job", result, true, receipts, AMPLE);
-        federation.client().get("job", result);
-        List<String> seen = List.of(result.toFile().list());
+        // That drops the driver's lock on the file.
+        assertThat(Files.readAllBytes(result.resolve("_SUCCESS"))).isEmpty();
+        assertFails(REFUSED, "driver is using", () -> federation.client().get("job", result));
+        assertThat(result.toFile().list()).containsExactlyInAnyOrder("part-m-00000", "part-m-00001", "_SUCCESS");
         receipts.restoreAll(warning -> {});
-        assertThat(seen).doesNotContain("_RECEIPT");
+        federation.client().get("job", result);
+        assertThat(ResultFolder.verify(federation.notary, result).job().getId()).isEqualTo("job");
     }
 
     @Test
