@@ -24,5 +24,5 @@ Odd counters have new names in receipts, and an escaped name counts towards the 
 
 ## What is left
 
-`LazyOutputFormat` still writes empty parts. A receipt lists one part for each partition, and `verify` and `from-job` demand them all. Leaving some out needs a rule for which may be missing, and none has been tried.
+`LazyOutputFormat` was [mended later](lazy-output-had-empty-parts.md).
 The guide allowed a task 256 counters, but Hadoop's own class stops at 120, here as in the local runner. That fails the job, and the guide is corrected.

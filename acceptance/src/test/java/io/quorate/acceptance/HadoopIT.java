@@ -42,7 +42,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Unchanged Hadoop jobs give what Hadoop's local runner gives. The lab is its own, since a site loses its good name here. */
 @Order(55)
@@ -244,7 +244,6 @@ class HadoopIT {
 
     @Test
     @Execution(CONCURRENT)
-    @ExpectedToFail(withExceptions = AssertionError.class)
     void aLazyOutputHasNoEmptyParts() {
         Path input = lab.write("lazy", Map.of("a", ""));
         String lazy = "-Dmapreduce.job.outputformat.class=org.apache.hadoop.mapreduce.lib.output.LazyOutputFormat"
@@ -257,6 +256,40 @@ class HadoopIT {
                         lab.file("lazy-out"))
                 .expect(0);
         assertThat(lab.file("lazy-out").toFile().list()).noneMatch(name -> name.startsWith("part-"));
+    }
+
+    @ParameterizedTest
+    @Execution(CONCURRENT)
+    @ValueSource(strings = {"Text", "SequenceFile"})
+    void onlyTheLazyPartsWithRecordsAreFiles(String format) throws IOException, InterruptedException {
+        String id = "lazy" + format;
+        Path input = lab.write(id, Map.of("a", "x\n"));
+        List<String> words = List.of(
+                "-Dmapreduce.job.reduces=5",
+                "-Dmapreduce.job.outputformat.class=org.apache.hadoop.mapreduce.lib.output.LazyOutputFormat",
+                "-Dmapreduce.output.lazyoutputformat.outputformat=org.apache.hadoop.mapreduce.lib.output." + format
+                        + "OutputFormat",
+                input.toString());
+        Path expected = lab.file(id + "-expected");
+        onLocalRunner(
+                CopyLines.class,
+                Stream.concat(words.stream(), Stream.of(expected.toString())).toList());
+        String[] parts = expected.toFile().list((folder, name) -> name.startsWith("part-"));
+        assertThat(parts).hasSize(1);
+
+        String driver = JAR + " " + CopyLines.class.getName() + " " + String.join(" ", words);
+        lab.run("hadoop --timeout 4m %s %s %s", id, driver, lab.file(id + "-out"))
+                .expect(0);
+        lab.run("verify %s", lab.file(id + "-out")).expect(0);
+        lab.run("try --hadoop %s %s", driver, lab.file(id + "-tried")).expect(0);
+        for (String output : List.of("-out", "-tried")) {
+            assertThat(lab.file(id + output).toFile().list((folder, name) -> name.startsWith("part-")))
+                    .isEqualTo(parts);
+        }
+        lab.run("dataset from-job %s %s", id, id).expect(0);
+        assertThat(lab.run("dataset files %s", id).expect(0).out())
+                .contains(parts)
+                .containsOnlyOnce("part-");
     }
 
     /** The job leaves some of the dataset's files out, and reads one twice. */

@@ -59,7 +59,8 @@ record Destination(Path folder, Naming naming, Optional<WithheldReceipts> withhe
                     .mapToObj(index -> ofMaps ? ResultFolder.nameOfMapsPart(index) : ResultFolder.partName(index))
                     .map(folder::resolve)
                     .toList();
-            requireNoOtherFiles(names, parts);
+            List<Path> files = outcome.partsWithFiles().stream().map(parts::get).toList();
+            requireNoOtherFiles(names, files);
             if (names.contains(RECEIPT)
                     && ResultFolder.findingIn(notary, folder) instanceof Receipts.Proven proven
                     && !proven.job().equals(outcome.job())) {
@@ -76,7 +77,7 @@ record Destination(Path folder, Naming naming, Optional<WithheldReceipts> withhe
             }
             if (complete) {
                 // Whoever put them there may not have synced them.
-                for (Path part : parts) {
+                for (Path part : files) {
                     sync(part);
                 }
             } else {
@@ -119,7 +120,7 @@ record Destination(Path folder, Naming naming, Optional<WithheldReceipts> withhe
     }
 
     private static boolean holdsAll(List<Path> parts, Outcome outcome) {
-        return IntStream.range(0, parts.size()).parallel().allMatch(index -> {
+        return outcome.partsWithFiles().parallelStream().allMatch(index -> {
             Path part = parts.get(index);
             try {
                 return Files.isRegularFile(part)

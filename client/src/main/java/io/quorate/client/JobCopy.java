@@ -18,7 +18,7 @@ record JobCopy(BindDataset dataset, Manifest manifest, Outcome outcome, Receipt 
     /** Fetches the job's parts from the dataset's holders. */
     LocalDataset fetch(Sites sites, Destination destination, Deadline deadline) {
         SortedMap<String, Long> lengths = new TreeMap<>();
-        for (int index = 0; index < outcome.parts().size(); index++) {
+        for (int index : outcome.partsWithFiles()) {
             lengths.put(ResultFolder.partName(index), outcome.parts().get(index).getLengthBytes());
         }
         if (!lengths.equals(Datasets.lengthsIn(manifest))) {

@@ -22,7 +22,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeSet;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** The files under a folder on the client's disk, hashed. A derived dataset also has files that name another root. */
@@ -50,9 +49,14 @@ record LocalDataset(Path folder, Manifest manifest, ByteString manifestDigest) {
 
     /** The parts that {@code get} has left in the folder. */
     static LocalDataset ofResult(Path folder, Outcome outcome) {
-        List<Path> parts = IntStream.range(0, outcome.parts().size())
-                .mapToObj(index -> folder.resolve(ResultFolder.partName(index)))
+        List<Path> parts = outcome.partsWithFiles().stream()
+                .map(index -> folder.resolve(ResultFolder.partName(index)))
                 .toList();
+        if (parts.isEmpty()) {
+            throw QuorateException.refused(
+                    "job " + outcome.job().getId()
+                            + " has written no file, and a dataset needs one; run it without LazyOutputFormat to get an empty one");
+        }
         LocalDataset local = of(folder, parts);
         // Checked after the manifest is made, so that the receipt vouches for the bytes that it describes.
         ResultFolder.requireParts(folder, outcome);

@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 
 /** How a job ended, according to a receipt that was verified. */
 public final class Outcome {
@@ -56,6 +57,18 @@ public final class Outcome {
     /** Empty unless the job is committed. */
     public List<Part> parts() {
         return output.parts();
+    }
+
+    /** The numbers of the parts that are files in a folder or a dataset. */
+    List<Integer> partsWithFiles() {
+        boolean omitsEmpty = job().getSpecification().getParametersList().stream()
+                .anyMatch(parameter -> parameter.getName().equals(ResultFolder.OMIT_EMPTY_PARTS)
+                        && parameter.getValue().equals("true"));
+        List<Part> parts = parts();
+        return IntStream.range(0, parts.size())
+                .filter(index -> !omitsEmpty || parts.get(index).getLengthBytes() > 0)
+                .boxed()
+                .toList();
     }
 
     /** In hex. Two jobs with the same output have the same one. */

@@ -70,16 +70,16 @@ final class PartFetcher {
     }
 
     private void work(SortedMap<String, BitSet> stored) {
-        int parts = outcome.parts().size();
+        List<Integer> parts = outcome.partsWithFiles();
         try {
-            for (int index = nextPart.getAndIncrement(); index < parts; index = nextPart.getAndIncrement()) {
-                fetch(index, stored);
+            for (int next = nextPart.getAndIncrement(); next < parts.size(); next = nextPart.getAndIncrement()) {
+                fetch(parts.get(next), stored);
             }
         } catch (IOException e) {
             throw QuorateException.refused("write to " + targets.get(0).getParent(), e);
         } finally {
             // After a failure the other workers stop too.
-            nextPart.set(parts);
+            nextPart.set(parts.size());
         }
     }
 

@@ -24,6 +24,9 @@ public final class ResultFolder {
     public static final String RECEIPT = "_RECEIPT";
     public static final String SUCCESS = "_SUCCESS";
 
+    /** A job with this parameter set to {@code true} has no file for an empty part, as with Hadoop's {@code LazyOutputFormat}. */
+    public static final String OMIT_EMPTY_PARTS = "quorate.omit.empty.parts";
+
     /** Readers of such folders skip names that start with an underscore. */
     static final String TEMPORARY = "_temporary-";
 
@@ -52,6 +55,15 @@ public final class ResultFolder {
         }
     }
 
+    /** Does for a trial's parts what {@link #OMIT_EMPTY_PARTS} does for a job's. */
+    public static void deleteEmptyParts(Path folder) throws IOException {
+        for (String name : names(folder)) {
+            if (name.startsWith("part-") && Files.size(folder.resolve(name)) == 0) {
+                Files.delete(folder.resolve(name));
+            }
+        }
+    }
+
     /** Checks the receipt against the federation's keys, and every byte against the receipt. Uses no network. */
     public static Outcome verify(Notary notary, Path folder) {
         if (!Files.isDirectory(folder)) {
@@ -64,7 +76,7 @@ public final class ResultFolder {
             }
             Set<String> extra = names(folder);
             List<Part> parts = outcome.parts();
-            for (int index = 0; index < parts.size(); index++) {
+            for (int index : outcome.partsWithFiles()) {
                 String name = extra.contains(nameOfMapsPart(index)) ? nameOfMapsPart(index) : partName(index);
                 if (!extra.remove(name) || !Files.isRegularFile(folder.resolve(name))) {
                     throw unverified(folder, name + " is missing");
@@ -83,7 +95,7 @@ public final class ResultFolder {
 
     static void requireParts(Path folder, Outcome outcome) {
         try {
-            for (int index = 0; index < outcome.parts().size(); index++) {
+            for (int index : outcome.partsWithFiles()) {
                 requireContent(
                         folder, partName(index), Content.of(outcome.parts().get(index)));
             }

@@ -247,6 +247,19 @@ class GetTest extends WithFakeSites {
     }
 
     @Test
+    void aJobThatOmitsEmptyPartsHasFilesForTheOthersAlone() throws IOException {
+        federation.client().submit(request("lazy").parameter(ResultFolder.OMIT_EMPTY_PARTS, "true"), AMPLE);
+        federation.commit("lazy", "", "other");
+        for (int repeat = 0; repeat < 2; repeat++) {
+            federation.client().get("lazy", result);
+            assertThat(result.toFile().list()).containsExactlyInAnyOrder("part-r-00001", "_RECEIPT", "_SUCCESS");
+        }
+        assertThat(ResultFolder.verify(federation.notary, result).parts()).hasSize(2);
+        Files.delete(result.resolve("part-r-00001"));
+        assertFails(UNVERIFIED, "part-r-00001 is missing", () -> ResultFolder.verify(federation.notary, result));
+    }
+
+    @Test
     void aDriverDoesNotRenameThePartsThatGetHasWritten() throws IOException {
         assertGetsTheResult();
         assertFails(

@@ -10,6 +10,7 @@ import java.util.SortedMap;
  * @param number from 1, in the order of submission
  * @param files to ship, by name
  * @param output empty if the job writes nothing
+ * @param lazyOutput whether an empty part is left out
  */
 public record Step(
         int number,
@@ -19,7 +20,8 @@ public record Step(
         SortedMap<String, Path> files,
         long splitBytes,
         Input input,
-        Optional<Output> output) {
+        Optional<Output> output,
+        boolean lazyOutput) {
 
     /** What the job reads. */
     public sealed interface Input {}

@@ -10,6 +10,7 @@ import org.apache.hadoop.io.NullWritable;
 import org.apache.hadoop.io.SequenceFile;
 import org.apache.hadoop.io.Text;
 import org.apache.hadoop.mapreduce.MRJobConfig;
+import org.apache.hadoop.mapreduce.lib.output.LazyOutputFormat;
 import org.apache.hadoop.mapreduce.lib.output.NullOutputFormat;
 import org.apache.hadoop.mapreduce.lib.output.SequenceFileOutputFormat;
 import org.apache.hadoop.mapreduce.lib.output.TextOutputFormat;
@@ -29,21 +30,27 @@ abstract class PartFormat {
     }
 
     static PartFormat of(HadoopTask task) throws IOException {
-        String name = task.configuration.get(MRJobConfig.OUTPUT_FORMAT_CLASS_ATTR, "");
+        String name = task.configuration.get(
+                isLazy(task) ? LazyOutputFormat.OUTPUT_FORMAT : MRJobConfig.OUTPUT_FORMAT_CLASS_ATTR, "");
         if (name.equals(SequenceFileOutputFormat.class.getName())) {
             return new Sequence(task);
         }
         return name.equals(NullOutputFormat.class.getName()) ? new None(task) : new Lines(task);
     }
 
+    /** Whether a part without records must stay empty, so that the client leaves it out. */
+    private static boolean isLazy(HadoopTask task) {
+        return LazyOutputFormat.class.getName().equals(task.configuration.get(MRJobConfig.OUTPUT_FORMAT_CLASS_ATTR));
+    }
+
     /** Valid until the next call. */
     abstract Bytes encode(Object key, Object value) throws IOException;
 
-    void startPart() throws IOException {}
-
-    void append(Bytes encoded) {
+    void append(Bytes encoded) throws IOException {
         task.context.emit(encoded, NOTHING);
     }
+
+    void finishPart() throws IOException {}
 
     private static final class None extends PartFormat {
         None(HadoopTask task) {
@@ -58,6 +65,8 @@ abstract class PartFormat {
 
     private static final class Lines extends PartFormat {
         private final Bytes separator;
+        private boolean hasRecords;
+        private boolean hasBytes;
 
         Lines(HadoopTask task) {
             super(task);
@@ -77,6 +86,21 @@ abstract class PartFormat {
                 appendText(value);
             }
             return isPresent(key) || isPresent(value) ? record.append('\n') : record;
+        }
+
+        @Override
+        void append(Bytes encoded) throws IOException {
+            hasRecords = true;
+            hasBytes |= encoded.length() > 0;
+            super.append(encoded);
+        }
+
+        @Override
+        void finishPart() throws IOException {
+            if (hasRecords && !hasBytes && isLazy(task)) {
+                throw new IOException("a part has only records without key and value. Hadoop would make an empty file,"
+                        + " which cannot be told from none; write no such records, or do without LazyOutputFormat");
+            }
         }
 
         private static boolean isPresent(Object object) {
@@ -100,6 +124,7 @@ abstract class PartFormat {
         private final Encoder keys;
         private final Encoder values;
         private final BytesBuilder sync = new BytesBuilder();
+        private boolean hasHeader;
         private long bytesSinceSync;
 
         Sequence(HadoopTask task) throws IOException {
@@ -111,7 +136,14 @@ abstract class PartFormat {
         }
 
         @Override
-        void startPart() throws IOException {
+        void finishPart() throws IOException {
+            if (!hasHeader && !isLazy(task)) {
+                appendHeader();
+            }
+        }
+
+        private void appendHeader() throws IOException {
+            hasHeader = true;
             DataOutputBuffer header = new DataOutputBuffer();
             header.write(MAGIC);
             Text.writeString(header, task.configuration.getOutputKeyClass().getName());
@@ -134,7 +166,10 @@ abstract class PartFormat {
         }
 
         @Override
-        void append(Bytes encoded) {
+        void append(Bytes encoded) throws IOException {
+            if (!hasHeader) {
+                appendHeader();
+            }
             if (bytesSinceSync >= SequenceFile.SYNC_INTERVAL) {
                 super.append(sync);
                 bytesSinceSync = 0;
