@@ -11,7 +11,7 @@ The store was listed folder by folder, and Hadoop's connector drops a prefix wit
 ## The fix
 
 On any store but a local one and HDFS, a delivery is also listed flat (`UnreachableObjects`). An object that shows there and cannot be reached is refused by name.
-A key that ends in a slash is a folder to Hadoop, as it is to S3's own tools, and shows in neither listing.
+A key that ends in a slash is a folder to Hadoop, as it is to S3's own tools, and shows in neither listing. It is [looked for apart](s3-marker-that-held-data.md).
 
 ## The test
 

@@ -156,6 +156,7 @@ final class HadoopVolume implements Volume {
             if (fileSystem.getFileStatus(resolve(folder)).isDirectory()) {
                 list(resolve(folder), "", isEscaped(folder + "/"), isDelivery, limit, found);
                 if (isDelivery && !isEscaped(folder + "/") && !(fileSystem instanceof DistributedFileSystem)) {
+                    new FolderMarkers(fileSystem, resolve(folder)).refuseAnyWithData();
                     new UnreachableObjects(fileSystem, resolve(folder))
                             .refuse(found.stream().map(StoredFile::path).collect(Collectors.toSet()));
                 }

@@ -58,6 +58,38 @@ class ObjectStoreTest {
         }
     }
 
+    /** As S3A, whose listings hide folder markers. The server's own listing has one object on each page. */
+    public static final class MarkedBucket extends RawLocalFileSystem {
+        record S3Object(String key, Long size) {}
+
+        record Page(List<S3Object> getS3Objects, boolean isTruncated) {}
+
+        @Override
+        public URI getUri() {
+            return URI.create("bucket:///");
+        }
+
+        @Override
+        public RemoteIterator<LocatedFileStatus> listFiles(Path folder, boolean recursive) {
+            return RemoteIterators.remoteIteratorFromIterable(List.of());
+        }
+
+        public String createListObjectsRequest(String prefix, String delimiter) {
+            return prefix;
+        }
+
+        public Page listObjects(String prefix, Object tracker) {
+            return new Page(List.of(new S3Object(prefix + "bank/a.csv", 1L)), true);
+        }
+
+        public Page continueListObjects(String prefix, Page former, Object tracker) {
+            return new Page(
+                    List.of(new S3Object(
+                            prefix + getConf().get("odd.key"), getConf().getLong("odd.size", 0))),
+                    false);
+        }
+    }
+
     @TempDir
     java.nio.file.Path folder;
 
@@ -77,6 +109,19 @@ class ObjectStoreTest {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"bank/b_$folder$", "bank/b.csv/", "bank/", ""})
+    void aFolderMarkerIsRefusedIfItHoldsData(String key) throws IOException {
+        try (HadoopVolume empty = openWithMarker(key, 0);
+                HadoopVolume filled = openWithMarker(key, 1)) {
+            assertThat(empty.listWithoutGaps("night", new FileListLimit("night", Long.MAX_VALUE)))
+                    .hasSize(1);
+            assertThatThrownBy(() -> filled.listWithoutGaps("night", new FileListLimit("night", Long.MAX_VALUE)))
+                    .isInstanceOf(IllegalArgumentException.class)
+                    .hasMessageContaining("night/" + key + " holds data");
+        }
+    }
+
     @Test
     void suchAnObjectBesideABoundDatasetIsPassedOver() throws IOException {
         try (HadoopVolume volume = open("bank/../b.csv")) {
@@ -92,6 +137,12 @@ class ObjectStoreTest {
             volume.delete("night");
         }
         assertThat(folder.resolve("night")).doesNotExist();
+    }
+
+    private HadoopVolume openWithMarker(String key, long sizeBytes) throws IOException {
+        return new HadoopVolume(
+                URI.create("bucket://" + folder),
+                Map.of("fs.bucket.impl", MarkedBucket.class.getName(), "odd.key", key, "odd.size", "" + sizeBytes));
     }
 
     private HadoopVolume open(String oddKey) throws IOException {
