@@ -22,14 +22,11 @@ A tester then got three more forms certified, on running processes. Bash runs no
 And in `grep x | while ...` Bash names the `grep` as the failed command, so a command with such a pipeline has no exception for `grep`.
 The tester also saw a correct `n=$(a | LC_ALL=C grep -c x)` fail. The exception now allows for plain assignments.
 
-## What stays open
-
-- A last stage in an argument of a tested command: `[ -n "$(a | b)" ] && c`. To the traps it looks exactly like `x=$(a | b) || c`, which handles the failure. Refusing it would refuse most scripts that test anything.
-- The refused forms in text for `eval` or `source`, which is not known before the task runs.
+A last stage in an argument of a tested command, and text for `eval` or `source`, were [mended later](stage-in-a-tested-argument.md).
 
 ## The test
 
-`StreamingShellTest`. It expects the first open case to fail.
+`StreamingShellTest`.
 
 ## What it costs
 

@@ -8,7 +8,7 @@ import java.util.regex.Pattern;
 /** Cuts a command into Bash's operators and pieces of words. It passes over blanks, comments and here-documents. */
 final class ShellTokens {
     private static final String ESCAPE_OR_EXPANSION =
-            "\\\\.|\\$?\\(\\((?:[^()]++|\\([^()]*+\\))*+\\)\\)|\\$\\{[^}]*+}|\\$\\(|`|\"";
+            "\\\\.|\\$?\\(\\((?:[^()]++|\\([^()]*+\\))*+\\)\\)|\\$\\{(?:\\$\\((?:'[^']*+'|[^)']++)*+\\)|[^}$]++|\\$)*+}|\\$\\(|`|\"";
 
     /** The start of a function's definition, up to its body. */
     static final Pattern FUNCTION =
@@ -22,11 +22,13 @@ final class ShellTokens {
             Pattern.DOTALL);
 
     private static final Pattern QUOTED = Pattern.compile(ESCAPE_OR_EXPANSION + "|[^\\\\$`\"]++|.", Pattern.DOTALL);
+    private static final Pattern ENCLOSING = Pattern.compile("\\$?\\(\\(|\\$\\{|\\[\\[\\s");
     private static final Pattern BLANK = Pattern.compile("[ \t]|\\\\\n|#.*");
 
     private final String command;
     private final Deque<String> documentEnds = new ArrayDeque<>();
     private int position;
+    private String embedded = "";
 
     ShellTokens(String command) {
         this.command = command;
@@ -43,17 +45,30 @@ final class ShellTokens {
             throw new IllegalStateException("any character is a token");
         }
         position = token.end();
+        embedded = ENCLOSING.matcher(token.group()).lookingAt() ? token.group().substring(2) : "";
         if (inDoubleQuotes) {
             return token.group();
         }
         if (token.group("documentEnd") != null) {
             documentEnds.add(token.group("documentEnd"));
+            int start = command.indexOf('\n', position);
+            if (start >= 0 && !token.group().matches(".*['\"\\\\].*")) {
+                embedded = command.substring(start, endOfDocument(documentEnds.getLast(), start));
+            }
         }
         while (token.group().equals("\n") && !documentEnds.isEmpty()) {
-            Matcher end = Pattern.compile("(?m)^\t*" + Pattern.quote(documentEnds.remove()) + "$")
-                    .matcher(command);
-            position = end.find(position) ? end.end() : command.length();
+            position = endOfDocument(documentEnds.remove(), position);
         }
         return BLANK.matcher(token.group()).matches() ? "" : token.group();
+    }
+
+    /** The text of the last token, or of its here-document, in which Bash runs substitutions. Often empty. */
+    String embeddedText() {
+        return embedded;
+    }
+
+    private int endOfDocument(String word, int start) {
+        Matcher end = Pattern.compile("(?m)^\t*" + Pattern.quote(word) + "$").matcher(command);
+        return end.find(start) ? end.end() : command.length();
     }
 }

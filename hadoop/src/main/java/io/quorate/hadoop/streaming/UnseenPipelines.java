@@ -3,14 +3,19 @@ package io.quorate.hadoop.streaming;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.regex.Matcher;
 
 /**
  * Refuses the pipelines whose failure Bash reports to no trap of {@link Shell}. One is {@code a | b &}. Another has its
  * status dropped inside a group or function that is tested, as in {@code (a | b; c) && d}, where Bash runs no trap on ERR.
  * A third is a subshell that holds only groups, as in {@code ( (a) | (b) )}: its trap on EXIT is set by its first command.
+ * Text for {@code eval} may hold any of them, and is refused too. A file for {@code source} is read in its place.
  * This follows only the nesting of Bash's grammar. It never changes a command, so a misreading cannot change a result.
  */
 final class UnseenPipelines {
@@ -24,12 +29,29 @@ final class UnseenPipelines {
 
     private static final Set<String> GREPS = Set.of("grep", "egrep", "fgrep");
 
-    /** What a command does with the statuses of the pipelines in it: one may be its own status, and others may be lost. */
-    private record Statuses(boolean passesOne, boolean dropsOne) {
-        static final Statuses NONE = new Statuses(false, false);
+    /**
+     * What the traps must allow for.
+     *
+     * @param hasGroupAfterGrep whether a group or loop reads from a {@code grep}. Bash would name that {@code grep} as the stage
+     *     that has failed
+     * @param hidesASubstitution whether a substitution ends with a pipeline, and its status is lost where no trap on ERR runs
+     * @param sourced the text of the files that the command reads with {@code source}
+     */
+    record Findings(boolean hasGroupAfterGrep, boolean hidesASubstitution, String sourced) {}
+
+    /**
+     * What a command does with the statuses of the pipelines in it: one may be its own status, and others may be lost, in a list
+     * or at the end of a substitution.
+     */
+    private record Statuses(boolean passesOne, boolean dropsOne, boolean hidesOne) {
+        static final Statuses NONE = new Statuses(false, false, false);
 
         Statuses and(Statuses other) {
-            return new Statuses(passesOne || other.passesOne, dropsOne || other.dropsOne);
+            return new Statuses(passesOne || other.passesOne, dropsOne || other.dropsOne, hidesOne || other.hidesOne);
+        }
+
+        Statuses passing(boolean one) {
+            return new Statuses(one, dropsOne, hidesOne);
         }
     }
 
@@ -43,6 +65,10 @@ final class UnseenPipelines {
 
         Statuses current = Statuses.NONE;
 
+        /** Text in double quotes adds to that of the level around it. */
+        SimpleCommand simple = new SimpleCommand();
+
+        boolean isNegated;
         boolean followsAPipeline;
         boolean atCommandStart = true;
         boolean inPipeline;
@@ -76,31 +102,32 @@ final class UnseenPipelines {
     }
 
     private final Map<String, Statuses> functions;
+    private final Function<String, Optional<String>> shipped;
     private final Deque<Level> outer = new ArrayDeque<>();
+    private final Set<String> beingSourced = new HashSet<>();
+    private final StringBuilder sourced = new StringBuilder();
     private Level level = new Level("", END_OF_TEXT);
     private boolean hasGroupAfterGrep;
+    private boolean hidesASubstitution;
 
-    private UnseenPipelines(Map<String, Statuses> functions) {
+    private UnseenPipelines(Map<String, Statuses> functions, Function<String, Optional<String>> shipped) {
         this.functions = functions;
+        this.shipped = shipped;
     }
 
-    static void refuseAnyIn(String command) {
+    /** @param shipped gives the text of the shipped file of a name */
+    static Findings refuseAnyIn(String command, Function<String, Optional<String>> shipped) {
         Map<String, Statuses> functions = new HashMap<>();
         // Twice, since a function may call one that is defined after it.
-        new UnseenPipelines(functions).read(new ShellTokens(command));
-        new UnseenPipelines(functions).read(new ShellTokens(command));
+        new UnseenPipelines(functions, shipped).read(command + "\n");
+        UnseenPipelines reader = new UnseenPipelines(functions, shipped);
+        reader.read(command + "\n");
+        return new Findings(reader.hasGroupAfterGrep, reader.hidesASubstitution, reader.sourced.toString());
     }
 
-    /** Whether a group or loop reads from a {@code grep}. Bash would name that {@code grep} as the stage that has failed. */
-    static boolean hasGroupAfterGrep(String command) {
-        UnseenPipelines reader = new UnseenPipelines(new HashMap<>());
-        reader.read(new ShellTokens(command));
-        return reader.hasGroupAfterGrep;
-    }
-
-    private void read(ShellTokens tokens) {
-        while (tokens.hasNext()) {
-            boolean quoted = level.closing.equals("\"");
+    private void read(String text) {
+        for (ShellTokens tokens = new ShellTokens(text); tokens.hasNext(); ) {
+            boolean quoted = level.opening.equals("\"");
             String token = tokens.next(quoted);
             if (token.equals(level.closing) && (level.atCommandStart || !CLOSING_WORDS.containsValue(token))) {
                 close();
@@ -108,28 +135,75 @@ final class UnseenPipelines {
                 open(token, token);
             } else if (token.equals("$(") || (!quoted && token.matches("[<>]?\\("))) {
                 open(token, ")");
-            } else if (!quoted && !token.isEmpty()) {
+            } else if (quoted || token.isEmpty()) {
+                level.simple.add(token);
+            } else {
                 readInList(token);
             }
+            if (!tokens.embeddedText().isEmpty()) {
+                readInside("\"", tokens.embeddedText());
+            }
+        }
+    }
+
+    private void readInside(String opening, String text) {
+        int depth = outer.size();
+        open(opening, END_OF_TEXT);
+        read(text);
+        while (outer.size() > depth) {
+            close();
+        }
+    }
+
+    /** @param isTested whether the command's own status is */
+    private void endSimpleCommand(boolean isTested) {
+        SimpleCommand simple = level.simple;
+        level.simple = new SimpleCommand();
+        if (simple.substitutesAPipeline() && !(isTested && simple.passesItsStatusOn())) {
+            level.current = level.current.and(new Statuses(false, false, true));
+        }
+        List<String> call = simple.call();
+        if (call.size() > 1 && call.get(0).equals("eval")) {
+            throw new IllegalArgumentException(
+                    "a stage could fail unseen in the text that is given to `eval`. Write the"
+                            + " commands out, or put them into a script, and ship that with --file");
+        }
+        if (call.size() > 1 && call.get(0).matches("source|\\.")) {
+            source(call.get(1).replaceFirst("^(\\./)++", ""));
+        }
+    }
+
+    private void source(String file) {
+        String text = shipped.apply(file)
+                .orElseThrow(() -> new IllegalArgumentException("a stage could fail unseen in a file that is read with"
+                        + " `source`, unless it is shipped with --file and named alone, as in `. ./settings`."
+                        + " A shipped script may read any file"));
+        if (beingSourced.add(file)) {
+            sourced.append('\n').append(text);
+            readInside("{", text + "\n");
+            beingSourced.remove(file);
         }
     }
 
     private void readInList(String token) {
         switch (token) {
             case "|", "|&" -> {
+                endSimpleCommand(false);
                 level.inPipeline = true;
                 level.hasPipeline = true;
                 level.commandHasPipeline = true;
-                level.current = new Statuses(true, level.current.dropsOne);
+                level.current = level.current.passing(true);
                 level.atCommandStart = true;
             }
             case "&&", "||" -> {
-                refuseIf(level.current.dropsOne);
+                endSimpleCommand(true);
+                noteTested();
                 level.inAndOrList = true;
                 level.mayEndUnseen |= token.equals("||") && level.commandHasPipeline;
                 forgetCommand();
             }
             case "&" -> {
+                endSimpleCommand(false);
                 if (level.inPipeline || level.mayEndUnseen) {
                     throw new IllegalArgumentException(
                             "a stage of a pipeline in the background could fail unseen."
@@ -140,7 +214,10 @@ final class UnseenPipelines {
             case ";", "\n" -> endCommand();
             case ";;", ";&", ";;&" -> endBranch();
             // A parenthesis that closes nothing ends a pattern of `case`.
-            case ")" -> forgetCommand();
+            case ")" -> {
+                endSimpleCommand(false);
+                forgetCommand();
+            }
             default -> readWord(token);
         }
     }
@@ -151,6 +228,7 @@ final class UnseenPipelines {
             if (level.lastSimpleStage.contains("=") && GREPS.contains(word)) {
                 level.lastSimpleStage = word;
             }
+            level.simple.add(word);
             // A function's name may follow assignments or redirections.
             level.current = level.current.and(functions.getOrDefault(word, Statuses.NONE));
         } else if (CLOSING_WORDS.containsKey(word)) {
@@ -163,8 +241,11 @@ final class UnseenPipelines {
             level.inCondition = word.equals("elif");
         } else if (definition.matches()) {
             level.defining = definition.group(1);
-        } else if (!word.equals("!") && !word.equals("time")) {
+        } else if (word.equals("!")) {
+            level.isNegated = true;
+        } else if (!word.equals("time")) {
             startCommand();
+            level.simple.add(word);
             level.lastSimpleStage = word;
             level.hasSimpleCommand = true;
             level.current = level.current.and(functions.getOrDefault(word, Statuses.NONE));
@@ -183,6 +264,11 @@ final class UnseenPipelines {
         if (level.atCommandStart) {
             return;
         }
+        boolean isTested = level.inCondition || level.isNegated;
+        endSimpleCommand(isTested);
+        if (isTested) {
+            noteTested();
+        }
         if (level.current.dropsOne) {
             dropStatus();
         }
@@ -192,7 +278,15 @@ final class UnseenPipelines {
         forgetCommand();
     }
 
+    /** Bash runs no trap on ERR anywhere inside the command that has just been read. */
+    private void noteTested() {
+        refuseIf(level.current.dropsOne);
+        hidesASubstitution |= level.current.hidesOne;
+    }
+
     private void forgetCommand() {
+        level.all = level.all.and(new Statuses(false, false, level.current.hidesOne));
+        level.isNegated = false;
         level.hasPipelineOfGroups |= level.inPipeline && level.lastSimpleStage.isEmpty();
         level.lastSimpleStage = "";
         level.commandHasPipeline = false;
@@ -205,13 +299,13 @@ final class UnseenPipelines {
     private void endBranch() {
         endCommand();
         level.all = level.all.and(
-                new Statuses(level.followsAPipeline, level.followsAPipeline && level.closing.equals("done")));
+                new Statuses(level.followsAPipeline, level.followsAPipeline && level.closing.equals("done"), false));
         level.followsAPipeline = false;
     }
 
     private void dropStatus() {
         refuseIf(level.inCondition);
-        level.all = level.all.and(new Statuses(false, true));
+        level.all = level.all.and(new Statuses(false, true, false));
     }
 
     private void open(String opening, String closing) {
@@ -223,10 +317,17 @@ final class UnseenPipelines {
         }
         startCommand();
         outer.push(level);
+        SimpleCommand around = level.simple;
         level = new Level(opening, closing);
+        if (opening.equals("\"")) {
+            level.simple = around;
+        }
     }
 
     private void close() {
+        if (level.opening.equals("\"")) {
+            level.simple = new SimpleCommand();
+        }
         endBranch();
         Level inner = level;
         level = outer.pop();
@@ -241,7 +342,10 @@ final class UnseenPipelines {
                 level.mayEndUnseen |= level.inAndOrList || !inner.opening.equals("{");
             }
             boolean isCommand = isGroup(inner.opening);
-            level.current = level.current.and(new Statuses(isCommand && inner.all.passesOne, inner.all.dropsOne));
+            level.current = level.current.and(inner.all.passing(isCommand && inner.all.passesOne));
+            if (!isCommand && !inner.opening.equals("\"")) {
+                level.simple.addSubstitution(inner.all.passesOne);
+            }
         } else {
             functions.put(level.defining, inner.all);
             level.defining = "";

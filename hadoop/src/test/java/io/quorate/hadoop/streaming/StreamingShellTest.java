@@ -14,8 +14,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A command means what it does in Bash and in Hadoop, except that no stage of a pipeline may fail. */
 @Timeout(120)
@@ -208,12 +208,84 @@ class StreamingShellTest {
         assertThatThrownBy(() -> run.result(command, "NONE")).hasMessageContaining("exited with 1");
     }
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "echo \"$(cat | @)\" && true",
+                "[ -n \"$(cat | @)\" ] || true",
+                "if [ -z `cat | @` ]; then true; fi",
+                "! test -n \"$(cat | @)\"",
+                "[[ -z \"$(cat | @)\" ]] && true",
+                "echo ${none:-$(cat | @)} $((1 + $(echo 1))) && true",
+                "echo $((1 + 0$(cat | @))) && true",
+                "exec 3<&0; cat << END && true\n$(cat <&3 | @)\nEND",
+                "exec 3<&0; cat <(cat <&3 | @) && true",
+                "export all=$(cat | @) || exit",
+                "all=$(cat | @) true || exit",
+                "all=$(cat | @)$(true) || exit",
+                "copy() { cat | @; }; echo $(copy) && true",
+                "copy() { all=$(cat | @); echo $all; }; copy || exit",
+                "copy() { echo $(cat | @); }; copy | sort && true",
+                "for word in $(cat | @); do echo $word; done && true",
+                "echo $(grep x | @) && true",
+                "echo $(echo $(cat | @)) && true",
+                "echo $( (cat | @) ) && true"
+            })
+    void aLastStageThatFailsInAnArgumentOfATestedCommandFailsTheCommand(String command) {
+        aStageThatFailsInAnyPipelineFailsTheCommand(command);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "[ -z \"$(echo y | grep z)\" ] && cat",
+                "find() { echo y | grep z; }; [[ -z $(find) ]] && cat",
+                "[ -z \"$(echo y | false || true)\" ] && cat",
+                "[ -z \"$(if echo y | false; then echo y; fi)\" ] && cat",
+                "has() { echo y | cmp -s - /dev/null; }; [ $(yes | head -n 1) = y ] && ! has && cat",
+                "set -eu; [ $(echo y | grep -c z) = 0 ] && cat | (read -r word; : $word; echo $_)",
+                "word=$(cat | sort); (echo y | false) || echo $word",
+                "if word=$(echo y | false); then true; else cat; fi",
+                "X=1 echo eval source . > /dev/null; case y in x) ;; .|eval|y) cat;; esac"
+            })
+    void aSubstitutionThatIsRightInBashIsLeftAlone(String command) throws Exception {
+        aCommandThatSucceedsInBashSucceeds(command);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "eval 'exec 3<&0; false <&3 | sort & wait'; cat",
+                "cat; X=1 builtin \\eval \"$text\"",
+                "cat; echo $(2> /dev/null \"eval\" $text)",
+                "cat; . $file",
+                "cat > made; source made"
+            })
+    void textThatIsNotKnownBeforehandIsRefused(String command) {
+        assertThatThrownBy(() -> run.result(command, "NONE"))
+                .isInstanceOf(IllegalArgumentException.class)
+                .hasMessageContaining("--file");
+    }
+
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = '#',
+            value = {
+                "exec 3<&0; @ <&3 | sort & wait # . ./steps # `(a | b) &`",
+                "cat | @; true # source steps && true # `a | b || exit`",
+                "copy() { cat | @; true; } # . steps; copy || exit # `a | b || exit`",
+                "trap : ERR; cat | @; true # . ./steps # cannot trap",
+                "echo $(cat | @) && true # . ./steps # exited with 3"
+            })
+    void aFileThatIsSourcedIsCheckedWithTheCommand(String text, String command, String error) throws IOException {
+        run.ship("steps", text.replace("@", "awk 'END { exit 3 }'"));
+        assertThatThrownBy(() -> run.result(command, "NONE")).hasMessageContaining(error);
+    }
+
     @Test
-    @ExpectedToFail(
-            value = "Bash runs no trap on ERR in the substitutions of a command whose status is tested",
-            withExceptions = AssertionError.class)
-    void aLastStageThatFailsInAnArgumentOfATestedCommandFailsTheCommand() {
-        aStageThatFailsInAnyPipelineFailsTheCommand("echo \"$(cat | @)\" && true");
+    void aShippedFileMayBeSourced() throws Exception {
+        run.ship("steps", "copy() { cat | sort; }\n[ -n \"$again\" ] || { again=1; . ./steps; }");
+        aCommandThatSucceedsInBashSucceeds("source ./steps && copy");
     }
 
     @Test

@@ -1,0 +1,28 @@
+# A last stage failed unseen in an argument of a tested command, or in `eval` and `source`
+
+## How it showed
+
+`echo "$(a | b)" && c` passed although `b` had died, and its short output was certified. So did the forms that [are refused](stage-that-failed-unseen.md), if `eval` or `source` ran them.
+The author of that fix found both, and left a test that was expected to fail.
+
+## The cause
+
+Bash runs no trap on ERR anywhere inside a tested command. To the other traps, the substitution looks like `x=$(a | b) || c`, which handles the failure.
+And only the command's own text was read.
+
+## The fix
+
+`UnseenPipelines` now finds a substitution that ends with a pipeline, and whose status is lost inside a tested command. It also looks into `[[ ]]`, `${ }`, `$(( ))` and here-documents,
+and counts `!` as a test. In a command that has one, the traps at the end of a subshell, or of a function in one, also check the last stage. Refusing the form would have been simpler,
+but `if [ "$(echo $x | cut -c1)" = a ]` is too common.
+
+A shipped file that is read with `source` is checked as if it stood there. `eval`, and `source` of any other file, are refused before the job is bound.
+
+## The test
+
+`StreamingShellTest.aLastStageThatFailsInAnArgumentOfATestedCommandFailsTheCommand`, `textThatIsNotKnownBeforehandIsRefused` and `aFileThatIsSourcedIsCheckedWithTheCommand`.
+
+## What it costs
+
+A command with `eval`, or one that sources a file of the site's, must move into a shipped script. In a command with such a substitution, `(a | b) || c` fails the task if `b` fails,
+and each command in a subshell costs one more call of a function. A refused form in a sourced file is found by `try` or by the first task, and not at `submit`.
