@@ -45,7 +45,10 @@ record Destination(Path folder, Naming naming, Optional<WithheldReceipts> withhe
      * @param fetch puts the parts, verified and synced, at these paths
      */
     void fill(Notary notary, Outcome outcome, Consumer<List<Path>> fetch, Supplier<Receipt> receipt) {
+        // Also before the lock, whose file the driver would see.
+        requireNoOtherDriver();
         try (FolderLock unused = FolderLock.take(folder)) {
+            requireNoOtherDriver();
             Set<String> names = ResultFolder.names(folder);
             // Without either mark, parts of maps may be Hadoop's own.
             boolean marked = names.contains(RECEIPT) || names.contains(SUCCESS);
@@ -56,7 +59,8 @@ record Destination(Path folder, Naming naming, Optional<WithheldReceipts> withhe
                     .mapToObj(index -> ofMaps ? ResultFolder.nameOfMapsPart(index) : ResultFolder.partName(index))
                     .map(folder::resolve)
                     .toList();
-            requireNoOtherFiles(names, parts);
+            List<Path> files = outcome.partsWithFiles().stream().map(parts::get).toList();
+            requireNoOtherFiles(names, files);
             if (names.contains(RECEIPT)
                     && ResultFolder.findingIn(notary, folder) instanceof Receipts.Proven proven
                     && !proven.job().equals(outcome.job())) {
@@ -73,7 +77,7 @@ record Destination(Path folder, Naming naming, Optional<WithheldReceipts> withhe
             }
             if (complete) {
                 // Whoever put them there may not have synced them.
-                for (Path part : parts) {
+                for (Path part : files) {
                     sync(part);
                 }
             } else {
@@ -85,6 +89,18 @@ record Destination(Path folder, Naming naming, Optional<WithheldReceipts> withhe
             finish(receipt.get());
         } catch (IOException e) {
             throw QuorateException.refused("write to " + folder, e);
+        }
+    }
+
+    /** A driver may take every file of its output for data, so only another driver may fill that folder meanwhile. */
+    private void requireNoOtherDriver() {
+        try {
+            if (withheld.isEmpty() && RunningDrivers.use(folder)) {
+                throw QuorateException.refused("a Hadoop driver is using " + folder
+                        + ", and adds the receipt when it ends; wait for that, or name another folder");
+            }
+        } catch (IOException e) {
+            throw QuorateException.refused("read " + folder, e);
         }
     }
 
@@ -104,7 +120,7 @@ record Destination(Path folder, Naming naming, Optional<WithheldReceipts> withhe
     }
 
     private static boolean holdsAll(List<Path> parts, Outcome outcome) {
-        return IntStream.range(0, parts.size()).parallel().allMatch(index -> {
+        return outcome.partsWithFiles().parallelStream().allMatch(index -> {
             Path part = parts.get(index);
             try {
                 return Files.isRegularFile(part)

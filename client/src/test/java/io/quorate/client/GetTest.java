@@ -217,14 +217,16 @@ class GetTest extends WithFakeSites {
     }
 
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
-    void aGetPutsNoReceiptAmongTheDataOfARunningDriver() {
+    void aGetPutsNoReceiptAmongTheDataOfARunningDriver() throws IOException {
         WithheldReceipts receipts = new WithheldReceipts();
         federation.client().getForDriver("job", result, true, receipts, AMPLE);
-        federation.client().get("job", result);
-        List<String> seen = List.of(result.toFile().list());
+        // That drops the driver's lock on the file.
+        assertThat(Files.readAllBytes(result.resolve("_SUCCESS"))).isEmpty();
+        assertFails(REFUSED, "driver is using", () -> federation.client().get("job", result));
+        assertThat(result.toFile().list()).containsExactlyInAnyOrder("part-m-00000", "part-m-00001", "_SUCCESS");
         receipts.restoreAll(warning -> {});
-        assertThat(seen).doesNotContain("_RECEIPT");
+        federation.client().get("job", result);
+        assertThat(ResultFolder.verify(federation.notary, result).job().getId()).isEqualTo("job");
     }
 
     @Test
@@ -242,6 +244,19 @@ class GetTest extends WithFakeSites {
         Files.delete(result);
         receipts.restoreAll(warning -> {});
         assertThat(moved.resolve("_RECEIPT")).exists();
+    }
+
+    @Test
+    void aJobThatOmitsEmptyPartsHasFilesForTheOthersAlone() throws IOException {
+        federation.client().submit(request("lazy").parameter(ResultFolder.OMIT_EMPTY_PARTS, "true"), AMPLE);
+        federation.commit("lazy", "", "other");
+        for (int repeat = 0; repeat < 2; repeat++) {
+            federation.client().get("lazy", result);
+            assertThat(result.toFile().list()).containsExactlyInAnyOrder("part-r-00001", "_RECEIPT", "_SUCCESS");
+        }
+        assertThat(ResultFolder.verify(federation.notary, result).parts()).hasSize(2);
+        Files.delete(result.resolve("part-r-00001"));
+        assertFails(UNVERIFIED, "part-r-00001 is missing", () -> ResultFolder.verify(federation.notary, result));
     }
 
     @Test
