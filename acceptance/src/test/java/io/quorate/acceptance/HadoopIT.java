@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.parallel.ExecutionMode.CONCURRENT;
 
 import com.google.common.collect.Maps;
 import com.google.gson.JsonObject;
+import io.quorate.acceptance.hadoop.Balance;
 import io.quorate.acceptance.hadoop.Catalogue;
 import io.quorate.acceptance.hadoop.CopyLines;
 import io.quorate.acceptance.hadoop.Documents;
@@ -43,6 +44,7 @@ import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Unchanged Hadoop jobs give what Hadoop's local runner gives. The lab is its own, since a site loses its good name here. */
 @Order(55)
@@ -526,6 +528,63 @@ class HadoopIT {
 
         lab.run(line, "same", JAR, driver, absolute, absolute, lab.file("same")).expect(0);
         assertThat(Lab.joinParts(lab.file("same"))).isEqualTo("0\tabsolute\n0\tabsolute\n");
+    }
+
+    /** An @ stands for the working directory. */
+    @ParameterizedTest
+    @Execution(CONCURRENT)
+    @CsvSource(delimiter = '|', textBlock = """
+            by-glob     | absolute @/*/*.csv owed                  | 100
+            by-uri      | absolute file://@/due,file://@/owed owed | 100
+            by-relative | absolute due,owed owed                   | 100
+            by-stage    | staged due                               | -700
+            """)
+    void aMapperKnowsItsFileByThePathThatTheJobKnowsItBy(String id, String words, String sum) {
+        assertThat(balance("try --hadoop", id, words).expect(0).out()).isEqualTo(sum + "\n");
+    }
+
+    @Test
+    @Execution(CONCURRENT)
+    void anInputsPathWithHadoopsSchemeIsRefusedInASetting() {
+        assertThat(balance("try --hadoop", "by-scheme", "setting due,owed file:@/owed")
+                        .expect(2)
+                        .err())
+                .contains("the setting debits", "toUri().getPath()");
+    }
+
+    @Test
+    @Execution(CONCURRENT)
+    void aDriverWhoseSitesCannotBeChosenBindsNothing() {
+        balance("hadoop --prefer a,z mistyped", "mistyped", "plain due").expect(2);
+        lab.run("dataset show mistyped.input").expect(2);
+    }
+
+    @Test
+    @Execution(CONCURRENT)
+    @ExpectedToFail(
+            value = "the name of a folder between two jobs is part of the second's identity if it reads more",
+            withExceptions = AssertionError.class)
+    void aDriverRepeatsThoughAJobReadsARandomlyNamedFolderAndAnother() {
+        repeatBalance("random");
+    }
+
+    @Test
+    @Execution(CONCURRENT)
+    @ExpectedToFail(value = "a driver's jobs are numbered as they arrive", withExceptions = AssertionError.class)
+    void aDriverRepeatsThoughItsJobsComeInAnotherOrder() {
+        repeatBalance("raced");
+    }
+
+    private static void repeatBalance(String id) {
+        for (int time = 0; time < 2; time++) {
+            balance("hadoop --timeout 4m " + id, id, id + " due").expect(0);
+        }
+    }
+
+    private static Finished balance(String command, String folder, String words) {
+        Path here = lab.write(folder, Map.of("due/a.csv", "700\n", "owed/a.csv", "600\n"));
+        String line = command + " %s %s " + words.replace("@", here.toString());
+        return lab.startIn(here, line, JAR, Balance.class.getName()).await();
     }
 
     @Test

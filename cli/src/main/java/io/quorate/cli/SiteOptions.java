@@ -1,6 +1,10 @@
 package io.quorate.cli;
 
 import io.quorate.client.JobRequest;
+import io.quorate.client.QuorateException;
+import io.quorate.protocol.evidence.RequestRules;
+import io.quorate.protocol.model.Federation;
+import io.quorate.protocol.wire.SubmitJob;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -23,6 +27,17 @@ final class SiteOptions {
             description =
                     "Sites that share a large job's stripes. f+1 takes the least CPU. Default: all, or those preferred.")
     Optional<Integer> sharingSites = Optional.empty();
+
+    /** For a command that binds something else before its job. */
+    void check(Federation federation) {
+        SubmitJob.Builder options = SubmitJob.newBuilder().addAllPreferredSites(preferred);
+        // In a request, 0 stands for the default.
+        replicas.ifPresent(count -> options.setReplicas(count == 0 ? -1 : count));
+        sharingSites.ifPresent(count -> options.setSharingSites(count == 0 ? -1 : count));
+        RequestRules.objectionToSites(options.build(), federation).ifPresent(reason -> {
+            throw QuorateException.refused(reason);
+        });
+    }
 
     void applyTo(JobRequest request) {
         request.prefer(preferred);

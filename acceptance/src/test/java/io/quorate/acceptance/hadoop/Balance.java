@@ -1,0 +1,81 @@
+package io.quorate.acceptance.hadoop;
+
+import java.io.File;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.util.List;
+import java.util.UUID;
+import org.apache.hadoop.conf.Configuration;
+import org.apache.hadoop.fs.Path;
+import org.apache.hadoop.io.LongWritable;
+import org.apache.hadoop.io.NullWritable;
+import org.apache.hadoop.io.Text;
+import org.apache.hadoop.mapreduce.Job;
+import org.apache.hadoop.mapreduce.Mapper;
+import org.apache.hadoop.mapreduce.lib.input.FileInputFormat;
+import org.apache.hadoop.mapreduce.lib.input.FileSplit;
+import org.apache.hadoop.mapreduce.lib.output.FileOutputFormat;
+import org.apache.hadoop.mapreduce.lib.reduce.LongSumReducer;
+
+/**
+ * {@code Balance CASE INPUTS DEBITS}: prints the sum of the lines, in which a file counts as negative if its path holds
+ * DEBITS. It writes to folders in the working directory.
+ */
+@SuppressWarnings("SameNameButDifferent") // Hadoop calls both a mapper's and a reducer's context Context.
+public final class Balance extends Mapper<LongWritable, Text, NullWritable, LongWritable> {
+    /** The same without a look at its path. */
+    public static final class Credits extends Mapper<LongWritable, Text, NullWritable, LongWritable> {
+        @Override
+        protected void map(LongWritable offset, Text line, Context context) throws IOException, InterruptedException {
+            context.write(NullWritable.get(), new LongWritable(Long.parseLong(line.toString())));
+        }
+    }
+
+    @Override
+    protected void map(LongWritable offset, Text line, Context context) throws IOException, InterruptedException {
+        String path = ((FileSplit) context.getInputSplit()).getPath().toString();
+        int sign = path.contains(context.getConfiguration().get("debits", "/owed/")) ? -1 : 1;
+        context.write(NullWritable.get(), new LongWritable(sign * Long.parseLong(line.toString())));
+    }
+
+    public static void main(String[] arguments) throws Exception {
+        String inputs = arguments[1];
+        Configuration settings = new Configuration();
+        Class<? extends Mapper<?, ?, ?, ?>> mapper = Balance.class;
+        switch (arguments[0]) {
+            case "setting" -> settings.set("debits", arguments[2]);
+            case "absolute" -> settings.set("debits", new File(arguments[2]).getAbsolutePath());
+            case "staged" -> inputs = sum(settings, Credits.class, inputs, "staged/owed");
+            case "random" -> {
+                mapper = Credits.class;
+                inputs += "," + sum(settings, mapper, inputs, "between-" + UUID.randomUUID());
+            }
+            case "raced" -> {
+                // As two threads would, in one order and then in the other.
+                boolean isFirstTime = new File("raced").createNewFile();
+                for (String name : isFirstTime ? List.of("east", "west") : List.of("west", "east")) {
+                    Configuration own = new Configuration();
+                    own.set("region", name);
+                    sum(own, mapper, inputs, name + "-" + isFirstTime);
+                }
+            }
+            default -> {}
+        }
+        System.out.print(Files.readString(new File(sum(settings, mapper, inputs, "sum"), "part-r-00000").toPath()));
+    }
+
+    private static String sum(
+            Configuration settings, Class<? extends Mapper<?, ?, ?, ?>> mapper, String inputs, String output)
+            throws Exception {
+        Job job = Job.getInstance(settings);
+        job.setJarByClass(Balance.class);
+        job.setMapperClass(mapper);
+        job.setReducerClass(LongSumReducer.class);
+        job.setOutputKeyClass(NullWritable.class);
+        job.setOutputValueClass(LongWritable.class);
+        FileInputFormat.addInputPaths(job, inputs);
+        FileOutputFormat.setOutputPath(job, new Path(output));
+        job.waitForCompletion(false);
+        return output;
+    }
+}
