@@ -25,6 +25,8 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class InputCustodyTest {
     /** Gives each sender a share of 250 KB: three chunks. */
@@ -172,6 +174,22 @@ class InputCustodyTest {
         report(0);
         federation.run(20_000);
         assertThat(a.custody().cannotServe("job")).get().asString().contains("no peer");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"5000, false", "5000, true", "4000000, true"})
+    void aSiteSoonHoldsAgainWhatWasOnlyAwayForAWhile(long awayMillis, boolean isJobOpen) throws IOException {
+        if (isJobOpen) {
+            startJob(INTERMEDIATE_BYTES, 0);
+        }
+        Files.delete(file);
+        a.restart();
+        federation.run(awayMillis);
+        assertThat(federation.site("d").custody().holds("a", "night")).isFalse();
+
+        Files.write(file, original);
+        federation.run(Math.min(40_000, 2 * awayMillis));
+        assertThat(federation.site("d").custody().holds("a", "night")).isTrue();
     }
 
     @Test

@@ -45,6 +45,7 @@ final class HeldInput {
     private final SortedMap<String, Job> waiting = new TreeMap<>();
     private final Agenda.Timer rechecking;
     private final Backoff retries;
+    private final Backoff rechecks;
     private Optional<InputRepair> repair = Optional.empty();
     private KnownDamage saved;
     private String loss;
@@ -68,6 +69,8 @@ final class HeldInput {
         this.mustAnnounce = mustAnnounce;
         this.rechecking = site.agenda().timer(this::check);
         this.retries = site.retries();
+        this.rechecks =
+                new Backoff(2 * site.timing().heartbeatMillis(), site.timing().scrubMillis());
         suspects.addAll(recovered.getSuspectsList());
         if (!loss.isEmpty()) {
             dataset.setHeld(site.self(), false);
@@ -322,7 +325,15 @@ final class HeldInput {
 
     private void publish() {
         checked = true;
-        owed.found(loss.isEmpty() && gap.isEmpty());
+        boolean isWhole = loss.isEmpty() && gap.isEmpty();
+        owed.found(isWhole);
+        if (isWhole) {
+            rechecks.reset();
+        } else {
+            // A mount that was away, or a disk that failed for a moment, comes back without a word.
+            long waitMillis = rechecks.nextMillis();
+            rechecking.within(dataset.openJobs().isEmpty() ? waitMillis : Math.min(waitMillis, site.allowances(4)));
+        }
         mustAnnounce |= dataset.setGap(site.self(), !gap.isEmpty());
         KnownDamage damage =
                 KnownDamage.newBuilder().addAllSuspects(suspects).setLoss(loss).build();
