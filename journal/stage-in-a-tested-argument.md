@@ -18,9 +18,12 @@ but `if [ "$(echo $x | cut -c1)" = a ]` is too common.
 
 A shipped file that is read with `source` is checked as if it stood there. `eval`, and `source` of any other file, are refused before the job is bound.
 
+A tester then got `for p in 1; do a | b; done | sort` certified with `a` dead, on running processes: Bash runs no trap on EXIT for such a stage. It is refused, with the form to write.
+So are a function that starts with a pipeline of groups, and a dropped status in one that is written `f ( )`. A throwaway search then ran about 7,000 nestings of 29 forms around a failing stage. Each was refused or failed, but for six that never run that stage.
+
 ## The test
 
-`StreamingShellTest.aLastStageThatFailsInAnArgumentOfATestedCommandFailsTheCommand`, `textThatIsNotKnownBeforehandIsRefused` and `aFileThatIsSourcedIsCheckedWithTheCommand`.
+`StreamingShellTest.aLastStageThatFailsInAnArgumentOfATestedCommandFailsTheCommand`, `aStageThatMayEndWithAPipelineMustBeInParentheses`, `textThatIsNotKnownBeforehandIsRefused` and `aFileThatIsSourcedIsCheckedWithTheCommand`.
 
 ## What it costs
 

@@ -11,8 +11,8 @@ final class ShellTokens {
             "\\\\.|\\$?\\(\\((?:[^()]++|\\([^()]*+\\))*+\\)\\)|\\$\\{(?:\\$\\((?:'[^']*+'|[^)']++)*+\\)|[^}$]++|\\$)*+}|\\$\\(|`|\"";
 
     /** The start of a function's definition, up to its body. */
-    static final Pattern FUNCTION =
-            Pattern.compile("(?:function[ \\t]++|(?=[\\w.:-]++[ \\t]*+\\(\\)))([\\w.:-]++)(?:[ \\t]*+\\(\\))?");
+    static final Pattern FUNCTION = Pattern.compile(
+            "(?:function[ \\t]++|(?=[\\w.:-]++[ \\t]*+\\([ \\t]*+\\)))([\\w.:-]++)(?:[ \\t]*+\\([ \\t]*+\\))?");
 
     private static final Pattern UNQUOTED = Pattern.compile(
             ESCAPE_OR_EXPANSION

@@ -14,7 +14,8 @@ import java.util.regex.Matcher;
 /**
  * Refuses the pipelines whose failure Bash reports to no trap of {@link Shell}. One is {@code a | b &}. Another has its
  * status dropped inside a group or function that is tested, as in {@code (a | b; c) && d}, where Bash runs no trap on ERR.
- * A third is a subshell that holds only groups, as in {@code ( (a) | (b) )}: its trap on EXIT is set by its first command.
+ * A third is a subshell that starts with groups, as in {@code ( (a) | (b) )}: its trap on EXIT is set by its first simple command.
+ * A fourth is inside a {@code for}, {@code if} or {@code case} that is a stage itself, where Bash runs no trap on EXIT.
  * Text for {@code eval} may hold any of them, and is refused too. A file for {@code source} is read in its place.
  * This follows only the nesting of Bash's grammar. It never changes a command, so a misreading cannot change a result.
  */
@@ -78,7 +79,15 @@ final class UnseenPipelines {
         String lastSimpleStage = "";
 
         boolean hasSimpleCommand;
-        boolean hasPipelineOfGroups;
+
+        /** Whether a pipeline of only groups comes before any simple command, which would set the trap on EXIT. */
+        boolean startsWithGroups;
+
+        /** Whether a loop's condition holds a pipeline. After one in its body, the condition runs the trap on DEBUG. */
+        boolean testsAPipeline;
+
+        /** Whether the last stage so far is a loop, {@code if} or {@code case} that may end with a pipeline. */
+        boolean stageMayEndUnseen;
 
         /** Whether the shell that runs this list, and not a subshell of it, waits for a pipeline. */
         boolean hasPipeline;
@@ -189,6 +198,7 @@ final class UnseenPipelines {
         switch (token) {
             case "|", "|&" -> {
                 endSimpleCommand(false);
+                refuseUnseenStageIf(true);
                 level.inPipeline = true;
                 level.hasPipeline = true;
                 level.commandHasPipeline = true;
@@ -234,6 +244,7 @@ final class UnseenPipelines {
         } else if (CLOSING_WORDS.containsKey(word)) {
             open(word, CLOSING_WORDS.get(word));
         } else if (word.equals("then") || word.equals("do")) {
+            level.testsAPipeline = level.hasPipeline;
             level.inCondition = false;
             level.followsAPipeline = false;
         } else if (word.equals("elif") || word.equals("else")) {
@@ -287,7 +298,8 @@ final class UnseenPipelines {
     private void forgetCommand() {
         level.all = level.all.and(new Statuses(false, false, level.current.hidesOne));
         level.isNegated = false;
-        level.hasPipelineOfGroups |= level.inPipeline && level.lastSimpleStage.isEmpty();
+        level.stageMayEndUnseen = false;
+        level.startsWithGroups |= level.inPipeline && !level.hasSimpleCommand;
         level.lastSimpleStage = "";
         level.commandHasPipeline = false;
         level.current = Statuses.NONE;
@@ -331,11 +343,17 @@ final class UnseenPipelines {
         endBranch();
         Level inner = level;
         level = outer.pop();
+        if (inner.startsWithGroups) {
+            throw new IllegalArgumentException("a stage could fail unseen in a group that starts with a pipeline of"
+                    + " groups or loops. Start the outer group with `:;`, as in `( :; (a) | (b) )`");
+        }
         if (level.defining.isEmpty()) {
-            if (inner.hasPipelineOfGroups && !inner.hasSimpleCommand) {
-                throw new IllegalArgumentException("a stage could fail unseen in a group that holds only a pipeline of"
-                        + " groups or loops. Start the outer group with `:;`, as in `( :; (a) | (b) )`");
-            }
+            level.stageMayEndUnseen = switch (inner.opening) {
+                case "while", "until" -> inner.testsAPipeline;
+                case "for", "select", "if", "case" -> inner.hasPipeline;
+                default -> level.stageMayEndUnseen;
+            };
+            refuseUnseenStageIf(level.inPipeline);
             if (inner.hasPipeline && CLOSING_WORDS.containsKey(inner.opening)) {
                 level.hasPipeline = true;
                 level.commandHasPipeline = true;
@@ -349,6 +367,14 @@ final class UnseenPipelines {
         } else {
             functions.put(level.defining, inner.all);
             level.defining = "";
+        }
+    }
+
+    private void refuseUnseenStageIf(boolean isStage) {
+        if (isStage && level.stageMayEndUnseen) {
+            throw new IllegalArgumentException(
+                    "a pipeline could fail unseen inside a loop, `if` or `case` that is a stage"
+                            + " itself. Put that stage into parentheses, as in `(for f in x y; do a | b; done) | sort`");
         }
     }
 

@@ -134,7 +134,7 @@ class StreamingShellTest {
                 "cat | { cat; true & wait; }",
                 "cat; (for round in 1; do true | true; done) & { true | true; } & wait",
                 "cat | cat || exit; for round in 1; do (true | true); done & wait",
-                "(cat) | (cat); for round in 1; do (true) | (true); done | cat; ( (true) | true)",
+                "(cat) | (cat); (for round in 1; do (true) | (true); done) | cat; ( (true) | true)",
                 "cat; case y in x|y) true & wait;; esac",
                 "cat; : $(true | true) >| copy & wait",
                 "cat; true | cat << END > /dev/null\na | b &\nEND"
@@ -167,6 +167,7 @@ class StreamingShellTest {
                 "{ cat | sort\n echo end; } | sort || exit",
                 "copy() { cat | sort; echo end; }; LC_ALL=C copy || exit",
                 "function all { copy; true; }; function copy()\n{ cat | sort; }; if all; then true; fi",
+                "copy ( ) { cat | sort; echo end; }; copy || exit",
                 "if false; then true; elif cat | sort; true; then true; fi",
                 "while read -r word; do echo $word | sort; done && true",
                 "all=\"$(cat | sort; echo end)\" || exit"
@@ -195,10 +196,28 @@ class StreamingShellTest {
             strings = {
                 "{ { echo head; false; } | (grep -v x || true); } | sort",
                 "all=$( (cat; false) | while read -r word; do echo $word; done); echo $all",
+                "copy() ( (cat; false) | (sort) ); copy",
+                "( (cat; false) | (sort) || true )",
                 "( { (cat; false) | (sort); } )"
             })
     void aSubshellThatHoldsOnlyAPipelineOfGroupsIsRefused(String command) {
         assertThatThrownBy(() -> run.result(command, "NONE")).hasMessageContaining("`:;`");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "for round in 1; do @ | cat; done",
+                "if true; then @ | cat; fi",
+                "case x in x) { @ | cat; };; esac",
+                "until @ | cat; do break; done"
+            })
+    void aStageThatMayEndWithAPipelineMustBeInParentheses(String stage) {
+        for (String command : List.of(stage + " | sort", "cat | " + stage)) {
+            assertThatThrownBy(() -> run.result(command.replace("@", "false"), "NONE"))
+                    .hasMessageContaining("parentheses");
+        }
+        aStageThatFailsInAnyPipelineFailsTheCommand("(" + stage + ") | sort");
     }
 
     @ParameterizedTest
