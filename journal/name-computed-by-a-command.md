@@ -24,7 +24,7 @@ The first version slowed `seq 300000 | while read` from 1.3 s to 94 s: `strace` 
 the calls with which processes and threads start.
 
 The client's search stays. It refuses a job before the ID is used up, and it knows patterns, absolute paths and Python's imports.
-[What neither sees](../docs/streaming.md#files-that-you-did-not-ship) is chiefly a command that searches a listing. Its system calls are those of a correct command, so no observer can tell them apart.
+[What neither sees](../docs/streaming.md#files-that-you-did-not-ship) was chiefly a command that searches a listing, which is now [mostly seen](listing-that-missed-a-file.md).
 
 A tester attacked this on running processes, and four things changed:
 

@@ -3,6 +3,7 @@ package io.quorate.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.quorate.hadoop.streaming.FileTrace;
 import io.quorate.hadoop.streaming.NameFilter;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -111,7 +112,7 @@ class UnshippedFilesTest {
         }
         UnshippedFiles files = new UnshippedFiles(Map.of("mapper", "mkdir ./tables"), List.of(), here);
         assertThat(files.namesToWatch(false, warning -> {}))
-                .isEqualTo(NameFilter.of(List.of("tables", "tables/euro", "logs", here + "/"))
+                .isEqualTo(NameFilter.of(List.of("tables", "tables/euro", "logs", here + "/", FileTrace.ANY_FILE))
                         .encode());
     }
 

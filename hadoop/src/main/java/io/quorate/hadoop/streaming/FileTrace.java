@@ -25,17 +25,34 @@ import java.util.stream.Stream;
 /**
  * Finds a file that a command looked for in its folder, that the submitter has, and that was not shipped. It is missing at
  * every site alike, so no vote would notice a command that went on without it. Linux tells only a tracer of a lookup that
- * fails, so the command runs under strace, and this reads the trace. Thread-safe.
+ * fails, so the command runs under strace, and this reads the trace. The same goes for a write that a full disk refused.
+ * Thread-safe.
  */
 public final class FileTrace {
     /** The last thing that the command's shell looks for. A trace without it has broken off, and proves nothing. */
     static final String END = "/quorate-end-of-trace";
 
-    /** A path in hexadecimal. Group 1 is there if it is relative to an open folder, which may be any. */
-    private static final Pattern PATH = Pattern.compile("([( ]\\d+, )?\"([^\"]*)\"");
+    /** In a {@link NameFilter}, it says that the submitter has any file that is not shipped. No path is like it. */
+    public static final String ANY_FILE = "//";
+
+    /** The calls that a full disk can refuse, beside those that name a file. */
+    private static final String WRITES =
+            "write,writev,pwrite64,pwritev,pwritev2,sendfile,splice,copy_file_range,fallocate,ftruncate,fsync,fdatasync";
+
+    /** Names and paths are in hexadecimal. The path is that of a first argument which is an open file. */
+    private static final Pattern CALL =
+            Pattern.compile("(?<process>\\d+)(?:<(?<program>[^>]*)>)? +(?<call>\\w+)\\((?:\\d+<(?<path>[^>]*)>)?");
+
+    /** Group 1 is there if the path is relative to an open folder, which may be any. */
+    private static final Pattern PATH = Pattern.compile("([( ]\\d+(?:<[^>]*>[^,]*)?, )?\"([^\"]*)\"");
+
+    private static final Pattern REFUSED_WRITE = Pattern.compile(" = -1 (ENOSPC|EDQUOT|EFBIG) ");
 
     /** A command may clear away a scratch file that it then has no need to make. */
-    private static final Pattern DELETES = Pattern.compile("\\d+ +(unlink|rmdir)");
+    private static final Pattern DELETES = Pattern.compile("unlink|rmdir");
+
+    /** A shell leaves a pattern as it is if no file matches, and the command then looks for that name. */
+    private static final Pattern WILDCARD = Pattern.compile("[*?]|\\[.+]");
 
     private static final Pattern SEPARATOR = Pattern.compile("/(\\.?/)*");
 
@@ -51,12 +68,17 @@ public final class FileTrace {
     /** By process, a miss such as {@code ./sort}. It was only a search for that program if the next goes on along the PATH. */
     private final Map<String, String> searches = new HashMap<>();
 
+    private final FolderListings listings;
+    private final boolean hasUnshipped;
+    private Optional<String> refusedWrite = Optional.empty();
     private boolean started;
     private boolean ended;
 
     /** @param folder the command's, without any link in its path */
     FileTrace(NameFilter unshipped, Path folder) {
         this.unshipped = unshipped;
+        this.hasUnshipped = unshipped.mayContain(ANY_FILE);
+        this.listings = new FolderListings();
         this.folder = folder + "/";
         this.nextOnPath = folder.resolveSibling("bin").toString();
     }
@@ -64,7 +86,8 @@ public final class FileTrace {
     /** Whether this machine has the tracer, and lets it trace. */
     public static boolean worksHere() {
         try {
-            Process probe = new ProcessBuilder("strace", "-f", "--seccomp-bpf", "-etrace=%file", "-o/dev/null", "true")
+            Process probe = new ProcessBuilder(
+                            "strace", "-f", "--seccomp-bpf", "-Y", "-etrace=%file", "-o/dev/null", "true")
                     .redirectError(ProcessBuilder.Redirect.DISCARD)
                     .start();
             return probe.onExit().join().exitValue() == 0;
@@ -75,7 +98,7 @@ public final class FileTrace {
 
     /**
      * What to put before a command. The tracer is no parent of it (-D), so the command ends as it would alone, and the
-     * kernel stops it only for calls that name a file. A choice of statuses keeps each call on one line.
+     * kernel stops it only for calls that name a file, list a folder or write. A choice of statuses keeps each call on one line.
      */
     static List<String> tracer(String output) {
         return List.of(
@@ -83,12 +106,17 @@ public final class FileTrace {
                 "-D",
                 "-f",
                 "--seccomp-bpf",
-                "-qq",
+                "-q",
                 "-xx",
+                // The paths of open files, and the names of processes.
+                "-y",
+                "-Y",
                 // A new process or thread is stopped at every call until it makes a traced one, and starts with these.
-                "-etrace=%file,set_robust_list,set_tid_address,sigaltstack",
+                "-etrace=%file,set_robust_list,set_tid_address,sigaltstack,?getdents,getdents64," + WRITES,
+                "-eraw=" + WRITES,
                 "-estatus=successful,failed",
-                "-esignal=none",
+                // Or it would not tell of a process that a signal ends.
+                "-esignal=!SIGCHLD",
                 "-everbose=none",
                 "-o" + output);
     }
@@ -106,12 +134,46 @@ public final class FileTrace {
         searches.values().forEach(name -> remember(missed, name));
     }
 
-    private void note(String call) {
-        boolean succeeded = !call.contains(" = -1 ");
-        String process = call.split(" ", 2)[0];
-        for (Matcher quoted = PATH.matcher(call); quoted.find(); ) {
-            String path = new String(HexFormat.of().parseHex(quoted.group(2).replace("\\x", "")), UTF_8);
+    private void note(String line) {
+        Matcher call = CALL.matcher(line);
+        if (!call.lookingAt()) {
+            if (line.endsWith(" +++")) {
+                listings.noteEnd(line.split("\\D", 2)[0]);
+            }
+            return;
+        }
+        if (line.contains(" = -1 E")) {
+            Matcher refusal = REFUSED_WRITE.matcher(line);
+            refusedWrite = refusal.find() ? Optional.of(refusal.group(1)) : refusedWrite;
+        }
+        if (!call.group("call").startsWith("getdents")) {
+            noteLookups(call.group("process"), call.group("call"), line);
+        } else if (folder.equals(decoded(call.group("path")) + "/")) {
+            listings.noteListing(call.group("process"), decoded(call.group("program")));
+        }
+    }
+
+    /** Empty for what the tracer could not tell, or tells in words. */
+    private static String decoded(String hexadecimal) {
+        return hexadecimal == null || !hexadecimal.startsWith("\\x")
+                ? ""
+                : new String(HexFormat.of().parseHex(hexadecimal.replace("\\x", "")), UTF_8);
+    }
+
+    private void noteLookups(String process, String call, String line) {
+        if (line.indexOf('"') < 0) {
+            return;
+        }
+        boolean succeeded = !line.contains(" = -1 ");
+        for (Matcher quoted = PATH.matcher(line); quoted.find(); ) {
+            String path = decoded(quoted.group(2));
             ended |= path.equals(END);
+            if (succeeded && call.equals("execve")) {
+                listings.noteProgram(process, new File(resolved(path)));
+            }
+            if (!path.isEmpty()) {
+                listings.noteLookup(process, call, resolved(path + "/").equals(folder));
+            }
             Optional.ofNullable(searches.remove(process))
                     .filter(name -> !continuesSearch(path, name))
                     .ifPresent(name -> remember(missed, name));
@@ -121,9 +183,9 @@ public final class FileTrace {
             submittersFilesAt(path).forEach(name -> {
                 if (succeeded || DELETES.matcher(call).lookingAt()) {
                     remember(own, name);
-                } else if (call.contains(" = -1 ENOENT ") && mayBeSearchForProgram(path, name)) {
+                } else if (line.contains(" = -1 ENOENT ") && mayBeSearchForProgram(path, name)) {
                     searches.put(process, name);
-                } else if (call.contains(" = -1 ENOENT ")) {
+                } else if (line.contains(" = -1 ENOENT ")) {
                     remember(missed, name);
                 }
             });
@@ -141,9 +203,7 @@ public final class FileTrace {
      * {@code tables/euro} they are the folder and the file, since a command that makes the folder still misses the file.
      */
     private Stream<String> submittersFilesAt(String given) {
-        String path = SEPARATOR
-                .matcher(given.startsWith("/") ? given : folder + given)
-                .replaceAll("/");
+        String path = resolved(given);
         if (!path.startsWith(folder)) {
             int nameStart = path.lastIndexOf('/') + 1;
             return unshipped.mayContain(path.substring(nameStart)) && unshipped.mayContain(path.substring(0, nameStart))
@@ -152,11 +212,18 @@ public final class FileTrace {
         }
         String relative = path.substring(folder.length());
         String name = relative.split("/", 2)[0];
+        if (hasUnshipped && WILDCARD.matcher(name).find()) {
+            return Stream.of("./" + name);
+        }
         // The folder is HOME too, where programs look for their settings.
         boolean isSetting = given.startsWith("/") && name.startsWith(".");
         return isSetting || !unshipped.mayContain(name)
                 ? Stream.empty()
                 : Stream.of(name, relative).filter(unshipped::mayContain).map(found -> "./" + found);
+    }
+
+    private String resolved(String given) {
+        return SEPARATOR.matcher(given.startsWith("/") ? given : folder + given).replaceAll("/");
     }
 
     /** Whether the tracer has run at all. */
@@ -169,9 +236,29 @@ public final class FileTrace {
         return ended;
     }
 
+    /** The error with which the system refused a write for lack of room. */
+    synchronized Optional<String> refusedWrite() {
+        return refusedWrite;
+    }
+
     /** A name that the command makes is its own scratch file. */
     synchronized Optional<String> missedFile() {
-        return missed.stream().filter(name -> !own.contains(name)).findFirst();
+        return misses().filter(name -> !isPattern(name)).findFirst();
+    }
+
+    /** How the command searched its folder, where files of the submitter's are missing. */
+    synchronized Optional<String> search() {
+        return listings.lister()
+                .filter(program -> hasUnshipped)
+                .or(() -> misses().filter(this::isPattern).findFirst());
+    }
+
+    private Stream<String> misses() {
+        return missed.stream().filter(name -> !own.contains(name));
+    }
+
+    private boolean isPattern(String name) {
+        return name.startsWith("./") && WILDCARD.matcher(name).find() && !unshipped.mayContain(name.substring(2));
     }
 
     /** The folder is first on the PATH, so every program is looked for there. */

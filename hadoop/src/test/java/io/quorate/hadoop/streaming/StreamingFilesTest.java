@@ -7,6 +7,7 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.quorate.kernel.JobFailure;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -22,8 +23,15 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 /** A command cannot go on without a file that its submitter has, and notices nothing of the check. */
 @Timeout(120)
 class StreamingFilesTest {
-    private static final List<String> AT_SUBMITTER =
-            List.of("euro", "k\u00f6ln \"1\"", "sort", ".config", "tables", "tables/euro", "/home/submitter/");
+    private static final List<String> AT_SUBMITTER = List.of(
+            "euro",
+            "k\u00f6ln \"1\"",
+            "sort",
+            ".config",
+            "tables",
+            "tables/euro",
+            "/home/submitter/",
+            FileTrace.ANY_FILE);
 
     private ScriptRun run;
 
@@ -51,7 +59,7 @@ class StreamingFilesTest {
                 "cat $PWD/$name ~/$name",
                 "[ -r $name/rate ]",
                 "for file in $name/*; do :; done",
-                "ls -l; awk -v file=$name 'BEGIN { getline rate < file }'",
+                "awk -v file=$name 'BEGIN { getline rate < file }'",
                 "env -i setsid sh -c \"test -e $name\" &\n wait",
                 "command -v $name"
             })
@@ -91,7 +99,8 @@ class StreamingFilesTest {
     @ParameterizedTest
     @ValueSource(
             strings = {
-                "cat; ls -lA | grep -v -e total -e empty || true; find . -mindepth 1 ! -name empty; cat *",
+                "cat; cat *; rm -f *.tmp; for word in why? [x]; do :; done",
+                "cd $TMPDIR; cat > copy; ls -lA > /dev/null; find . -type f -exec cat {} +",
                 "[ -f euro ] || cat > euro; cat euro; rm euro; [ ! -f euro ]",
                 "[ -d euro ] || mkdir euro; cat > euro/x; cat euro/*; rm -r euro",
                 "cat > draft; [ -e euro ] || mv draft euro; cat euro",
@@ -108,12 +117,79 @@ class StreamingFilesTest {
         assertThat(run.ship("empty", "").result(command, "NONE")).isEqualTo("euro\n");
     }
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "ls | (grep -x $name || true)",
+                "cd /; ls $HOME",
+                "find . -name $name",
+                "perl -e 'opendir my $here, q(.); readdir $here'",
+                "for file in $name*; do [ -f $file ] || continue; done"
+            })
+    void aCommandThatOnlyListsItsFolderCannotGoOnWithoutAFile(String looking) {
+        assertThatThrownBy(() -> run.result("read -r name; " + looking + "; echo $name", "NONE"))
+                .hasMessageContainingAll("its folder", "--file", "$TMPDIR");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"os.listdir()", "os.listdir(os.getcwd())", "glob.glob('eu*')", "list(os.walk('.'))"})
+    void norCanAPythonScript(String looking) throws IOException {
+        assumeTrue(Files.isExecutable(Path.of("/usr/bin/python3")));
+        run.ship("map.py", "import glob, os\n" + looking + "\nprint(input())");
+        assertThatThrownBy(() -> run.result("python3 map.py", "NONE")).hasMessageContaining("its folder");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"python3 a-mapper-with-a-long-name.py", "a-mapper-with-a-long-name.py", "words"})
+    void pythonsImportsAndTheShellsPatternsMayListIt(String command) throws Exception {
+        assumeTrue(Files.isExecutable(Path.of("/usr/bin/python3")));
+        run.ship("helper.py", "").ship("words", "#!/bin/sh\nfor word in why?; do cat; done");
+        run.ship("a-mapper-with-a-long-name.py", """
+                #!/usr/bin/python3
+                import sys, json, helper
+                sys.path.insert(0, '.')
+                open('scratch', 'w').close()
+                import csv, importlib.metadata
+                list(importlib.metadata.distributions())
+                print(input())
+                """);
+        assertThat(run.result(command, "NONE")).isEqualTo("euro\n");
+    }
+
     @Test
-    @ExpectedToFail(
-            value = "a command that looks for a file in a listing of its folder never names it to the kernel",
-            withExceptions = AssertionError.class)
-    void aCommandThatOnlyListsItsFolderCannotGoOnWithoutAFile() {
-        aCommandThatMissesAFileFails("ls | (grep -x $name || true)");
+    void soMayAnyCommandIfAllIsShipped() throws Exception {
+        run.with(
+                StreamingJob.UNSHIPPED,
+                NameFilter.of(List.of("/home/submitter/")).encode());
+        assertThat(run.result("ls; [ -f x* ] || cat", "NONE")).isEqualTo("euro\n");
+    }
+
+    @Test
+    @ExpectedToFail(value = "a shell lists its folder for any unquoted word", withExceptions = AssertionError.class)
+    void aCommandCannotGoOnWithoutAFileThatAComputedPatternWouldMatch() {
+        assertThatThrownBy(() -> run.result("read -r name; shopt -s nullglob; echo $name*", "NONE"))
+                .hasMessageContaining("--file");
+    }
+
+    @Test
+    @ExpectedToFail(value = "every program looks for absent files elsewhere", withExceptions = AssertionError.class)
+    void norWithoutOneInAnotherFolderOfTheSubmitters() {
+        assertThatThrownBy(() -> run.result("read -r name; [ -f /srv/tables/$name ]; echo $name", "NONE"))
+                .hasMessageContaining("--file");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "echo x > /dev/full",
+                "sh -c 'echo x | cat > /dev/full'",
+                "(trap '' XFSZ; ulimit -f 1; fallocate -l 1M large)",
+                "(trap '' XFSZ; ulimit -f 1; cp $BASH large)"
+            })
+    void aCommandThatHidesARefusedWriteHasNeitherFailedNorSucceeded(String writing) {
+        assertThatThrownBy(() -> run.result("{ " + writing + "; } 2> /dev/null; cat", "NONE"))
+                .isNotInstanceOf(JobFailure.class)
+                .hasMessageContaining("refused a write");
     }
 
     @Test

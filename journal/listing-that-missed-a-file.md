@@ -1,0 +1,32 @@
+# A command listed its folder, and went on without a file
+
+## How it showed
+
+`ls | grep $name` found nothing at any site, since the file was not shipped, and the command went on. The author of [the trace](name-computed-by-a-command.md) knew of it, and left a test that was expected to fail.
+
+## The cause
+
+The trace looked only for the names that a command gave to the kernel, and a listing gives none.
+
+## The fix
+
+If the submitter has any unshipped file beside the job, a task fails when a program lists its folder (`FolderListings`), as a Hadoop task in Java does.
+It also fails if it looks for a name with a wildcard in it, which is what a shell makes of a pattern without a match.
+
+Failing every listing would fail nearly all correct jobs. Python lists its script's folder at its first import. A shell lists it for any unquoted word with `?` or `*`, as in `for word in $line`;
+so did `pyenv`, in starting Python. Those two kinds are passed over. They are known by the process's program, and Python's importer also by asking for the folder's time first.
+
+## What remains
+
+- A computed pattern of the shell whose lack of a match is never opened, as under `nullglob`; and Python's `importlib` or `pathlib` with a computed name. The listing is that of a correct command,
+  and the comparison happens in the process's memory, where no trace reaches. Patterns that stand in the job's text are refused at submit.
+- A computed path in a folder that is not the job's. Interpreters miss many files outside the task's folder at every start, in places that differ by site. Only a list of all the submitter's files
+  could tell those from a miss that matters. A specification has room for 4,096 names, and every provider could test that list.
+
+## The test
+
+`StreamingFilesTest.aCommandThatOnlyListsItsFolderCannotGoOnWithoutAFile` and `norCanAPythonScript`. Two more are expected to fail, for what remains.
+
+## What it costs
+
+A correct command that lists its own scratch files in its folder fails, until it uses `$TMPDIR` or the submitter overrules the check. Sites need `strace` 5.15, which names each process.
