@@ -11,6 +11,7 @@ import io.quorate.acceptance.harness.Lab;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.util.List;
+import java.util.Map;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.FSDataOutputStream;
 import org.apache.hadoop.fs.FileSystem;
@@ -73,6 +74,18 @@ class HdfsAnswersIT extends RightAnswers {
         }
         lab().commit("unclosed", "--input unclosed --job wordcount --partitions 1");
         assertThat(lab().result("unclosed")).isEqualTo("first\t1\nsecond\t1\n");
+    }
+
+    @Test
+    @Execution(CONCURRENT)
+    void aFileWithANameThatHdfsDoesNotAllowCanBePut() {
+        lab().run(
+                        "dataset put reserved %s",
+                        lab().write("reserved", Map.of(".snapshot/a", "hidden\n", ":".repeat(200), "long\n")))
+                .expect(0);
+        assertThat(lab().run("dataset files reserved").expect(0).out()).contains(".snapshot/a", ":".repeat(200));
+        lab().commit("reserved", "--input reserved --job wordcount --partitions 1");
+        assertThat(lab().result("reserved")).contains("long\t1\n");
     }
 
     /** With the sender's time of modification, as {@code hadoop fs -put -p} leaves it. */

@@ -57,11 +57,11 @@ final class HadoopVolume implements Volume {
 
     /** Built from its parts, because {@code new Path(parent, child)} takes a colon in a name for a scheme. */
     private Path resolve(String path) {
-        String stored = isEscaped(path) ? path.replace("%", "%25").replace(":", "%3A") : path;
+        String stored = isEscaped(path) ? UploadedNames.stored(base.getScheme(), path) : path;
         return new Path(base.getScheme(), base.getAuthority(), base.getPath() + "/" + stored);
     }
 
-    /** HDFS allows no colon in a name, and a client's files may have them. Delivered files keep the names they have. */
+    /** A client's files may have names that the store does not allow. Delivered files keep the names they have. */
     private static boolean isEscaped(String path) {
         return path.startsWith(StorePaths.UPLOADS + "/");
     }
@@ -184,15 +184,15 @@ final class HadoopVolume implements Volume {
                 // An object store's key with ".." in it, which leads back up.
                 continue;
             }
-            String name = status.getPath().getName();
-            String path = prefix + (escaped ? name.replace("%3A", ":").replace("%25", "%") : name);
+            String path = prefix + status.getPath().getName();
             if (status.isDirectory()) {
                 list(status.getPath(), path + "/", escaped, isDelivery, limit, found);
             } else {
-                limit.addFile(path.length());
+                String name = escaped ? UploadedNames.original(path) : path;
+                limit.addFile(name.length());
                 long lengthBytes = isDelivery ? readableBytes(status) : status.getLen();
                 found.add(new StoredFile(
-                        path,
+                        name,
                         lengthBytes,
                         status.getModificationTime(),
                         stampOf(status).text()));

@@ -1,0 +1,57 @@
+package io.quorate.store;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.net.URI;
+import java.util.Arrays;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.apache.hadoop.fs.FileStatus;
+import org.apache.hadoop.fs.Path;
+import org.apache.hadoop.fs.RawLocalFileSystem;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** A client's file may have any name that its own disk allows. */
+class UploadedNamesTest {
+    /** Has no {@code .snapshot}, as HDFS, and no folder's marker, as S3A. The disk limits a name to 255 bytes, as HDFS does. */
+    public static final class Picky extends RawLocalFileSystem {
+        @Override
+        protected void checkPath(Path path) {}
+
+        @Override
+        public FileStatus[] listStatus(Path folder) throws IOException {
+            return Arrays.stream(super.listStatus(folder))
+                    .filter(entry -> !entry.getPath().getName().matches("\\.snapshot|.*_\\$folder\\$"))
+                    .toArray(FileStatus[]::new);
+        }
+    }
+
+    static Stream<Arguments> names() {
+        return Stream.of(
+                Arguments.of("hdfs", "bank/.snapshot/a"),
+                Arguments.of("hdfs", ".snapshot"),
+                Arguments.of("hdfs", ":".repeat(255) + "/" + "%".repeat(120) + ".."),
+                Arguments.of("hdfs", "%-/%+/%3A:"),
+                Arguments.of("s3a", "bank/a_$folder$"));
+    }
+
+    @ParameterizedTest
+    @MethodSource("names")
+    void anUploadedFileIsFoundUnderItsName(String scheme, String name, @TempDir java.nio.file.Path folder)
+            throws IOException {
+        Map<String, String> settings = Map.of("fs." + scheme + ".impl", Picky.class.getName());
+        try (Volume volume = new HadoopVolume(URI.create(scheme + "://" + folder), settings)) {
+            try (Volume.Sink file = volume.create("uploads/night/" + name)) {
+                file.write('x');
+            }
+            assertThat(volume.list("uploads/night", new FileListLimit("night", Long.MAX_VALUE)))
+                    .extracting(StoredFile::path)
+                    .containsExactly(name);
+            assertThat(volume.lengthBytes("uploads/night/" + name)).isEqualTo(1);
+        }
+    }
+}
